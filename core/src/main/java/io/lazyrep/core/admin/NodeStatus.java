@@ -1,0 +1,18 @@
+package io.lazyrep.core.admin;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node reports about itself.
+ *
+ * @param isUp whether it has caught up and serves
+ * @param detail why it is not up, with progress; otherwise empty
+ * @param appliedVersion of a replica or a certifier
+ * @param enginePid the postmaster of a PostgreSQL replica
+ */
+public record NodeStatus(
+    boolean isUp,
+    String detail,
+    boolean isLeader,
+    @Nullable Long appliedVersion,
+    @Nullable Long enginePid) {}

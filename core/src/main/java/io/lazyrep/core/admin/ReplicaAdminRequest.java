@@ -1,0 +1,22 @@
+package io.lazyrep.core.admin;
+
+import io.lazyrep.core.runtime.Protocol;
+
+/** Operator commands for a replica. Each gets one {@link ReplicaAdminResponse}. */
+public sealed interface ReplicaAdminRequest {
+  Protocol<ReplicaAdminRequest, ReplicaAdminResponse> PROTOCOL =
+      new Protocol<>("replica-admin", ReplicaAdminRequest.class, ReplicaAdminResponse.class);
+
+  /**
+   * Computes the table checksums at exactly {@code version}, without delaying apply for longer than
+   * it takes to open a snapshot. It is refused if the replica is past that version, or has not
+   * reached it after {@code timeoutMs}.
+   */
+  record ComputeChecksums(long version, long timeoutMs) implements ReplicaAdminRequest {}
+
+  /**
+   * Stops apply before the first writeset that changes {@code table} ({@code schema.name}), until
+   * the link closes. It simulates a lagging replica.
+   */
+  record HoldApply(String table) implements ReplicaAdminRequest {}
+}

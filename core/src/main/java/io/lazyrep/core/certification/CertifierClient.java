@@ -1,0 +1,89 @@
+package io.lazyrep.core.certification;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * The certifier group as dispatchers and replicas see it. An instance belongs to one event loop.
+ *
+ * <p>Each call is batched with the others of its loop iteration, and is repeated across leader
+ * changes until it is answered or cancelled. Callers own the timeouts. Callbacks never run inside
+ * the call.
+ */
+public interface CertifierClient extends AutoCloseable {
+  /** A writeset on its way to a verdict. */
+  @FunctionalInterface
+  interface Submission {
+    /** Stops waiting. Returns false only if no certifier can have received the writeset. */
+    boolean abandon();
+  }
+
+  /** A position in the writeset stream. */
+  interface Subscription extends Cancellable {
+    /** While paused, a bounded number of bytes is still delivered. */
+    void setPaused(boolean paused);
+  }
+
+  /** Receives committed writesets in version order. */
+  interface StreamListener {
+    /** Continues without a gap or a duplicate, also across sources. Hashes are already checked. */
+    void onWritesets(List<CommittedWriteset> writesets);
+
+    /** A source reported its committed version. Sent on connection and periodically. */
+    void onCommittedVersion(long version);
+
+    /** The log no longer holds the next version, or holds another history. The stream has ended. */
+    void onUnavailable(String reason);
+  }
+
+  /** Answers with a state that includes every commit that preceded this call. */
+  Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback);
+
+  /**
+   * Certifies {@code writeset}, which aborts unless {@code session} still holds every one of {@code
+   * requiredLocks}. An {@code Expired} verdict on the only transmission is reported as an abort
+   * with {@code SNAPSHOT_TOO_OLD}.
+   */
+  Submission certify(
+      TransactionId id,
+      Writeset writeset,
+      SessionId session,
+      List<LockName> requiredLocks,
+      Consumer<Verdict> callback);
+
+  /** Returns the verdict of {@code id}, after it has logged an abort if there is none yet. */
+  Cancellable resolve(TransactionId id, Consumer<Verdict> callback);
+
+  /**
+   * Tries once to take a lock. It is not counted: a session holds a lock in a mode or does not.
+   * This client renews its sessions' locks, and the leader revokes them when the client is silent.
+   * The callback gets the committed version at the grant, or -1 if another session conflicts.
+   */
+  void tryLock(SessionId session, LockName name, boolean shared, LongConsumer callback);
+
+  /** Releases a lock. A session's lock calls take effect in call order. */
+  void unlock(SessionId session, LockName name, boolean shared, Runnable callback);
+
+  /**
+   * Reserves {@code count} consecutive numbers of the counter {@code name}, which starts at 0 and
+   * is never reused. The callback gets the first one. Engines map the numbers to sequence values.
+   */
+  Cancellable reserveBlock(String name, long count, LongConsumer callback);
+
+  /** Streams every writeset after {@code position}, and switches source when one falls behind. */
+  Subscription subscribe(LogPosition position, StreamListener listener);
+
+  /** Streams the notifications of the versions after {@code version}, once each and in order. */
+  Cancellable subscribeToNotifications(long version, BiConsumer<Long, List<Notification>> listener);
+
+  @Override
+  void close();
+}

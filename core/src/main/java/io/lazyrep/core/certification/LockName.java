@@ -1,0 +1,17 @@
+package io.lazyrep.core.certification;
+
+/** A cluster-wide lock. */
+public sealed interface LockName {
+  /**
+   * A PostgreSQL advisory lock.
+   *
+   * @param isPair whether {@code key} packs two 32-bit keys, which is a separate key space
+   */
+  record Advisory(long key, boolean isPair) implements LockName {}
+
+  /**
+   * While a session holds it, other sessions' writesets that access a table with this name, in any
+   * schema, abort with {@code FENCED}. It lets DDL on a busy table commit. Safety never needs it.
+   */
+  record Fence(String unqualifiedTable) implements LockName {}
+}

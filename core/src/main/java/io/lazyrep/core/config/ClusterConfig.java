@@ -1,0 +1,47 @@
+package io.lazyrep.core.config;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The description of a cluster, which is the same on every node.
+ *
+ * @param secret the key with which nodes authenticate each other
+ * @param owner the SQL user that owns {@code database}
+ * @param ownerVerifier the initial SCRAM-SHA-256 verifier of {@code owner}, in PostgreSQL's format
+ * @param settings the text of each {@link Setting} that differs from its default, by key
+ */
+public record ClusterConfig(
+    String clusterId,
+    String secret,
+    EngineKind engine,
+    String database,
+    String owner,
+    String ownerVerifier,
+    List<NodeConfig> nodes,
+    Map<String, String> settings) {
+
+  public List<NodeConfig> getNodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public NodeConfig getNode(String nodeId) {
+    return nodes.stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("the cluster has no node \"" + nodeId + "\""));
+  }
+
+  /** Parses the value on each call, so callers keep the result. */
+  public <T> T get(Setting<T> setting) {
+    String text = settings.get(setting.key());
+    return text == null ? setting.defaultValue() : setting.parser().apply(text);
+  }
+
+  /** Omits the secret and the verifier. */
+  @Override
+  public String toString() {
+    return "ClusterConfig[clusterId=" + clusterId + ", nodes=" + nodes + "]";
+  }
+}

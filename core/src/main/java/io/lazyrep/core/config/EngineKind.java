@@ -1,0 +1,7 @@
+package io.lazyrep.core.config;
+
+/** The database behind every replica of a cluster. */
+public enum EngineKind {
+  EMBEDDED,
+  POSTGRES
+}

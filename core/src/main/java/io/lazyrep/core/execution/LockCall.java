@@ -1,0 +1,17 @@
+package io.lazyrep.core.execution;
+
+import io.lazyrep.core.certification.LockName;
+
+/**
+ * A call of an advisory lock function. The dispatcher counts the session's locks, waits, and
+ * releases them. The engine adds the conflict key of a transaction-level lock to a writeset that
+ * has changes.
+ */
+public sealed interface LockCall {
+  record Acquire(LockName.Advisory name, boolean shared, boolean transactionLevel, boolean waits)
+      implements LockCall {}
+
+  record Release(LockName.Advisory name, boolean shared) implements LockCall {}
+
+  record ReleaseAll() implements LockCall {}
+}

@@ -1,0 +1,52 @@
+package io.lazyrep.core.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How a list of operations ended. */
+public sealed interface Outcome {
+  /**
+   * All succeeded, and the transaction is open.
+   *
+   * @param hasEffects false if it has only read so far, so that a rollback equals a commit
+   */
+  record Open(boolean hasEffects) implements Outcome {}
+
+  /** The last operation started or continued {@code COPY FROM STDIN}. It needs more data. */
+  record CopyIn() implements Outcome {}
+
+  /**
+   * An operation failed, and the later ones were skipped. If {@code finish} was requested, the
+   * transaction has ended. Otherwise it is in the failed state until {@code ROLLBACK TO} or abort.
+   *
+   * @param operationIndex the size of the list if a deferred check failed at the finish
+   * @param errorResponse the complete ErrorResponse message
+   */
+  record Failed(int operationIndex, String sqlState, byte[] errorResponse) implements Outcome {}
+
+  /**
+   * The replica ended the whole transaction: it blocked the applier, exceeded a limit, was
+   * cancelled before it started, or the engine failed. Codes 40001 and 57P03 allow a retry.
+   */
+  record Aborted(SqlError error) implements Outcome {}
+
+  /** The temporary tables or held cursors of a pinned session are gone. The session must end. */
+  record SessionLost(String reason) implements Outcome {}
+
+  /**
+   * The transaction ran to its end, and the replica has kept none of its replicated writes.
+   *
+   * @param writeset what must be certified, or null if it has committed by having no effect
+   * @param settings the session's settings if it commits, or null if they are unchanged
+   * @param isPinned whether the session has state on this replica if it commits
+   * @param awaitsVerdict whether the attempt continues until {@code Resolve} or {@code Abort}
+   */
+  record Finished(
+      @Nullable Writeset writeset,
+      @Nullable Map<String, String> settings,
+      boolean isPinned,
+      boolean awaitsVerdict)
+      implements Outcome {}
+}

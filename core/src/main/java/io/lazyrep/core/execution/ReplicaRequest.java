@@ -1,0 +1,63 @@
+package io.lazyrep.core.execution;
+
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.runtime.Protocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages from a dispatcher to a replica. Ids are unique within a link. Closing the link aborts
+ * its attempts and closes its pinned sessions. A message for an ended attempt is ignored, except
+ * that {@link Run} and {@link Resolve} are always answered.
+ */
+public sealed interface ReplicaRequest {
+  Protocol<ReplicaRequest, ReplicaResponse> PROTOCOL =
+      new Protocol<>("execution", ReplicaRequest.class, ReplicaResponse.class);
+
+  /** A replica pauses an attempt while more than this many bytes of Output are unacknowledged. */
+  int OUTPUT_WINDOW_BYTES = 1 << 20;
+
+  /**
+   * Runs operations. The reply is any number of Output messages and then one Done. An attempt has
+   * one Run in flight. An operation that starts {@code COPY FROM STDIN} is the last of its Run,
+   * which does not finish.
+   *
+   * @param start present in the first Run of an attempt
+   * @param requiredVersion delays a later Run until the replica has applied it, as DDL needs after
+   *     it has taken a fence; otherwise 0
+   * @param finish whether to end the transaction after the operations and return its writeset
+   */
+  record Run(
+      long attemptId,
+      @Nullable TransactionStart start,
+      long requiredVersion,
+      List<Operation> operations,
+      boolean finish)
+      implements ReplicaRequest {}
+
+  /** Rolls the attempt back in any state. No reply, and a Run in flight gets no Done. */
+  record Abort(long attemptId) implements ReplicaRequest {}
+
+  /** Cancels the Run in flight, which then ends with 57014 unless it was about to complete. */
+  record Cancel(long attemptId) implements ReplicaRequest {}
+
+  /** An attempt that awaits its verdict committed as {@code version}. The reply is a Done. */
+  record Resolve(long attemptId, long version) implements ReplicaRequest {}
+
+  /** The dispatcher has consumed {@code byteCount} bytes of Output messages. */
+  record Acknowledge(long attemptId, int byteCount) implements ReplicaRequest {}
+
+  /** The return value of the attempt's pending lock function. */
+  record LockResult(long attemptId, boolean result) implements ReplicaRequest {}
+
+  /** Discards the state of a pinned session. */
+  record CloseSession(SessionId session) implements ReplicaRequest {}
+
+  /** Analyzes a statement once {@code requiredVersion} is applied. The reply is Analyzed. */
+  record Analyze(long requestId, long requiredVersion, SessionState state, Statement statement)
+      implements ReplicaRequest {}
+
+  /** Looks a user up once {@code requiredVersion} is applied. The reply is Verifier. */
+  record FetchVerifier(long requestId, long requiredVersion, String user)
+      implements ReplicaRequest {}
+}

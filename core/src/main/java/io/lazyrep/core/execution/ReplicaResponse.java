@@ -1,0 +1,48 @@
+package io.lazyrep.core.execution;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Messages from a replica to a dispatcher. */
+public sealed interface ReplicaResponse {
+  /** The longest interval between two {@link Heartbeat} messages of a running replica. */
+  Duration HEARTBEAT_INTERVAL = Duration.ofMillis(10);
+
+  /**
+   * Sent on connection and periodically.
+   *
+   * @param isServing false while the replica recovers; it then aborts attempts with 57P03
+   * @param queueLength the attempts that are held back or running, from all dispatchers
+   */
+  record Heartbeat(boolean isServing, long appliedVersion, int queueLength)
+      implements ReplicaResponse {}
+
+  /** The first parts of a large result, as whole backend messages. */
+  record Output(long attemptId, byte[] messages) implements ReplicaResponse {}
+
+  /**
+   * The end of a Run.
+   *
+   * @param messages the rest of the output, which needs no acknowledgement
+   */
+  record Done(long attemptId, byte[] messages, Completion completion, long appliedVersion)
+      implements ReplicaResponse {}
+
+  /** The running statement waits for a LockResult. */
+  record LockCalled(long attemptId, LockCall call) implements ReplicaResponse {}
+
+  /**
+   * The reply to Analyze.
+   *
+   * @param schemaVersion at least the version of every schema change that the analysis can reflect,
+   *     or 0 if the replica has applied none since it started
+   */
+  record Analyzed(long requestId, Analysis analysis, long schemaVersion)
+      implements ReplicaResponse {}
+
+  /** The SCRAM verifier in PostgreSQL's format, or null if the user cannot log in. */
+  record Verifier(long requestId, @Nullable String verifier) implements ReplicaResponse {}
+
+  /** The replica could not answer an Analyze or a FetchVerifier. Another replica may. */
+  record Unavailable(long requestId) implements ReplicaResponse {}
+}

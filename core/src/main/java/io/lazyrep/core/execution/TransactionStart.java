@@ -1,0 +1,19 @@
+package io.lazyrep.core.execution;
+
+import io.lazyrep.core.certification.SessionId;
+
+/**
+ * The context of a transaction attempt.
+ *
+ * @param requiredVersion the replica holds the attempt until it has applied this version
+ * @param isExplicit whether the client sent {@code BEGIN}
+ * @param isPinned whether an earlier outcome pinned the session to this replica; the attempt fails
+ *     with {@link Outcome.SessionLost} if that state no longer exists
+ */
+public record TransactionStart(
+    SessionId session,
+    SessionState state,
+    long requiredVersion,
+    boolean isExplicit,
+    boolean isReadOnly,
+    boolean isPinned) {}

@@ -1,0 +1,23 @@
+package io.lazyrep.core.runtime;
+
+import java.util.Arrays;
+
+/**
+ * Deliberate defects with which the tests prove that their checks can fail. Each one breaks a
+ * promise and gains nothing, so none is a configuration setting. The system property {@code
+ * lazyrep.injected_faults} lists the enabled ones, separated by commas.
+ */
+public enum InjectedFault {
+  SKIP_BARRIER,
+  SKIP_FSYNC,
+  SKIP_CONFLICT_KEYS,
+  SKIP_RESTART_RULE;
+
+  private final boolean enabled =
+      Arrays.asList(System.getProperty("lazyrep.injected_faults", "").split(",", -1))
+          .contains(name());
+
+  public boolean isEnabled() {
+    return enabled;
+  }
+}

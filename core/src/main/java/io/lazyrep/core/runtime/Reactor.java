@@ -1,0 +1,16 @@
+package io.lazyrep.core.runtime;
+
+import java.util.function.Supplier;
+
+/** An event loop with its connections to other nodes. All handlers run on this loop. */
+public interface Reactor extends Scheduler {
+  /**
+   * Keeps one connection to {@code nodeId} open until cancelled, and reconnects after each failure.
+   * A paused or partitioned peer leaves the connection open and silent, so callers need their own
+   * timeouts. Closing a silent link forces a reconnection.
+   */
+  <Q, R> Cancellable connect(Protocol<Q, R> protocol, String nodeId, LinkHandler<R, Q> handler);
+
+  /** Accepts {@code protocol} on this node's port, and gets a handler for each connection. */
+  <Q, R> void serve(Protocol<Q, R> protocol, Supplier<LinkHandler<Q, R>> handlerFactory);
+}

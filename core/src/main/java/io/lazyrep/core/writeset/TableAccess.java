@@ -1,0 +1,27 @@
+package io.lazyrep.core.writeset;
+
+/**
+ * The conflict keys of a transaction in one table.
+ *
+ * <p>Keys are 64-bit hashes that include the table and the index, and are equal on every replica
+ * for equal values. An exclusive key conflicts with the same key of either kind in a writeset
+ * committed after the snapshot. A shared key conflicts only with an exclusive one.
+ *
+ * @param table {@code schema.name}, unquoted; the root of a partition or inheritance tree stands
+ *     for all of its members
+ * @param stableSinceVersion for {@link Mode#EXCLUSIVE}, the version after which no other writeset
+ *     may have accessed the table. It exceeds the snapshot version when a statement, such as DDL,
+ *     saw the latest rows under a table lock. Ignored in other modes.
+ */
+public record TableAccess(
+    String table, Mode mode, long stableSinceVersion, long[] exclusiveKeys, long[] sharedKeys) {
+  /** How the whole table was accessed. */
+  public enum Mode {
+    /** Only foreign-key references to its rows. Does not raise the table's version. */
+    REFERENCE,
+    /** Rows were written or locked. Raises the table's version. */
+    WRITE,
+    /** Conflicts with every concurrent access, in either order. Raises the table's version. */
+    EXCLUSIVE
+  }
+}

@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lazyrep</groupId>
+    <artifactId>lazyrep-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lazyrep-engine-postgres</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lazyrep</groupId>
+      <artifactId>lazyrep-replica</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lazyrep</groupId>
+      <artifactId>lazyrep-pgwire</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lazyrep</groupId>
+      <artifactId>lazyrep-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

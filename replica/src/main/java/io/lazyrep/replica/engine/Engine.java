@@ -1,0 +1,60 @@
+package io.lazyrep.replica.engine;
+
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database of a replica.
+ *
+ * <p>The agent calls every method on its event loop, and no method but {@link #close} may block.
+ * The engine runs callbacks and completes futures on that loop.
+ */
+public interface Engine extends AutoCloseable {
+  /**
+   * Initializes or recovers the database, and returns the position that it holds. The agent calls
+   * it again after any failure; the engine then discards all connections and cached state.
+   */
+  CompletableFuture<LogPosition> start();
+
+  /**
+   * Creates a transaction at snapshot isolation. The agent has already applied its required
+   * version. The engine queues it while all connections are busy.
+   */
+  EngineTransaction begin(TransactionStart start, TransactionListener listener);
+
+  /** Discards the temporary tables and held cursors of a pinned session. */
+  void closeSession(SessionId session);
+
+  /** Fails only if the engine is down. A statement with an error has an unknown table set. */
+  CompletableFuture<Analysis> analyze(SessionState state, Statement statement);
+
+  /** Returns the SCRAM verifier of {@code user}, or nothing if the user cannot log in. */
+  CompletableFuture<Optional<String>> fetchVerifier(String user);
+
+  /**
+   * Applies consecutive writesets atomically with the position of the last one, and completes once
+   * new snapshots see them. One call is in flight at a time, and a schema change is alone in its
+   * batch. Local transactions that block it are aborted with 40001. A failure, such as a missing
+   * row, takes the replica out of service.
+   */
+  CompletableFuture<Void> apply(List<CommittedWriteset> batch);
+
+  /** Opens a snapshot of the applied version. The agent applies nothing until it is open. */
+  CompletableFuture<EngineSnapshot> openSnapshot();
+
+  /** The process id of a separate database server. May be called from any thread. */
+  @Nullable Long getProcessId();
+
+  /** Stops the database. Called outside the event loop, while that loop still runs. */
+  @Override
+  void close();
+}

@@ -1,0 +1,27 @@
+package io.lazyrep.replica.engine;
+
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.transport.NettyReactor;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/**
+ * What the agent gives its engine.
+ *
+ * @param directory the engine's own subdirectory of the node's data directory
+ * @param reactor the agent's event loop
+ * @param certifier for sequence blocks; belongs to {@code reactor}
+ * @param failureHandler takes the replica out of service and restarts the engine; called on {@code
+ *     reactor} when the database dies or stops responding
+ */
+public record EngineContext(
+    ClusterConfig cluster,
+    NodeConfig node,
+    Path directory,
+    NettyReactor reactor,
+    CertifierClient certifier,
+    MeterRegistry metrics,
+    Consumer<Throwable> failureHandler) {}

@@ -1,0 +1,25 @@
+package io.lazyrep.replica.engine;
+
+import io.lazyrep.core.execution.Operation;
+import java.util.List;
+
+/** One attempt of a client transaction. The contract of {@code ReplicaRequest} applies. */
+public interface EngineTransaction {
+  /**
+   * Runs {@code operations}, and then calls {@link TransactionListener#onComplete} once. If the
+   * engine aborted the transaction while it was idle, this call reports it.
+   */
+  void run(List<Operation> operations, boolean finish);
+
+  /** Tells a transaction that awaits its verdict that it committed. One onComplete follows. */
+  void resolve(long version);
+
+  /** Cancels the running or queued operations. */
+  void cancel();
+
+  /** Rolls back in any state and releases the connection. The listener gets no further call. */
+  void abort();
+
+  /** Stops or resumes the production of output, for flow control. */
+  void setOutputPaused(boolean paused);
+}
