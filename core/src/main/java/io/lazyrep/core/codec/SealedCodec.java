@@ -1,0 +1,54 @@
+package io.lazyrep.core.codec;
+
+import io.lazyrep.core.Hashing;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Encodes a member of a sealed interface as a 16-bit hash of its simple name and its value. */
+final class SealedCodec implements Codec<Object> {
+  private record Member(short tag, Codec<Object> codec) {}
+
+  private final Class<?> type;
+  private final IdentityHashMap<Class<?>, Member> membersByClass = new IdentityHashMap<>();
+  private final Map<Short, Member> membersByTag = new HashMap<>();
+
+  SealedCodec(Class<?> type) {
+    this.type = type;
+    addMembers(type);
+  }
+
+  private void addMembers(Class<?> parent) {
+    for (Class<?> subtype : parent.getPermittedSubclasses()) {
+      if (subtype.isInterface() && subtype.isSealed()) {
+        addMembers(subtype);
+      } else if (!membersByClass.containsKey(subtype)) {
+        Member member =
+            new Member((short) Hashing.hash(0, subtype.getSimpleName()), Codecs.getCodec(subtype));
+        membersByClass.put(subtype, member);
+        if (membersByTag.put(member.tag(), member) != null) {
+          throw new IllegalArgumentException("the tag of " + subtype + " is taken; rename it");
+        }
+      }
+    }
+  }
+
+  @Override
+  public void write(ByteBuf output, Object value) {
+    Member member = Objects.requireNonNull(membersByClass.get(value.getClass()));
+    output.writeShort(member.tag());
+    member.codec().write(output, value);
+  }
+
+  @Override
+  public Object read(ByteBuf input) {
+    short tag = input.readShort();
+    Member member = membersByTag.get(tag);
+    if (member == null) {
+      throw new IllegalArgumentException("unknown tag " + tag + " for " + type.getSimpleName());
+    }
+    return member.codec().read(input);
+  }
+}
