@@ -19,4 +19,17 @@ public record Writeset(
     byte[] changes) {
   /** The limit of {@code changes} plus 8 bytes for each key. Engines refuse more with 54000. */
   public static final int MAX_BYTES = 512 << 20;
+
+  /** Returns the approximate encoded size. */
+  public long estimateBytes() {
+    long byteCount = 32L + changes.length;
+    for (TableAccess access : tables) {
+      long keyCount = (long) access.exclusiveKeys().length + access.sharedKeys().length;
+      byteCount += 16L + access.table().length() + keyCount * Long.BYTES;
+    }
+    for (Notification notification : notifications) {
+      byteCount += 8L + notification.channel().length() + notification.payload().length();
+    }
+    return byteCount;
+  }
 }

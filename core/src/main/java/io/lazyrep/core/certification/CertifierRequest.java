@@ -1,0 +1,25 @@
+package io.lazyrep.core.certification;
+
+import io.lazyrep.core.runtime.Protocol;
+
+/** Messages from a {@link RemoteCertifierClient} to a certifier. */
+public sealed interface CertifierRequest {
+  Protocol<CertifierRequest, CertifierResponse> PROTOCOL =
+      new Protocol<>("certifier", CertifierRequest.class, CertifierResponse.class);
+
+  /**
+   * The first message of a connection, which is then repeated. It renews the client's locks and is
+   * answered with a {@link CertifierResponse.Leadership}.
+   */
+  record Heartbeat(long clientId) implements CertifierRequest {}
+
+  /**
+   * Ignored unless the receiver leads in {@code term}, which keeps a client's commands in order.
+   *
+   * @param requestId increases with each new command of a client
+   */
+  record Submit(long term, long requestId, Command command) implements CertifierRequest {}
+
+  /** The leader answers with its versions, and every other node with its term. */
+  record ReadBarrier(long round, long knownVersion) implements CertifierRequest {}
+}

@@ -1,0 +1,21 @@
+package io.lazyrep.core.certification;
+
+/** Messages from a certifier to a {@link RemoteCertifierClient}. */
+public sealed interface CertifierResponse {
+  /**
+   * Also sent unasked, when the node starts or stops leading.
+   *
+   * @param term the term in which the sender leads, or {@link #NO_TERM}
+   */
+  record Leadership(long term) implements CertifierResponse {
+    public static final long NO_TERM = -1;
+  }
+
+  record Applied(long requestId, CommandResult result) implements CertifierResponse {}
+
+  /** The state of a node that may since have been deposed as the leader of {@code term}. */
+  record LeaderBarrier(long round, long term, Barrier barrier) implements CertifierResponse {}
+
+  /** The sender has neither voted nor acknowledged entries in a term above {@code term}. */
+  record FollowerTerm(long round, long term) implements CertifierResponse {}
+}

@@ -1,0 +1,46 @@
+package io.lazyrep.core.certification;
+
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.List;
+
+/**
+ * A change of the certifier's replicated state. Each one may be applied more than once, because
+ * clients repeat it after a leader change.
+ */
+public sealed interface Command {
+  /** As in {@link CertifierClient#certify}. */
+  record Certify(
+      TransactionId id, Writeset writeset, SessionId session, List<LockName> requiredLocks)
+      implements Command {}
+
+  /** Aborts {@code id} with {@code cause}, unless it has a verdict already. */
+  record Abort(TransactionId id, Verdict.Cause cause) implements Command {}
+
+  /** As in {@link CertifierClient#tryLock}. */
+  record Lock(SessionId session, LockName name, boolean shared) implements Command {}
+
+  /** As in {@link CertifierClient#unlock}. */
+  record Unlock(SessionId session, LockName name, boolean shared) implements Command {}
+
+  /** As in {@link CertifierClient#reserveBlock}. */
+  record ReserveBlock(String name, long count) implements Command {}
+
+  /**
+   * A part of an encoded {@link Certify} that is too large for one log entry. Offset 0 starts the
+   * upload again.
+   */
+  record Fragment(TransactionId id, int offset, int totalBytes, byte[] bytes) implements Command {}
+
+  /** Discards the locks and the incomplete uploads of a silent client. Only leaders issue it. */
+  record RevokeClient(long clientId) implements Command {}
+
+  /** Discards the fragments of an abandoned upload. */
+  record CancelUpload(TransactionId id) implements Command {}
+
+  /**
+   * The first command of each leader. It puts the parameters of the conflict window in the log, so
+   * that nodes with different settings reach the same verdicts.
+   */
+  record BeginTerm(int generationEntries, int generationCount) implements Command {}
+}
