@@ -1,0 +1,81 @@
+package io.lazyrep.engine.postgres;
+
+import io.lazyrep.core.config.ClusterConfig;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The programs of a stock PostgreSQL installation. */
+public record PostgresInstallation(Path binDirectory, int majorVersion) {
+  private static final int MIN_VERSION = 15;
+  private static final int MAX_VERSION = 18;
+  private static final Pattern VERSION_OUTPUT = Pattern.compile("\\(PostgreSQL\\) (\\d+)");
+
+  /** Where the packages of Debian, the PostgreSQL Yum repository and Homebrew install. */
+  private static final List<String> PACKAGE_DIRECTORIES =
+      List.of(
+          "/usr/lib/postgresql/%d/bin", "/usr/pgsql-%d/bin", "/opt/homebrew/opt/postgresql@%d/bin");
+
+  /**
+   * Finds the configured installation, or else the first supported one.
+   *
+   * @throws IllegalStateException with installation instructions if there is none
+   */
+  public static PostgresInstallation locate(ClusterConfig cluster) {
+    String configured = cluster.get(PostgresSettings.BIN_DIRECTORY);
+    List<String> candidates = configured.isEmpty() ? listCandidates() : List.of(configured);
+    for (String candidate : candidates) {
+      Path directory = Path.of(candidate).toAbsolutePath();
+      int version = readMajorVersion(directory);
+      if (version >= MIN_VERSION && version <= MAX_VERSION) {
+        return new PostgresInstallation(directory, version);
+      }
+    }
+    throw new IllegalStateException(
+        String.format(
+            "found no postgres and initdb of PostgreSQL %d to %d %s. Install the server, on Debian"
+                + " or Ubuntu with \"apt-get install postgresql\", or set %s to its bin directory",
+            MIN_VERSION,
+            MAX_VERSION,
+            configured.isEmpty() ? "on PATH or in a package directory" : "in " + configured,
+            PostgresSettings.BIN_DIRECTORY.key()));
+  }
+
+  private static List<String> listCandidates() {
+    String searchPath = System.getenv().getOrDefault("PATH", "");
+    List<String> candidates = new ArrayList<>(List.of(searchPath.split(File.pathSeparator, -1)));
+    candidates.removeIf(String::isEmpty);
+    for (int version = MAX_VERSION; version >= MIN_VERSION; version--) {
+      for (String template : PACKAGE_DIRECTORIES) {
+        candidates.add(template.replace("%d", Integer.toString(version)));
+      }
+    }
+    return candidates;
+  }
+
+  /** Returns 0 if {@code directory} holds no server. */
+  private static int readMajorVersion(Path directory) {
+    Path server = directory.resolve("postgres");
+    if (!Files.isExecutable(server) || !Files.isExecutable(directory.resolve("initdb"))) {
+      return 0;
+    }
+    try (var output =
+        new ProcessBuilder(server.toString(), "--version")
+            .redirectErrorStream(true)
+            .start()
+            .getInputStream()) {
+      Matcher matcher =
+          VERSION_OUTPUT.matcher(new String(output.readAllBytes(), StandardCharsets.UTF_8));
+      return matcher.find() ? Integer.parseInt(matcher.group(1)) : 0;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot run " + server, exception);
+    }
+  }
+}

@@ -1,0 +1,353 @@
+package io.lazyrep.engine.postgres.connection;
+
+import io.lazyrep.engine.postgres.connection.ReplyRouter.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipelined connection to one PostgreSQL backend. It belongs to one event loop, on which its
+ * futures complete. They fail with {@link PostgresException}.
+ *
+ * <p>The messages between two Syncs form a segment. Outside {@code BEGIN} a segment is one
+ * transaction. After an error the backend skips the rest of the segment.
+ *
+ * <p>A parameter of an internal statement is a {@code byte[]} or a {@link ByteBuf} in the binary
+ * format of its type, null, or any other object, which is sent as text. The server infers parameter
+ * types, so statements cast them. Results are in the binary format.
+ */
+public final class BackendConnection {
+  private static final int STATEMENT_CACHE_CAPACITY = 512;
+  private static final int PROTOCOL_VERSION = 3 << 16;
+
+  private final Channel channel;
+  private final ReplyRouter router;
+  private final StatementCache statements = new StatementCache(STATEMENT_CACHE_CAPACITY);
+  private @Nullable ByteBuf output;
+  private int messageStart;
+  private long segment;
+  private boolean isSegmentEmpty = true;
+  private int processId;
+
+  BackendConnection(Channel channel, ReplyRouter router) {
+    this.channel = channel;
+    this.router = router;
+  }
+
+  /** Sends the startup message. The server trusts its socket, so it asks for no password. */
+  CompletableFuture<BackendConnection> startSession(Map<String, String> parameters) {
+    CompletableFuture<BackendConnection> future = new CompletableFuture<>();
+    ByteBuf buffer = getOutput().writeInt(0).writeInt(PROTOCOL_VERSION);
+    parameters.forEach(
+        (name, value) -> {
+          writeString(name);
+          writeString(value);
+        });
+    buffer.writeByte(0).setInt(0, buffer.writerIndex());
+    router.expectReply(
+        Request.SYNC,
+        new ReplyHandler() {
+          @Override
+          public void onMessage(byte type, ByteBuf message) {
+            if (type == 'K') {
+              processId = message.getInt(message.readerIndex() + 5);
+            } else if (type == 'Z') {
+              future.complete(BackendConnection.this);
+            }
+          }
+
+          @Override
+          public void onSkipped(PostgresException cause) {
+            future.completeExceptionally(cause);
+          }
+        });
+    flush();
+    return future;
+  }
+
+  /** Runs a cached statement, ends the segment and flushes. */
+  public CompletableFuture<QueryResult> query(String sql, @Nullable Object... parameters) {
+    ResultCollector collector = new ResultCollector(null, 'Z');
+    writeInternalStatement(sql, collector, parameters);
+    writeSync(collector);
+    flush();
+    return collector.getFuture();
+  }
+
+  /** Adds a cached statement to the segment. Nothing is sent until {@link #sync}. */
+  public CompletableFuture<QueryResult> enqueue(String sql, @Nullable Object... parameters) {
+    ResultCollector collector = new ResultCollector(null, 'C');
+    writeInternalStatement(sql, collector, parameters);
+    return collector.getFuture();
+  }
+
+  /** Like {@link #enqueue}, but passes each row to {@code rowConsumer}, which may throw. */
+  public CompletableFuture<QueryResult> enqueueStreaming(
+      String sql, Consumer<Row> rowConsumer, @Nullable Object... parameters) {
+    ResultCollector collector = new ResultCollector(rowConsumer, 'C');
+    writeInternalStatement(sql, collector, parameters);
+    return collector.getFuture();
+  }
+
+  /** Like {@link #enqueue}, for a statement that runs once. */
+  public CompletableFuture<QueryResult> enqueueUncached(
+      String sql, @Nullable Object... parameters) {
+    ResultCollector collector = new ResultCollector(null, 'C');
+    writeParse("", encodeUtf8(sql), List.of(), collector);
+    writeInternalExecution("", collector, parameters);
+    return collector.getFuture();
+  }
+
+  /** Ends the segment and flushes. The future fails with the first error of the segment. */
+  public CompletableFuture<Void> sync() {
+    ResultCollector collector = new ResultCollector(null, 'Z');
+    // A Close that is skipped tells the collector about an earlier error.
+    writeClose('P', INTERNAL_PORTAL, collector);
+    writeSync(collector);
+    flush();
+    return collector.getFuture().thenApply(result -> null);
+  }
+
+  /** Sends any number of statements as a Query message. The result has their rows as text. */
+  public CompletableFuture<QueryResult> executeScript(String sql) {
+    ResultCollector collector = new ResultCollector(null, 'Z');
+    beginMessage('Q', Request.QUERY, collector);
+    writeString(encodeUtf8(sql));
+    endMessage();
+    flush();
+    return collector.getFuture();
+  }
+
+  /** Like {@link #enqueue}, with the replies passed to {@code handler}. */
+  public void writeInternalStatement(
+      String sql, ReplyHandler handler, @Nullable Object... parameters) {
+    StatementCache.Entry entry = statements.find(sql, segment);
+    String name = entry != null ? entry.name : prepare(sql, encodeUtf8(sql), List.of(), handler);
+    writeInternalExecution(name, handler, parameters);
+  }
+
+  /** Internal statements leave the unnamed portal alone, because a client may still need it. */
+  private static final String INTERNAL_PORTAL = "lazyrep:internal";
+
+  private void writeInternalExecution(
+      String statementName, ReplyHandler handler, @Nullable Object[] parameters) {
+    // The portal remains after a failure inside a savepoint, so it is closed before its use.
+    writeClose('P', INTERNAL_PORTAL, ReplyHandler.IGNORE);
+    ByteBuf buffer = beginMessage('B', Request.BIND, handler);
+    writeString(INTERNAL_PORTAL);
+    writeString(statementName);
+    buffer.writeShort(parameters.length);
+    for (Object parameter : parameters) {
+      buffer.writeShort(parameter instanceof byte[] || parameter instanceof ByteBuf ? 1 : 0);
+    }
+    buffer.writeShort(parameters.length);
+    for (Object parameter : parameters) {
+      if (parameter == null) {
+        buffer.writeInt(-1);
+      } else if (parameter instanceof ByteBuf value) {
+        buffer.writeInt(value.readableBytes());
+        buffer.writeBytes(value, value.readerIndex(), value.readableBytes());
+      } else {
+        byte[] value =
+            parameter instanceof byte[] bytes
+                ? bytes
+                : parameter.toString().getBytes(StandardCharsets.UTF_8);
+        buffer.writeInt(value.length).writeBytes(value);
+      }
+    }
+    buffer.writeShort(1).writeShort(1);
+    endMessage();
+    writeExecute(INTERNAL_PORTAL, 0, handler);
+  }
+
+  /**
+   * Returns the name of the cached statement of {@code key}, after a Parse if there is none. The
+   * handler gets the notices and the error of that Parse, but no ParseComplete.
+   *
+   * @param text one char for each byte
+   */
+  public String prepare(
+      Object key, String text, List<Integer> parameterTypes, ReplyHandler handler) {
+    StatementCache.Entry cached = statements.find(key, segment);
+    if (cached != null) {
+      return cached.name;
+    }
+    StatementCache.Entry entry = statements.add(key, segment);
+    writeParse(
+        entry.name,
+        text,
+        parameterTypes,
+        new ReplyHandler() {
+          @Override
+          public void onMessage(byte type, ByteBuf message) {
+            if (type == '1') {
+              entry.isParsed = true;
+            } else {
+              handler.onMessage(type, message);
+            }
+          }
+
+          @Override
+          public void onError(PostgresException error) {
+            handler.onError(error);
+          }
+        });
+    return entry.name;
+  }
+
+  /** Discards the cached statements, whose parameter and result types a schema change can alter. */
+  public void clearStatementCache() {
+    statements.clear();
+  }
+
+  /** Writes a Parse whose {@code text} has one char for each byte. */
+  public void writeParse(
+      String name, String text, List<Integer> parameterTypes, ReplyHandler handler) {
+    ByteBuf buffer = beginMessage('P', Request.PARSE, handler);
+    writeString(name);
+    writeString(text);
+    buffer.writeShort(parameterTypes.size());
+    parameterTypes.forEach(buffer::writeInt);
+    endMessage();
+  }
+
+  /** Writes a Bind whose {@code arguments} are the rest of the message after the two names. */
+  public void writeBind(
+      String portal, String statementName, byte[] arguments, ReplyHandler handler) {
+    ByteBuf buffer = beginMessage('B', Request.BIND, handler);
+    writeString(portal);
+    writeString(statementName);
+    buffer.writeBytes(arguments);
+    endMessage();
+  }
+
+  /** Describes a statement ({@code kind} 'S') or a portal ('P'). */
+  public void writeDescribe(char kind, String name, ReplyHandler handler) {
+    beginMessage('D', Request.DESCRIBE, handler).writeByte(kind);
+    writeString(name);
+    endMessage();
+  }
+
+  public void writeExecute(String portal, int maxRows, ReplyHandler handler) {
+    ByteBuf buffer = beginMessage('E', Request.EXECUTE, handler);
+    writeString(portal);
+    buffer.writeInt(maxRows);
+    endMessage();
+  }
+
+  /** Closes a statement ({@code kind} 'S') or a portal ('P'), which need not exist. */
+  public void writeClose(char kind, String name, ReplyHandler handler) {
+    beginMessage('C', Request.CLOSE, handler).writeByte(kind);
+    writeString(name);
+    endMessage();
+  }
+
+  public void writeSync(ReplyHandler handler) {
+    beginMessage('S', Request.SYNC, handler);
+    endMessage();
+    segment++;
+    isSegmentEmpty = true;
+  }
+
+  /** Writes a message that has no reply of its own: Flush, CopyData, CopyDone or CopyFail. */
+  public void writeWithoutReply(char type, byte[] body) {
+    getOutput().writeByte(type).writeInt(Integer.BYTES + body.length).writeBytes(body);
+  }
+
+  /** Sends the written messages with one system call. */
+  public void flush() {
+    ByteBuf buffer = output;
+    if (buffer == null) {
+      return;
+    }
+    output = null;
+    if (channel.isActive()) {
+      channel.writeAndFlush(buffer, channel.voidPromise());
+    } else {
+      buffer.release();
+      channel.eventLoop().execute(router::failRequests);
+    }
+  }
+
+  /** Stops or resumes reading. The backend blocks once the socket buffer is full. */
+  public void setReadingPaused(boolean paused) {
+    channel.config().setAutoRead(!paused);
+  }
+
+  public int getProcessId() {
+    return processId;
+  }
+
+  /** The status of the last ReadyForQuery: 'I' (idle), 'T' (in a transaction) or 'E' (failed). */
+  public byte getTransactionStatus() {
+    return router.getTransactionStatus();
+  }
+
+  /** The ParameterStatus values, one char for each byte. A change replaces the map. */
+  public Map<String, String> getReportedParameters() {
+    return router.getParameters();
+  }
+
+  /** Whether every request has been answered. */
+  public boolean isIdle() {
+    return router.isIdle();
+  }
+
+  public boolean isOpen() {
+    return channel.isActive();
+  }
+
+  /** Completes with the cause when the connection has ended, before its requests fail. */
+  public CompletableFuture<PostgresException> getCloseFuture() {
+    return router.getCloseFuture();
+  }
+
+  /** Closes the socket. The backend rolls back when it next reads or writes. */
+  public void close() {
+    if (output != null) {
+      output.release();
+      output = null;
+    }
+    channel.close();
+  }
+
+  private ByteBuf beginMessage(char type, Request request, ReplyHandler handler) {
+    if (isSegmentEmpty) {
+      // At the start of a segment, no error can make the backend skip these messages.
+      isSegmentEmpty = false;
+      statements.drainEvictedNames(name -> writeClose('S', name, ReplyHandler.IGNORE));
+    }
+    router.expectReply(request, handler);
+    ByteBuf buffer = getOutput().writeByte(type);
+    messageStart = buffer.writerIndex();
+    return buffer.writeInt(0);
+  }
+
+  private void endMessage() {
+    ByteBuf buffer = getOutput();
+    buffer.setInt(messageStart, buffer.writerIndex() - messageStart);
+  }
+
+  private void writeString(String text) {
+    ByteBuf buffer = getOutput();
+    buffer.writeCharSequence(text, StandardCharsets.ISO_8859_1);
+    buffer.writeByte(0);
+  }
+
+  private ByteBuf getOutput() {
+    if (output == null) {
+      output = channel.alloc().ioBuffer(1024);
+    }
+    return output;
+  }
+
+  /** Returns the UTF-8 bytes of {@code text}, one char for each byte. */
+  public static String encodeUtf8(String text) {
+    return new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+  }
+}

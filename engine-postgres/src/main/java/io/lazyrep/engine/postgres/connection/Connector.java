@@ -1,0 +1,107 @@
+package io.lazyrep.engine.postgres.connection;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioDomainSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens connections to one run of a server, and closes all of them when that run ends. */
+public final class Connector {
+  /** The superuser that initdb creates. Only the agent connects as this role. */
+  public static final String SUPERUSER = "lazyrep_agent";
+
+  private final Bootstrap bootstrap;
+  private final SocketAddress address;
+  private final String database;
+  private final Set<Channel> channels = new HashSet<>();
+  private boolean isClosed;
+
+  /** Connections belong to {@code eventLoop}, on which every method must be called. */
+  public Connector(
+      EventLoop eventLoop, Class<? extends Channel> channelType, Path socket, String database) {
+    this.bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(channelType)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10));
+    this.address =
+        channelType == NioDomainSocketChannel.class
+            ? UnixDomainSocketAddress.of(socket)
+            : new DomainSocketAddress(socket.toString());
+    this.database = database;
+  }
+
+  /** Connects to the replicated database as {@link #SUPERUSER}. */
+  public CompletableFuture<BackendConnection> connectAsSuperuser(Map<String, String> settings) {
+    Map<String, String> parameters = new HashMap<>();
+    // Settings that the database's owner has stored for it must not affect the agent.
+    parameters.put("client_encoding", "UTF8");
+    parameters.put("search_path", "pg_catalog,pg_temp");
+    parameters.put("standard_conforming_strings", "on");
+    parameters.put("role", "none");
+    parameters.put("default_transaction_isolation", "repeatable read");
+    parameters.put("statement_timeout", "0");
+    parameters.put("lock_timeout", "0");
+    parameters.put("idle_session_timeout", "0");
+    parameters.put("idle_in_transaction_session_timeout", "0");
+    parameters.putAll(settings);
+    return connect(SUPERUSER, parameters);
+  }
+
+  /**
+   * Connects as {@code user}. The {@code settings} are startup parameters, and the key {@code
+   * database} selects another database than the replicated one.
+   */
+  public CompletableFuture<BackendConnection> connect(String user, Map<String, String> settings) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(
+          PostgresException.ofConnectionFailure("PostgreSQL has stopped"));
+    }
+    Map<String, String> parameters = new LinkedHashMap<>();
+    parameters.put("user", BackendConnection.encodeUtf8(user));
+    parameters.put("database", BackendConnection.encodeUtf8(database));
+    // The server's default is read-only, which stops a direct write by an operator.
+    parameters.put("default_transaction_read_only", "off");
+    parameters.putAll(settings);
+
+    ReplyRouter router = new ReplyRouter();
+    ChannelFuture connected = bootstrap.clone().handler(router).connect(address);
+    Channel channel = connected.channel();
+    channels.add(channel);
+    channel.closeFuture().addListener(closed -> channels.remove(channel));
+    CompletableFuture<BackendConnection> future = new CompletableFuture<>();
+    connected.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            future.complete(new BackendConnection(channel, router));
+          } else {
+            future.completeExceptionally(
+                PostgresException.ofConnectionFailure(
+                    "cannot connect to " + address + ": " + result.cause().getMessage()));
+          }
+        });
+    return future.thenCompose(connection -> connection.startSession(parameters));
+  }
+
+  /** Closes every connection, and refuses new ones. */
+  public void close() {
+    isClosed = true;
+    List.copyOf(channels).forEach(Channel::close);
+  }
+}

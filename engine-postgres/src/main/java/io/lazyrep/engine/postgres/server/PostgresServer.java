@@ -1,0 +1,226 @@
+package io.lazyrep.engine.postgres.server;
+
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.connection.Connector;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One PostgreSQL server whose data lives in a directory of the agent. Its methods block.
+ *
+ * <p>The server has no TCP listener. Its socket is in a private temporary directory, because the
+ * path of a socket is limited to about 100 bytes; line 5 of {@code postmaster.pid} names it.
+ */
+public final class PostgresServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresServer.class);
+  private static final String DATA = "data";
+  private static final String INCOMPLETE_DATA = "data.incomplete";
+  private static final int STATUS_LINE_INDEX = 7;
+  private static final long POLL_INTERVAL_MILLIS = 10;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  /**
+   * Starts a watcher that signals the postmaster when the agent names a signal or exits, so that
+   * the server never outlives even a killed agent. The shell then becomes the postmaster.
+   */
+  private static final String WATCHER_SCRIPT =
+      """
+      exec 8<&0
+      ( (trap '' HUP INT TERM; read -r signal <&8; kill -"${signal:-QUIT}" $$; kill -CONT $$
+         rm -rf "$SOCKET_DIRECTORY") >/dev/null 2>&1 & )
+      exec 8<&-""";
+
+  private final ClusterConfig cluster;
+  private final Path directory;
+
+  /** Appears in the command line of every process of this server, and of no other. */
+  private final String clusterName;
+
+  private volatile @Nullable Process postmaster;
+  private volatile String lastLogLine = "";
+
+  public PostgresServer(ClusterConfig cluster, Path directory) {
+    this.cluster = cluster;
+    this.directory = directory.toAbsolutePath().normalize();
+    String identity = cluster.clusterId() + this.directory;
+    this.clusterName =
+        "lazyrep-" + java.util.UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Ends any earlier run, initializes the data directory if there is none, and waits until the
+   * server accepts connections. Returns the path of its socket.
+   */
+  public Path start() throws IOException, InterruptedException {
+    PostgresInstallation installation = PostgresInstallation.locate(cluster);
+    stop("QUIT");
+    Files.createDirectories(directory);
+    ServerAccount account = ServerAccount.select(directory);
+    account.grantOwnership(directory);
+    Path data = directory.resolve(DATA);
+    if (!Files.exists(data.resolve("PG_VERSION"))) {
+      initialize(installation, account);
+    }
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
+    // No process of this server runs, and another process may have the recorded id by now.
+    Files.deleteIfExists(data.resolve("postmaster.pid"));
+
+    Path socketDirectory = Files.createTempDirectory(Path.of("/tmp"), "lazyrep-socket-");
+    account.grantOwnership(socketDirectory);
+    Map<String, String> parameters = ServerConfiguration.createParameters(cluster);
+    parameters.put("unix_socket_directories", socketDirectory.toString());
+    List<String> command = new ArrayList<>();
+    command.add(installation.binDirectory().resolve("postgres").toString());
+    command.addAll(List.of("-c", "cluster_name=" + clusterName, "-D", account.resolvePath(DATA)));
+    parameters.forEach((name, value) -> command.addAll(List.of("-c", name + "=" + value)));
+    ProcessBuilder builder = account.createProcess(WATCHER_SCRIPT, command);
+    builder.environment().put("SOCKET_DIRECTORY", socketDirectory.toString());
+    Process process = builder.start();
+    postmaster = process;
+    Thread logThread = new Thread(() -> forwardLog(process), "postgres-log");
+    logThread.setDaemon(true);
+    logThread.start();
+
+    while (!isReady(data)) {
+      if (process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        logThread.join(TimeUnit.SECONDS.toMillis(1));
+        throw new IOException(
+            "PostgreSQL exited with code " + process.exitValue() + ": " + lastLogLine);
+      }
+    }
+    return socketDirectory.resolve(".s.PGSQL.5432");
+  }
+
+  /** The id of the running postmaster, or null. May be called from any thread. */
+  public @Nullable Long getProcessId() {
+    Process process = postmaster;
+    return process != null && process.isAlive() ? process.pid() : null;
+  }
+
+  /** Shuts the server down with a checkpoint, or without one if that takes too long. */
+  @Override
+  public void close() {
+    try {
+      stop("INT");
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The data directory appears by a rename, so an interrupted initdb leaves none. */
+  private void initialize(PostgresInstallation installation, ServerAccount account)
+      throws IOException, InterruptedException {
+    String name = INCOMPLETE_DATA + "." + ProcessHandle.current().pid();
+    try (Stream<Path> children = Files.list(directory)) {
+      for (Path child : children.toList()) {
+        if (child.getFileName().toString().startsWith(DATA)) {
+          deleteTree(child);
+        }
+      }
+    }
+    List<String> command =
+        List.of(
+            installation.binDirectory().resolve("initdb").toString(),
+            "--pgdata=" + account.resolvePath(name),
+            "--username=" + Connector.SUPERUSER,
+            "--auth-local=trust",
+            "--auth-host=reject",
+            "--encoding=UTF8",
+            "--locale=C",
+            "--lc-ctype=C.UTF-8",
+            "--data-checksums",
+            "--no-instructions");
+    ProcessBuilder builder = account.createProcess("", command);
+    builder.environment().put("TZ", "UTC");
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.waitFor() != 0) {
+      throw new IOException("initdb exited with code " + process.exitValue() + ": " + output);
+    }
+    Files.move(directory.resolve(name), directory.resolve(DATA));
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(path);
+      }
+    }
+  }
+
+  private static boolean isReady(Path data) throws IOException {
+    try {
+      List<String> lines = Files.readAllLines(data.resolve("postmaster.pid"));
+      return lines.size() > STATUS_LINE_INDEX && lines.get(STATUS_LINE_INDEX).startsWith("ready");
+    } catch (NoSuchFileException exception) {
+      return false;
+    }
+  }
+
+  private void forwardLog(Process process) {
+    try (BufferedReader reader = process.inputReader(StandardCharsets.UTF_8)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        LOGGER.info("{}", line);
+        if (line.contains("FATAL") || line.contains("PANIC") || lastLogLine.isEmpty()) {
+          lastLogLine = line;
+        }
+      }
+    } catch (IOException exception) {
+      LOGGER.debug("the log of PostgreSQL ended", exception);
+    }
+  }
+
+  /** Sends {@code signal} to the postmaster, and then kills the processes that remain. */
+  private void stop(String signal) throws InterruptedException {
+    Process process = postmaster;
+    if (process != null && process.isAlive()) {
+      try (OutputStream watcher = process.getOutputStream()) {
+        watcher.write((signal + "\n").getBytes(StandardCharsets.US_ASCII));
+      } catch (IOException exception) {
+        LOGGER.debug("the watcher of PostgreSQL has exited", exception);
+      }
+      process.waitFor(signal.equals("INT") ? SHUTDOWN_TIMEOUT_SECONDS : 1, TimeUnit.SECONDS);
+    }
+    // Paused or busy backends outlive their postmaster, and keep a new one from starting.
+    for (var remaining = findProcesses(); !remaining.isEmpty(); remaining = findProcesses()) {
+      remaining.forEach(ProcessHandle::destroyForcibly);
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    postmaster = null;
+  }
+
+  /** Finds the processes of this server by their title, whichever agent started them. */
+  private List<ProcessHandle> findProcesses() {
+    return ProcessHandle.allProcesses()
+        .filter(process -> readCommandLine(process).contains(clusterName))
+        .filter(process -> !readCommandLine(process).startsWith("/bin/sh"))
+        .toList();
+  }
+
+  /** {@code ProcessHandle.Info} omits the first argument, which holds the title of a backend. */
+  private static String readCommandLine(ProcessHandle process) {
+    try {
+      return Files.readString(
+          Path.of("/proc", Long.toString(process.pid()), "cmdline"), StandardCharsets.ISO_8859_1);
+    } catch (IOException exception) {
+      // The process has exited.
+      return "";
+    }
+  }
+}
