@@ -1,0 +1,267 @@
+package io.lazyrep.replica;
+
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the writeset stream in order and in batches, during one run of the engine. After a
+ * failure it is stopped and replaced.
+ */
+final class Applier implements CertifierClient.StreamListener {
+  /** A batch is one local transaction, and readers wait for all of it. */
+  static final int MAX_BATCH_WRITESETS = 2000;
+
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** The stream is paused above this many queued bytes. */
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private static final int WRITESET_OVERHEAD_BYTES = 200;
+
+  /** The applier's events, for the agent. */
+  interface Listener {
+    /** A schema change is about to become visible. */
+    void onSchemaChange(long version);
+
+    void onApplied(long version, int writesetCount);
+
+    void onCommittedVersion(long version);
+
+    void onFailure(Throwable cause);
+  }
+
+  private record SnapshotRequest(long version, CompletableFuture<EngineSnapshot> result) {}
+
+  private final Scheduler scheduler;
+  private final Engine engine;
+  private final AppliedVersion appliedVersion;
+  private final Collection<String> heldTables;
+  private final long intervalNanos;
+  private final Listener listener;
+  private final Deque<CommittedWriteset> queue = new ArrayDeque<>();
+  private final PriorityQueue<SnapshotRequest> snapshotRequests =
+      new PriorityQueue<>(Comparator.comparingLong(SnapshotRequest::version));
+  private CertifierClient.@Nullable Subscription subscription;
+  private @Nullable Cancellable intervalTimer;
+  private long queuedBytes;
+  private long receivedVersion;
+  private long startedVersion;
+  private long nextBatchNanoTime;
+  private boolean isStreamPaused;
+  private boolean isEngineBusy;
+  private boolean isStopped;
+
+  /** Apply stops before a writeset that changes one of {@code heldTables}, which is a live view. */
+  Applier(
+      Scheduler scheduler,
+      Engine engine,
+      AppliedVersion appliedVersion,
+      Collection<String> heldTables,
+      Duration interval,
+      Listener listener) {
+    this.scheduler = scheduler;
+    this.engine = engine;
+    this.appliedVersion = appliedVersion;
+    this.heldTables = heldTables;
+    this.intervalNanos = interval.toNanos();
+    this.listener = listener;
+    this.nextBatchNanoTime = scheduler.getNanoTime();
+  }
+
+  void start(CertifierClient certifier, LogPosition position) {
+    receivedVersion = position.version();
+    startedVersion = position.version();
+    subscription = certifier.subscribe(position, this);
+  }
+
+  void stop() {
+    isStopped = true;
+    if (subscription != null) {
+      subscription.cancel();
+    }
+    snapshotRequests.forEach(
+        request ->
+            request
+                .result()
+                .completeExceptionally(new IllegalStateException("the engine stopped")));
+  }
+
+  /** Opens a snapshot at exactly {@code version}. Cancelling the result withdraws the request. */
+  CompletableFuture<EngineSnapshot> openSnapshotAt(long version) {
+    if (version < startedVersion) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              "version " + version + " is older than the applied version " + startedVersion));
+    }
+    snapshotRequests.removeIf(request -> request.result().isDone());
+    SnapshotRequest request = new SnapshotRequest(version, new CompletableFuture<>());
+    snapshotRequests.add(request);
+    advance();
+    return request.result();
+  }
+
+  @Override
+  public void onWritesets(List<CommittedWriteset> writesets) {
+    for (CommittedWriteset writeset : writesets) {
+      if (writeset.version() != ++receivedVersion) {
+        throw new IllegalStateException(
+            "expectedVersion=" + receivedVersion + ", actualVersion=" + writeset.version());
+      }
+      queue.add(writeset);
+      queuedBytes += getSize(writeset);
+    }
+    listener.onCommittedVersion(receivedVersion);
+    advance();
+  }
+
+  @Override
+  public void onCommittedVersion(long version) {
+    listener.onCommittedVersion(version);
+  }
+
+  @Override
+  public void onUnavailable(String reason) {
+    listener.onFailure(new IllegalStateException(reason));
+  }
+
+  /** Starts the next snapshot or batch if the engine is free and one is due. */
+  void advance() {
+    if (isStopped) {
+      return;
+    }
+    if (!isEngineBusy) {
+      snapshotRequests.removeIf(request -> request.result().isDone());
+      if (getNextSnapshotVersion() == startedVersion) {
+        openSnapshot(snapshotRequests.remove().result());
+      } else if (!queue.isEmpty()) {
+        applyWhenDue();
+      }
+    }
+    if (subscription != null && isStreamPaused != queuedBytes > MAX_QUEUED_BYTES) {
+      isStreamPaused = !isStreamPaused;
+      subscription.setPaused(isStreamPaused);
+    }
+  }
+
+  private void applyWhenDue() {
+    long delayNanos = nextBatchNanoTime - scheduler.getNanoTime();
+    if (delayNanos <= 0
+        || queue.size() >= MAX_BATCH_WRITESETS
+        || queuedBytes >= MAX_BATCH_BYTES
+        || appliedVersion.hasWaiterUpTo(receivedVersion)) {
+      List<CommittedWriteset> batch = takeBatch();
+      if (!batch.isEmpty()) {
+        apply(batch);
+      }
+    } else if (intervalTimer == null) {
+      intervalTimer =
+          scheduler.schedule(
+              Duration.ofNanos(delayNanos),
+              () -> {
+                intervalTimer = null;
+                advance();
+              });
+    }
+  }
+
+  private List<CommittedWriteset> takeBatch() {
+    List<CommittedWriteset> batch = new ArrayList<>();
+    long lastVersion = Math.min(getNextSnapshotVersion(), startedVersion + MAX_BATCH_WRITESETS);
+    long batchBytes = 0;
+    while (!queue.isEmpty() && batchBytes < MAX_BATCH_BYTES) {
+      CommittedWriteset next = queue.element();
+      if (next.version() > lastVersion
+          || isHeld(next)
+          || (next.changesSchema() && !batch.isEmpty())) {
+        break;
+      }
+      batch.add(queue.remove());
+      batchBytes += getSize(next);
+      if (next.changesSchema()) {
+        break;
+      }
+    }
+    queuedBytes -= batchBytes;
+    return batch;
+  }
+
+  private void apply(List<CommittedWriteset> batch) {
+    CommittedWriteset last = batch.get(batch.size() - 1);
+    isEngineBusy = true;
+    startedVersion = last.version();
+    nextBatchNanoTime = scheduler.getNanoTime() + intervalNanos;
+    if (intervalTimer != null) {
+      intervalTimer.cancel();
+      intervalTimer = null;
+    }
+    if (last.changesSchema()) {
+      listener.onSchemaChange(last.version());
+    }
+    Futures.continueOn(
+        scheduler,
+        engine.apply(batch),
+        () -> {
+          if (!isStopped) {
+            listener.onApplied(last.version(), batch.size());
+            isEngineBusy = false;
+            advance();
+          }
+        },
+        this::fail);
+  }
+
+  private void openSnapshot(CompletableFuture<EngineSnapshot> result) {
+    isEngineBusy = true;
+    CompletableFuture<EngineSnapshot> opened = engine.openSnapshot();
+    Futures.continueOn(
+        scheduler,
+        opened,
+        () -> {
+          // The requester may have given up, and a snapshot is released only by using it.
+          if (!result.complete(opened.join())) {
+            opened.join().computeChecksums();
+          }
+          isEngineBusy = false;
+          advance();
+        },
+        cause -> {
+          result.completeExceptionally(cause);
+          isEngineBusy = false;
+          advance();
+        });
+  }
+
+  private void fail(Throwable cause) {
+    if (!isStopped) {
+      listener.onFailure(cause);
+    }
+  }
+
+  private long getNextSnapshotVersion() {
+    return snapshotRequests.isEmpty() ? Long.MAX_VALUE : snapshotRequests.element().version();
+  }
+
+  private boolean isHeld(CommittedWriteset writeset) {
+    return !heldTables.isEmpty() && !Collections.disjoint(heldTables, writeset.tables());
+  }
+
+  private static long getSize(CommittedWriteset writeset) {
+    return (long) WRITESET_OVERHEAD_BYTES + writeset.changes().length;
+  }
+}

@@ -1,0 +1,70 @@
+package io.lazyrep.replica;
+
+import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.transport.NettyReactor;
+import io.lazyrep.transport.NodeContext;
+import io.lazyrep.transport.RunningNode;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A replica node: an agent and its engine on one event loop. */
+public final class Replica implements RunningNode {
+  private final NettyReactor reactor;
+  private final CertifierClient certifier;
+  private final Engine engine;
+  private final ReplicaAgent agent;
+
+  private Replica(
+      NodeContext context, NettyReactor reactor, Function<EngineContext, Engine> engineFactory) {
+    this.reactor = reactor;
+    certifier = new RemoteCertifierClient(reactor, context.cluster());
+    Path directory = context.node().dataDirectory().resolve("engine");
+    engine =
+        engineFactory.apply(
+            new EngineContext(
+                context.cluster(),
+                context.node(),
+                directory,
+                reactor,
+                certifier,
+                context.metrics(),
+                this::onEngineFailure));
+    agent = new ReplicaAgent(reactor, certifier, engine, context.cluster(), context.metrics());
+    agent.start();
+  }
+
+  /** Returns at once, while the engine starts. {@code engineFactory} runs on the event loop. */
+  public static RunningNode start(
+      NodeContext context, Function<EngineContext, Engine> engineFactory) {
+    NettyReactor reactor = context.transport().createReactor("agent");
+    return CompletableFuture.supplyAsync(
+            () -> new Replica(context, reactor, engineFactory), reactor)
+        .join();
+  }
+
+  private void onEngineFailure(Throwable cause) {
+    agent.onEngineFailure(cause);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return agent.getStatus();
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture.runAsync(
+            () -> {
+              agent.stop();
+              certifier.close();
+            },
+            reactor)
+        .join();
+    engine.close();
+  }
+}

@@ -1,0 +1,258 @@
+package io.lazyrep.replica;
+
+import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.admin.ReplicaAdminRequest;
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of a replica, on one reactor: start the engine, catch up, serve, and after any
+ * failure start again from the position that the engine reports.
+ */
+public final class ReplicaAgent {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaAgent.class);
+  private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
+
+  /** A recovering replica serves once it has applied what was committed this long ago. */
+  private static final Duration CATCH_UP_LAG = Duration.ofMillis(250);
+
+  private final Reactor reactor;
+  private final CertifierClient certifier;
+  private final Engine engine;
+  private final Duration applyInterval;
+  private final DistributionSummary batchSizes;
+  private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
+  private final Set<DispatcherConnection> dispatchers = new LinkedHashSet<>();
+  private final List<String> heldTables = new ArrayList<>();
+  private @Nullable Applier applier;
+  private Cancellable catchUp = () -> {};
+  private Duration restartDelay = MIN_RESTART_DELAY;
+  private long schemaVersion;
+  private boolean isStopped;
+  private volatile long committedVersion;
+  private volatile boolean isServing;
+  private volatile String lastFailure = "";
+
+  public ReplicaAgent(
+      Reactor reactor,
+      CertifierClient certifier,
+      Engine engine,
+      ClusterConfig cluster,
+      MeterRegistry metrics) {
+    this.reactor = reactor;
+    this.certifier = certifier;
+    this.engine = engine;
+    applyInterval = cluster.get(ReplicaSettings.APPLY_INTERVAL);
+    batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
+    Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
+    Gauge.builder(
+            "lazyrep.replica.lag_versions",
+            () -> Math.max(0, committedVersion - appliedVersion.get()))
+        .register(metrics);
+  }
+
+  /** Must be called on the reactor. */
+  public void start() {
+    reactor.serve(ReplicaRequest.PROTOCOL, () -> new DispatcherConnection(this));
+    reactor.serve(ReplicaAdminRequest.PROTOCOL, () -> new AdminConnection(this));
+    reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::sendHeartbeats);
+    startEngine();
+  }
+
+  /** Stops serving and applying. The caller then closes the engine. */
+  public void stop() {
+    isStopped = true;
+    leaveService();
+  }
+
+  /** May be called from any thread. */
+  public NodeStatus getStatus() {
+    boolean isUp = isServing;
+    long applied = appliedVersion.get();
+    String progress = "applied version " + applied + " of " + Math.max(applied, committedVersion);
+    String detail = isUp ? "" : lastFailure.isEmpty() ? progress : progress + "; " + lastFailure;
+    return new NodeStatus(isUp, detail, false, applied, engine.getProcessId());
+  }
+
+  /** Takes the replica out of service and restarts the engine, unless it is already restarting. */
+  public void onEngineFailure(Throwable cause) {
+    if (applier != null) {
+      leaveService();
+      scheduleRestart(cause);
+    }
+  }
+
+  private void startEngine() {
+    if (!isStopped) {
+      CompletableFuture<LogPosition> started = engine.start();
+      Futures.continueOn(
+          reactor, started, () -> startApplier(started.join()), this::scheduleRestart);
+    }
+  }
+
+  private void scheduleRestart(Throwable cause) {
+    if (isStopped) {
+      return;
+    }
+    LOG.error("out of service; restarting the engine in {} ms", restartDelay.toMillis(), cause);
+    lastFailure = String.valueOf(cause.getMessage());
+    reactor.schedule(restartDelay, this::startEngine);
+    restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
+  }
+
+  private void startApplier(LogPosition position) {
+    if (isStopped) {
+      return;
+    }
+    LOG.info("the engine holds version {}", position.version());
+    appliedVersion.set(position.version());
+    applier =
+        new Applier(
+            reactor, engine, appliedVersion, heldTables, applyInterval, new ApplierEvents());
+    applier.start(certifier, position);
+    awaitCatchUp();
+  }
+
+  /** Chases the committed version until one round takes less than {@link #CATCH_UP_LAG}. */
+  private void awaitCatchUp() {
+    catchUp =
+        certifier.requestBarrier(
+            committedVersion,
+            barrier -> {
+              long deadline = reactor.getNanoTime() + CATCH_UP_LAG.toNanos();
+              committedVersion = Math.max(committedVersion, barrier.committedVersion());
+              Runnable finishRound =
+                  () -> {
+                    if (reactor.getNanoTime() - deadline > 0) {
+                      awaitCatchUp();
+                    } else {
+                      enterService();
+                    }
+                  };
+              catchUp = appliedVersion.runAt(barrier.committedVersion(), finishRound);
+            });
+  }
+
+  private void enterService() {
+    LOG.info("serving at version {}", appliedVersion.get());
+    isServing = true;
+    lastFailure = "";
+    restartDelay = MIN_RESTART_DELAY;
+    sendHeartbeats();
+  }
+
+  private void leaveService() {
+    isServing = false;
+    catchUp.cancel();
+    if (applier != null) {
+      applier.stop();
+      applier = null;
+    }
+    sendHeartbeats();
+    dispatchers.forEach(DispatcherConnection::failAll);
+  }
+
+  private void sendHeartbeats() {
+    int queueLength = 0;
+    for (DispatcherConnection dispatcher : dispatchers) {
+      queueLength += dispatcher.getQueueLength();
+    }
+    ReplicaResponse.Heartbeat heartbeat =
+        new ReplicaResponse.Heartbeat(isServing, appliedVersion.get(), queueLength);
+    dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
+  }
+
+  private void advanceApply() {
+    if (applier != null) {
+      applier.advance();
+    }
+  }
+
+  void addDispatcher(DispatcherConnection dispatcher) {
+    dispatchers.add(dispatcher);
+    sendHeartbeats();
+  }
+
+  void removeDispatcher(DispatcherConnection dispatcher) {
+    dispatchers.remove(dispatcher);
+  }
+
+  Cancellable holdApply(String table) {
+    heldTables.add(table);
+    return () -> {
+      heldTables.remove(table);
+      advanceApply();
+    };
+  }
+
+  CompletableFuture<EngineSnapshot> openSnapshotAt(long version) {
+    return applier == null
+        ? CompletableFuture.failedFuture(new IllegalStateException("the engine is not running"))
+        : applier.openSnapshotAt(version);
+  }
+
+  Scheduler getScheduler() {
+    return reactor;
+  }
+
+  Engine getEngine() {
+    return engine;
+  }
+
+  AppliedVersion getAppliedVersion() {
+    return appliedVersion;
+  }
+
+  long getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  boolean isServing() {
+    return isServing;
+  }
+
+  private final class ApplierEvents implements Applier.Listener {
+    @Override
+    public void onSchemaChange(long version) {
+      schemaVersion = Math.max(schemaVersion, version);
+    }
+
+    @Override
+    public void onApplied(long version, int writesetCount) {
+      batchSizes.record(writesetCount);
+      appliedVersion.set(version);
+    }
+
+    @Override
+    public void onCommittedVersion(long version) {
+      committedVersion = Math.max(committedVersion, version);
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      onEngineFailure(cause);
+    }
+  }
+}

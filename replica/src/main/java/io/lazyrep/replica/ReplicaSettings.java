@@ -1,0 +1,18 @@
+package io.lazyrep.replica;
+
+import io.lazyrep.core.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of the replica agent. */
+public final class ReplicaSettings {
+  static final Setting<Duration> APPLY_INTERVAL =
+      Setting.ofMillis(
+          "replica.apply_interval_ms",
+          2,
+          "The least time between two apply batches while no transaction waits for them.");
+
+  public static final List<Setting<?>> ALL = List.of(APPLY_INTERVAL);
+
+  private ReplicaSettings() {}
+}
