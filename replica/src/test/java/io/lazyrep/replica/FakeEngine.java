@@ -1,0 +1,103 @@
+package io.lazyrep.replica;
+
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** An engine that stores only its position. Each transaction reports the version that it saw. */
+final class FakeEngine implements Engine {
+  final List<Integer> batchSizes = new ArrayList<>();
+  LogPosition position = LogPosition.START;
+  boolean failsApply;
+  private final Scheduler scheduler;
+
+  FakeEngine(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> start() {
+    return CompletableFuture.completedFuture(position);
+  }
+
+  @Override
+  public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
+    return new EngineTransaction() {
+      @Override
+      public void run(List<Operation> operations, boolean finish) {
+        listener.onComplete(
+            new byte[0],
+            Completion.of(new Outcome.Finished(null, null, false, false), position.version()));
+      }
+
+      @Override
+      public void resolve(long version) {}
+
+      @Override
+      public void cancel() {}
+
+      @Override
+      public void abort() {}
+
+      @Override
+      public void setOutputPaused(boolean paused) {}
+    };
+  }
+
+  @Override
+  public void closeSession(SessionId session) {}
+
+  @Override
+  public CompletableFuture<Analysis> analyze(SessionState state, Statement statement) {
+    return CompletableFuture.completedFuture(Analysis.UNKNOWN);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    return CompletableFuture.runAsync(
+        () -> {
+          if (failsApply) {
+            throw new IllegalStateException("a row is missing");
+          }
+          batchSizes.add(batch.size());
+          position = batch.get(batch.size() - 1).getPosition();
+        },
+        scheduler);
+  }
+
+  @Override
+  public CompletableFuture<EngineSnapshot> openSnapshot() {
+    Map<String, String> checksums = Map.of("version", Long.toString(position.version()));
+    return CompletableFuture.completedFuture(() -> CompletableFuture.completedFuture(checksums));
+  }
+
+  @Override
+  public Long getProcessId() {
+    return null;
+  }
+
+  @Override
+  public void close() {}
+}

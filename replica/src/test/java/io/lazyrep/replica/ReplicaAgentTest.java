@@ -1,0 +1,152 @@
+package io.lazyrep.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.admin.ReplicaAdminRequest;
+import io.lazyrep.core.admin.ReplicaAdminResponse;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.writeset.LogPosition;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReplicaAgentTest {
+  private static final SessionState STATE = new SessionState("user", Map.of(), Map.of(), Map.of());
+
+  private final SimulatedNetwork network = new SimulatedNetwork(1);
+  private final Reactor reactor = network.startNode("replica-1");
+  private final Reactor client = network.startNode("client");
+  private final FakeEngine engine = new FakeEngine(reactor);
+  private final FakeCertifier certifier = new FakeCertifier(reactor);
+  private final Map<Long, Completion> completions = new HashMap<>();
+  private final List<ReplicaAdminResponse> adminResponses = new ArrayList<>();
+  private ReplicaAgent agent;
+  private Link<ReplicaRequest> link;
+  private Link<ReplicaAdminRequest> adminLink;
+
+  @BeforeEach
+  void startAgent() {
+    ClusterConfig cluster =
+        new ClusterConfig(
+            "cluster", "secret", EngineKind.EMBEDDED, "db", "user", "", List.of(), Map.of());
+    agent = new ReplicaAgent(reactor, certifier, engine, cluster, new SimpleMeterRegistry());
+    agent.start();
+    client.connect(
+        ReplicaRequest.PROTOCOL,
+        "replica-1",
+        (source, message) -> {
+          link = source;
+          if (message instanceof ReplicaResponse.Done done) {
+            completions.put(done.attemptId(), done.completion());
+          }
+        });
+    client.connect(
+        ReplicaAdminRequest.PROTOCOL,
+        "replica-1",
+        new LinkHandler<>() {
+          @Override
+          public void onOpen(Link<ReplicaAdminRequest> opened) {
+            adminLink = opened;
+          }
+
+          @Override
+          public void onMessage(Link<ReplicaAdminRequest> source, ReplicaAdminResponse message) {
+            adminResponses.add(message);
+          }
+        });
+    settle();
+  }
+
+  @Test
+  void holdsAnAttemptBackOnlyUntilItsOwnVersion() {
+    adminLink.send(new ReplicaAdminRequest.HoldApply("seats"));
+    settle();
+    certifier.commit("events", false);
+    certifier.commit("seats", false);
+    startAttempt(1, 1);
+    startAttempt(2, 2);
+    settle();
+    assertThat(completions).containsOnlyKeys(1L);
+    adminLink.close();
+    settle();
+    assertThat(completions.get(2L).snapshotVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void appliesASchemaChangeAloneAndBatchesTheRest() {
+    List.of(false, false, true, false, false)
+        .forEach(changesSchema -> certifier.commit("seats", changesSchema));
+    settle();
+    assertThat(engine.batchSizes).containsExactly(2, 1, 2);
+  }
+
+  @Test
+  void opensASnapshotInTheMiddleOfABatch() {
+    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(3, 10_000));
+    settle();
+    IntStream.range(0, 5).forEach(index -> certifier.commit("seats", false));
+    settle();
+    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(4, 10_000));
+    settle();
+    assertThat(adminResponses.get(0))
+        .isEqualTo(new ReplicaAdminResponse.Checksums(3, Map.of("version", "3")));
+    assertThat(adminResponses.get(1)).isInstanceOf(ReplicaAdminResponse.Refused.class);
+  }
+
+  @Test
+  void servesNothingOldAfterTheEngineRestartsAtAnOlderVersion() {
+    IntStream.range(0, 3).forEach(index -> certifier.commit("seats", false));
+    startAttempt(1, 4);
+    settle();
+    engine.position = new LogPosition(1, 0);
+    agent.onEngineFailure(new IllegalStateException("killed"));
+    startAttempt(2, 3);
+    settle();
+    startAttempt(3, 3);
+    settle();
+    assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
+        .isEqualTo("40001");
+    assertThat(((Outcome.Aborted) completions.get(2L).outcome()).error().sqlState())
+        .isEqualTo("57P03");
+    assertThat(completions.get(3L).snapshotVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void staysOutOfServiceWhileAWritesetCannotBeApplied() {
+    engine.failsApply = true;
+    certifier.commit("seats", false);
+    settle();
+    assertThat(agent.getStatus().isUp()).isFalse();
+    assertThat(agent.getStatus().detail()).contains("row is missing");
+    assertThat(agent.getStatus().appliedVersion()).isZero();
+  }
+
+  private void startAttempt(long attemptId, long requiredVersion) {
+    TransactionStart start =
+        new TransactionStart(
+            new SessionId(1, attemptId), STATE, requiredVersion, false, false, false);
+    link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), true));
+  }
+
+  private void settle() {
+    network.runFor(Duration.ofSeconds(1));
+  }
+}
