@@ -1,0 +1,159 @@
+package io.lazyrep.bench.workload;
+
+import io.lazyrep.bench.BenchListener;
+import io.lazyrep.bench.client.FailureKind;
+import io.lazyrep.bench.client.Parallel;
+import io.lazyrep.bench.client.Session;
+import io.lazyrep.bench.client.SessionPool;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** Creates and fills the on-sale tables. */
+public final class DataLoader {
+  /** In the order of dropping: a table precedes those that it references. */
+  private static final List<String> TABLES =
+      List.of("payments", "orders", "seats", "fans", "events", "venues");
+
+  /** Its presence says that the tables are the benchmark's, and its row that they are complete. */
+  private static final String MARKER_TABLE = "bench_load";
+
+  private static final int PROGRESS_BATCH_COUNT = 250;
+
+  private DataLoader() {}
+
+  /** Replaces the data of an earlier load. Refuses to drop rows that it did not create. */
+  public static void load(
+      SessionPool pool, Session session, int scale, int connectionCount, BenchListener listener)
+      throws SQLException, IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    listener.onProgress("loading scale " + scale);
+    createTables(session);
+    List<Session> sessions = Stream.generate(pool::createSession).limit(connectionCount).toList();
+    for (TableRows rows : describeRows(scale)) {
+      var nextBatch = new AtomicLong();
+      Parallel.runThreads(
+          connectionCount,
+          index -> {
+            for (long batch = nextBatch.getAndIncrement();
+                batch < rows.countBatches() && !Thread.interrupted();
+                batch = nextBatch.getAndIncrement()) {
+              rows.insertBatch(sessions.get(index), batch);
+              if (batch > 0 && batch % PROGRESS_BATCH_COUNT == 0) {
+                listener.onProgress(
+                    "loading "
+                        + rows.table().replaceFirst(" .*", "")
+                        + ": "
+                        + 100 * batch / rows.countBatches()
+                        + "%");
+              }
+            }
+          });
+    }
+    session.insertOnce("INSERT INTO " + MARKER_TABLE + " VALUES (?)", scale);
+    sessions.forEach(Session::close);
+    listener.onProgress(
+        String.format(Locale.ROOT, "loaded in %.1f s", (System.nanoTime() - startNanos) / 1e9));
+  }
+
+  /** Returns the scale of the last complete load. */
+  public static int readScale(Session session) throws SQLException {
+    long scale = queryIfTableExists(session, "SELECT event_count FROM " + MARKER_TABLE).orElse(0L);
+    if (scale == 0) {
+      throw new IllegalArgumentException(
+          "--skip-load needs a complete earlier load, and this database has none");
+    }
+    return (int) scale;
+  }
+
+  private static void createTables(Session session) throws SQLException, IOException {
+    if (queryIfTableExists(session, "SELECT event_count FROM " + MARKER_TABLE).isEmpty()) {
+      for (String table : TABLES) {
+        if (queryIfTableExists(session, "SELECT 1 FROM " + table + " LIMIT 1").orElse(0L) == 1) {
+          throw new IllegalArgumentException(
+              "table "
+                  + table
+                  + " has rows that the benchmark did not load: drop it or pass another --database");
+        }
+      }
+    }
+    String schema;
+    try (InputStream resource =
+        Objects.requireNonNull(DataLoader.class.getResourceAsStream("schema.sql"))) {
+      schema = new String(resource.readAllBytes(), StandardCharsets.UTF_8);
+    }
+    session.retry(
+        () -> {
+          session.update(
+              "CREATE TABLE IF NOT EXISTS " + MARKER_TABLE + " (event_count integer PRIMARY KEY)");
+          session.update("DELETE FROM " + MARKER_TABLE);
+          for (String table : TABLES) {
+            session.update("DROP TABLE IF EXISTS " + table);
+          }
+          for (String statement : schema.strip().split(";", -1)) {
+            if (!statement.isBlank()) {
+              session.update(statement.strip());
+            }
+          }
+          return true;
+        });
+  }
+
+  private static Optional<Long> queryIfTableExists(Session session, String sql)
+      throws SQLException {
+    try {
+      return Optional.of(session.retry(() -> session.queryLong(sql)));
+    } catch (SQLException error) {
+      if (FailureKind.getSqlState(error).equals("42P01")) {
+        return Optional.empty();
+      }
+      throw error;
+    }
+  }
+
+  private static List<TableRows> describeRows(int scale) {
+    int venueCount = Math.max(1, scale / 10);
+    int seatsPerEvent = Inventory.SECTIONS_PER_EVENT * Inventory.SEATS_PER_SECTION;
+    LocalDateTime firstStart = LocalDateTime.of(2030, 6, 1, 20, 0);
+    return List.of(
+        new TableRows(
+            "venues",
+            venueCount,
+            index -> List.of((int) index + 1, "Arena " + (index + 1), "City " + (index % 50 + 1))),
+        new TableRows(
+            "events",
+            scale,
+            index ->
+                List.of(
+                    (int) index + 1,
+                    (int) (index % venueCount) + 1,
+                    "Concert " + (index + 1),
+                    firstStart.plusDays(index),
+                    "An evening of live music. Doors open one hour before the start. ".repeat(4))),
+        new TableRows(
+            "fans",
+            (long) scale * Inventory.FANS_PER_EVENT,
+            index ->
+                List.of(index + 1, "fan" + (index + 1) + "@example.com", "Fan " + (index + 1))),
+        new TableRows(
+            "seats (event_id, section_id, seat_no, price_cents, status)",
+            (long) scale * seatsPerEvent,
+            index -> {
+              int sectionId = (int) (index % seatsPerEvent) / Inventory.SEATS_PER_SECTION + 1;
+              return List.of(
+                  (int) (index / seatsPerEvent) + 1,
+                  sectionId,
+                  (int) (index % Inventory.SEATS_PER_SECTION) + 1,
+                  Inventory.getPriceCents(sectionId),
+                  "free");
+            }));
+  }
+}
