@@ -14,5 +14,49 @@
       <artifactId>lazyrep-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One test class at a time for every five cores, and at least one. -->
+          <forkCount>0.2C</forkCount>
+          <systemPropertyVariables>
+            <junit.jupiter.execution.timeout.default>10 m</junit.jupiter.execution.timeout.default>
+            <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
+            <lazyrep.project_directory>${project.parent.basedir}</lazyrep.project_directory>
+            <lazyrep.version>${project.version}</lazyrep.version>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <!-- The tests that need the release archive. -->
+          <execution>
+            <id>release-archive</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/*IT.java</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,56 @@
+package io.lazyrep.cli;
+
+import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.admin.ClusterStatus;
+import io.lazyrep.cli.config.ConfigReader;
+import io.lazyrep.cli.config.NodeIds;
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.cli.node.Roles;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "format",
+    description = {
+      "Forms a new cluster. Run it once for each certifier, on its machine, before its first start.",
+      "Never run it for a certifier that lost its disk: start that node empty, and it catches up."
+    })
+final class FormatCommand implements Callable<Integer> {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  @Mixin private NodeOptions options = new NodeOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig cluster = ConfigReader.read(options.configFile);
+    NodeConfig node = NodeIds.findNode(cluster, options.nodeId);
+    if (node.role() != Role.CERTIFIER) {
+      throw new CommandException(node.id() + " needs no formatting; only certifiers do");
+    }
+    refuseExistingHistory(cluster, node);
+    Roles.formatCertifier(cluster, node);
+    System.out.println("Formatted " + node.dataDirectory() + " for cluster " + cluster.clusterId());
+    return 0;
+  }
+
+  /** Catches the likely mistake. A history whose nodes are all unreachable cannot be detected. */
+  private static void refuseExistingHistory(ClusterConfig cluster, NodeConfig node) {
+    try (ClusterClient client = new ClusterClient(cluster)) {
+      for (ClusterStatus.Node other :
+          ClusterStatus.collect(client, PROBE_TIMEOUT, any -> true).nodes()) {
+        Long version = other.status().appliedVersion();
+        if (other.status().isLeader() || (version != null && version > 0)) {
+          throw new CommandException(
+              "the cluster is already formed (%s is at version %s); start %s without formatting"
+                  .formatted(other.config().id(), version, node.id()));
+        }
+      }
+    }
+  }
+}

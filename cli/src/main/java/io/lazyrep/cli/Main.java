@@ -1,0 +1,93 @@
+package io.lazyrep.cli;
+
+import io.lazyrep.bench.BenchCommand;
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.FormatVersion;
+import java.nio.file.FileSystemException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code lazyrep} command. Exit codes: 0 success, 1 failure, 2 invalid usage. */
+@Command(
+    name = "lazyrep",
+    description = "Makes a group of databases look like one strongly consistent PostgreSQL.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.Version.class)
+public final class Main {
+  private static final Map<String, Class<?>> COMMANDS = new LinkedHashMap<>();
+
+  static {
+    COMMANDS.put("demo", DemoCommand.class);
+    COMMANDS.put("cluster", ClusterCommand.class);
+    COMMANDS.put("status", StatusCommand.class);
+    COMMANDS.put("verify", VerifyCommand.class);
+    COMMANDS.put("bench", BenchCommand.class);
+    COMMANDS.put("init", InitCommand.class);
+    COMMANDS.put("format", FormatCommand.class);
+    COMMANDS.put("node", NodeCommand.class);
+  }
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    if (!name.equals("node")) {
+      // A command prints its own results, and logs only the causes of failed connections.
+      System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
+    }
+    System.exit(createCommandLine(name).execute(arguments));
+  }
+
+  /** Picocli's reflection is slow, so only the named command is loaded if it exists. */
+  static CommandLine createCommandLine(String commandName) {
+    CommandLine commandLine = new CommandLine(new Main());
+    COMMANDS.forEach(
+        (name, type) -> {
+          if (name.equals(commandName) || !COMMANDS.containsKey(commandName)) {
+            commandLine.addSubcommand(name, addHelpOption(new CommandLine(type)));
+          }
+        });
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (exception, command, parseResult) -> {
+              if (exception instanceof CommandException) {
+                command.getErr().println("lazyrep: " + exception.getMessage());
+              } else if (exception instanceof FileSystemException) {
+                command.getErr().println("lazyrep: " + exception);
+              } else {
+                throw exception;
+              }
+              return 1;
+            });
+  }
+
+  private static CommandLine addHelpOption(CommandLine command) {
+    if (command.getCommandSpec().findOption("--help") == null) {
+      command
+          .getCommandSpec()
+          .addOption(
+              CommandLine.Model.OptionSpec.builder("-h", "--help")
+                  .usageHelp(true)
+                  .description("Shows this help.")
+                  .build());
+    }
+    command.getSubcommands().values().forEach(Main::addHelpOption);
+    return command;
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {
+        "lazyrep %s (format version %d)"
+            .formatted(Objects.requireNonNullElse(version, "unpackaged"), FormatVersion.CURRENT)
+      };
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.lazyrep.cli.admin;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The table checksums of the replicas at one version.
+ *
+ * @param checksumsByReplica of the replicas that answered, each by table name
+ * @param failuresByReplica why each other replica did not
+ */
+public record ChecksumComparison(
+    long version,
+    Map<String, Map<String, String>> checksumsByReplica,
+    Map<String, String> failuresByReplica) {
+  public boolean isIdentical() {
+    return failuresByReplica.isEmpty() && describeDifferences().isEmpty();
+  }
+
+  /** Returns the lines of a report. */
+  public List<String> describe() {
+    if (isIdentical()) {
+      return List.of(
+          "%d replicas are identical at version %d (%d tables)"
+              .formatted(checksumsByReplica.size(), version, getTables().size()));
+    }
+    List<String> lines = describeDifferences();
+    failuresByReplica.forEach((id, reason) -> lines.add(id + " was not verified: " + reason));
+    return lines;
+  }
+
+  private Set<String> getTables() {
+    Set<String> tables = new TreeSet<>();
+    checksumsByReplica.values().forEach(checksums -> tables.addAll(checksums.keySet()));
+    return tables;
+  }
+
+  private List<String> describeDifferences() {
+    List<String> lines = new ArrayList<>();
+    for (String table : getTables()) {
+      Map<String, List<String>> replicasByChecksum = new LinkedHashMap<>();
+      checksumsByReplica.forEach(
+          (id, checksums) ->
+              replicasByChecksum
+                  .computeIfAbsent(
+                      checksums.getOrDefault(table, "missing"), key -> new ArrayList<>())
+                  .add(id));
+      if (replicasByChecksum.size() > 1) {
+        lines.add("table " + table + " differs at version " + version + ":");
+        replicasByChecksum.forEach(
+            (checksum, ids) -> lines.add("  " + checksum + " on " + String.join(", ", ids)));
+      }
+    }
+    return lines;
+  }
+}

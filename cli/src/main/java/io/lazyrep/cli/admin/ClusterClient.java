@@ -1,0 +1,94 @@
+package io.lazyrep.cli.admin;
+
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.runtime.Protocol;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.transport.NettyTransport;
+import io.lazyrep.transport.Transport;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Sends operator requests to the nodes of a cluster. Thread-safe.
+ *
+ * <p>A request stays pending while its node is unreachable. Cancelling its future releases it.
+ */
+public final class ClusterClient implements AutoCloseable {
+  private final ClusterConfig cluster;
+  private final Transport transport;
+  private final Reactor reactor;
+
+  public ClusterClient(ClusterConfig cluster) {
+    this.cluster = cluster;
+    this.transport = NettyTransport.createClient(cluster);
+    this.reactor = transport.createReactor("admin-client");
+  }
+
+  public ClusterConfig getCluster() {
+    return cluster;
+  }
+
+  public CompletableFuture<NodeReport> requestReport(String nodeId) {
+    return call(NodeReport.PROTOCOL, nodeId, new NodeReport.Request());
+  }
+
+  /** Runs a barrier, which only a certifier quorum can answer. */
+  public CompletableFuture<Long> requestCommittedVersion() {
+    CompletableFuture<Long> version = new CompletableFuture<>();
+    runUntilDone(
+        version,
+        () -> {
+          CertifierClient certifier = new RemoteCertifierClient(reactor, cluster);
+          certifier.requestBarrier(0, barrier -> version.complete(barrier.committedVersion()));
+          return certifier::close;
+        });
+    return version;
+  }
+
+  /** Sends {@code request} on a connection of its own, and again after each reconnection. */
+  public <Q, R> CompletableFuture<R> call(Protocol<Q, R> protocol, String nodeId, Q request) {
+    CompletableFuture<R> response = new CompletableFuture<>();
+    send(protocol, nodeId, request, response, response);
+    return response;
+  }
+
+  /** Like {@link #call}, but the connection stays open until {@code lifetime} is done. */
+  public <Q, R> void send(
+      Protocol<Q, R> protocol,
+      String nodeId,
+      Q request,
+      CompletableFuture<R> response,
+      CompletableFuture<?> lifetime) {
+    LinkHandler<R, Q> handler =
+        new LinkHandler<>() {
+          @Override
+          public void onOpen(Link<Q> link) {
+            link.send(request);
+          }
+
+          @Override
+          public void onMessage(Link<Q> link, R message) {
+            response.complete(message);
+          }
+        };
+    runUntilDone(lifetime, () -> reactor.connect(protocol, nodeId, handler));
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private void runUntilDone(CompletableFuture<?> lifetime, Supplier<Cancellable> operation) {
+    reactor.execute(
+        () -> {
+          Cancellable pending = operation.get();
+          lifetime.whenCompleteAsync((result, failure) -> pending.cancel(), reactor);
+        });
+  }
+}

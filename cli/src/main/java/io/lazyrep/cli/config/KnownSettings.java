@@ -1,0 +1,50 @@
+package io.lazyrep.cli.config;
+
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.config.Setting;
+import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.replica.ReplicaSettings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The settings of all modules. */
+public final class KnownSettings {
+  static final List<Setting<?>> ALL =
+      Stream.<List<Setting<?>>>of(ReplicaSettings.ALL, PostgresSettings.ALL)
+          .flatMap(List::stream)
+          .sorted(Comparator.comparing(Setting::key))
+          .toList();
+
+  private KnownSettings() {}
+
+  /** Throws unless {@code key} names a setting that accepts {@code value}. */
+  public static void validate(String key, String value) {
+    Setting<?> setting =
+        ALL.stream()
+            .filter(candidate -> candidate.key().equals(key))
+            .findFirst()
+            .orElseThrow(() -> new CommandException(key + ": unknown setting" + suggestKeys(key)));
+    try {
+      Objects.requireNonNull(setting.parser().apply(value));
+    } catch (IllegalArgumentException exception) {
+      throw new CommandException(key + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Lists the keys with the same prefix as {@code key}, or else the prefixes. */
+  private static String suggestKeys(String key) {
+    List<String> keys = ALL.stream().map(Setting::key).toList();
+    List<String> related =
+        keys.stream().filter(known -> getPrefix(known).equals(getPrefix(key))).toList();
+    return "; expected one of "
+        + (related.isEmpty()
+            ? keys.stream().map(known -> getPrefix(known) + ".*").distinct().toList()
+            : related);
+  }
+
+  private static String getPrefix(String key) {
+    return key.split("\\.", 2)[0];
+  }
+}

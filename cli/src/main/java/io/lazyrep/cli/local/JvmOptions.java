@@ -1,0 +1,44 @@
+package io.lazyrep.cli.local;
+
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.config.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The JVM options of nodes that share one machine. {@code bin/lazyrep} has those of a node that has
+ * a machine to itself. See {@code journal/local-jvm-options.md} for the measurements.
+ */
+final class JvmOptions {
+  private static final String EXTRA_OPTIONS_VARIABLE = "LAZYREP_JAVA_OPTIONS";
+  private static final List<String> COMMON =
+      List.of(
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "--sun-misc-unsafe-memory-access=allow",
+          "--enable-native-access=ALL-UNNAMED",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "-XX:MaxRAMPercentage=50",
+          "-XX:CICompilerCount=2");
+  private static final List<String> SMALL_HEAP = List.of("-XX:+UseSerialGC", "-Xms96m", "-Xmn48m");
+  private static final List<String> LARGE_HEAP =
+      List.of("-XX:+UseG1GC", "-Xms96m", "-XX:ParallelGCThreads=4", "-XX:MaxGCPauseMillis=10");
+
+  private JvmOptions() {}
+
+  static List<String> select(EngineKind engine, Role role) {
+    List<String> extra =
+        Arrays.stream(System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, "").split("\\s+", -1))
+            .filter(option -> !option.isEmpty())
+            .toList();
+    List<String> options = new ArrayList<>(COMMON);
+    // The JVM refuses two collectors, so the operator's choice replaces ours.
+    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(
+          role == Role.REPLICA && engine == EngineKind.EMBEDDED ? LARGE_HEAP : SMALL_HEAP);
+    }
+    options.addAll(extra);
+    return options;
+  }
+}

@@ -1,0 +1,242 @@
+package io.lazyrep.cli.local;
+
+import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.admin.ClusterStatus;
+import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.cli.config.ConfigReader;
+import io.lazyrep.cli.config.ConfigWriter;
+import io.lazyrep.cli.config.KnownSettings;
+import io.lazyrep.cli.config.NewCluster;
+import io.lazyrep.cli.config.NodeIds;
+import io.lazyrep.cli.config.NodePorts;
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.cli.node.Roles;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * A cluster on loopback whose files are in one directory: the configuration and its secrets, {@code
+ * data/} with the data directories, {@code logs/}, and {@code run/} with the pid files.
+ */
+public final class LocalCluster {
+  static final String HOST = "127.0.0.1";
+
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration EARLY_EXIT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Path directory;
+  private final ClusterConfig config;
+
+  private LocalCluster(Path directory) {
+    this.directory = directory;
+    this.config = ConfigReader.read(directory.resolve(ConfigWriter.FILE_NAME));
+  }
+
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(ConfigWriter.FILE_NAME))) {
+      throw new CommandException(
+          "%s holds no cluster (%s is missing); create one with: lazyrep cluster up --dir %s"
+              .formatted(directory, ConfigWriter.FILE_NAME, directory));
+    }
+    return new LocalCluster(directory.toRealPath());
+  }
+
+  /**
+   * Opens the cluster in {@code directory}, or forms one if there is none. Starts nothing.
+   *
+   * @param overrides applies the operator's explicit options, which an existing cluster must match
+   * @param settings are added to the configuration file
+   */
+  public static LocalCluster openOrCreate(
+      Path directory, UnaryOperator<ClusterShape> overrides, Map<String, String> settings)
+      throws IOException {
+    Path realPath = Files.createDirectories(directory).toRealPath();
+    try (FileChannel ignored = lockConfig(realPath)) {
+      if (!Files.exists(realPath.resolve(ConfigWriter.FILE_NAME))) {
+        create(realPath, overrides.apply(ClusterShape.DEFAULT), settings);
+        return new LocalCluster(realPath);
+      }
+      LocalCluster cluster = new LocalCluster(realPath);
+      ClusterShape shape = ClusterShape.of(cluster.config);
+      if (!overrides.apply(shape).equals(shape)) {
+        throw new CommandException(
+            directory
+                + " already holds a cluster with "
+                + shape
+                + "; omit the options that differ");
+      }
+      if (settings.isEmpty()) {
+        return cluster;
+      }
+      settings.forEach(KnownSettings::validate);
+      Map<String, String> merged = new TreeMap<>(cluster.config.settings());
+      merged.putAll(settings);
+      return cluster.rewriteConfig(cluster.config.nodes(), merged);
+    }
+  }
+
+  /**
+   * The configuration file is written last, and its existence is what prevents a second formatting:
+   * a certifier whose data directory is later wiped rejoins the existing history.
+   */
+  private static void create(Path directory, ClusterShape shape, Map<String, String> settings)
+      throws IOException {
+    Path dataRoot = directory.resolve("data");
+    List<NodeConfig> nodes = shape.createNodes(dataRoot);
+    for (NodeConfig node : nodes) {
+      if (Files.exists(node.dataDirectory())) {
+        throw new CommandException(
+            "%s exists, but %s has no %s; restore that file or choose another --dir"
+                .formatted(node.dataDirectory(), directory, ConfigWriter.FILE_NAME));
+      }
+      NodePorts.requireBindable(node);
+    }
+    ClusterConfig cluster = NewCluster.generate(directory, shape.engine(), nodes, settings);
+    Roles.checkEngineInstalled(cluster);
+    for (NodeConfig certifier : cluster.getNodes(Role.CERTIFIER)) {
+      Roles.formatCertifier(cluster, certifier);
+    }
+    ConfigWriter.write(cluster, directory);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public Path getPasswordFile() {
+    return directory.resolve(NewCluster.PASSWORD_FILE_NAME);
+  }
+
+  public LocalNode getNode(String nodeId) {
+    return new LocalNode(directory, config.engine(), NodeIds.findNode(config, nodeId));
+  }
+
+  public List<LocalNode> getNodes() {
+    return config.nodes().stream().map(node -> getNode(node.id())).toList();
+  }
+
+  public List<LocalNode> getNodes(Role role) {
+    return config.getNodes(role).stream().map(node -> getNode(node.id())).toList();
+  }
+
+  /** Waits until exactly one reachable certifier reports that it leads, and returns its id. */
+  public String waitForLeader(ClusterClient client, Duration timeout) {
+    List<String> leaderIds = new ArrayList<>();
+    boolean hasLeader =
+        Polling.waitUntil(
+            timeout,
+            () -> {
+              leaderIds.clear();
+              collectStatus(client, Duration.ofSeconds(1)).nodes().stream()
+                  .filter(node -> node.status().isLeader())
+                  .forEach(node -> leaderIds.add(node.config().id()));
+              return leaderIds.size() == 1;
+            });
+    if (!hasLeader) {
+      throw new CommandException("no certifier leads after " + timeout.toSeconds() + " s");
+    }
+    return leaderIds.get(0);
+  }
+
+  /** Starts a node and reports an exit during its start. Returns false if it already runs. */
+  public boolean startNode(String nodeId) throws IOException {
+    LocalNode node = getNode(nodeId);
+    Optional<Process> started = node.start();
+    started.ifPresent(
+        process -> {
+          Polling.waitUntil(EARLY_EXIT_TIMEOUT, () -> !process.isAlive() || node.hasStarted());
+          node.requireAlive(process);
+        });
+    return started.isPresent();
+  }
+
+  /** Stops every node and engine, paused ones too. */
+  public void stopAll() {
+    stopNodes(getNodes());
+  }
+
+  void stopNodes(List<LocalNode> nodes) {
+    // Dispatchers go first, so that their transactions can finish.
+    for (List<Role> roles :
+        List.of(List.of(Role.DISPATCHER), List.of(Role.REPLICA, Role.CERTIFIER))) {
+      List<ProcessHandle> processes =
+          nodes.stream()
+              .filter(node -> roles.contains(node.getConfig().role()))
+              .flatMap(node -> node.findProcess().stream())
+              .toList();
+      Processes.stop(processes, STOP_TIMEOUT);
+    }
+  }
+
+  /** Like {@link ClusterStatus#collect}, with the process ids of unreachable nodes. */
+  public ClusterStatus collectStatus(ClusterClient client, Duration timeout) {
+    ClusterStatus status =
+        ClusterStatus.collect(client, timeout, node -> canReply(getNode(node.id())));
+    return new ClusterStatus(
+        status.committedVersion(), status.nodes().stream().map(this::addProcessIds).toList());
+  }
+
+  static boolean canReply(LocalNode node) {
+    return node.findProcess().filter(process -> !Processes.isPaused(process)).isPresent();
+  }
+
+  private ClusterStatus.Node addProcessIds(ClusterStatus.Node node) {
+    if (node.state() != ClusterStatus.State.UNREACHABLE) {
+      return node;
+    }
+    LocalNode local = getNode(node.config().id());
+    Optional<ProcessHandle> process = local.findProcess();
+    return ClusterStatus.Node.createUnreachable(
+        node.config(),
+        process
+            .map(running -> Processes.isPaused(running) ? "paused" : node.status().detail())
+            .orElse("not running"),
+        process.map(ProcessHandle::pid).orElse(null),
+        local.findPostmaster().map(ProcessHandle::pid).orElse(null));
+  }
+
+  private LocalCluster rewriteConfig(List<NodeConfig> nodes, Map<String, String> settings)
+      throws IOException {
+    ConfigWriter.write(
+        new ClusterConfig(
+            config.clusterId(),
+            config.secret(),
+            config.engine(),
+            config.database(),
+            config.owner(),
+            config.ownerVerifier(),
+            nodes,
+            settings),
+        directory);
+    return new LocalCluster(directory);
+  }
+
+  private static FileChannel lockConfig(Path directory) throws IOException {
+    return lockFile(Files.createDirectories(directory.resolve("run")).resolve("config.lock"));
+  }
+
+  /** Blocks until no other process holds {@code file}. Closing the channel releases it. */
+  static FileChannel lockFile(Path file) throws IOException {
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+}

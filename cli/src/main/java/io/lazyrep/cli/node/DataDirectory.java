@@ -1,0 +1,121 @@
+package io.lazyrep.cli.node;
+
+import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.cli.config.TextFiles;
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.FormatVersion;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * An exclusively locked data directory that belongs to one node of one cluster.
+ *
+ * <p>Its identity is the name of an empty file. Creating that file is atomic, and it has no content
+ * that a power loss could tear.
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final String LOCK_FILE_NAME = "lock";
+  private static final Pattern IDENTITY =
+      Pattern.compile("identity_format=([0-9]+)_cluster=([^_]+)_node=(.+)");
+
+  /** A killed process releases its lock only after the kernel has freed its memory. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
+
+  private final FileChannel lockChannel;
+
+  private DataDirectory(FileChannel lockChannel) {
+    this.lockChannel = lockChannel;
+  }
+
+  /** Creates the directory if needed, locks it and checks or records its identity. */
+  public static DataDirectory open(ClusterConfig cluster, NodeConfig node) throws IOException {
+    Path path = Files.createDirectories(node.dataDirectory());
+    FileChannel channel =
+        FileChannel.open(
+            path.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!Polling.waitUntil(LOCK_TIMEOUT, () -> tryLock(channel))) {
+        throw new CommandException("data directory " + path + " is locked by another process");
+      }
+      checkIdentity(path, cluster.clusterId(), node.id());
+      return new DataDirectory(channel);
+    } catch (IOException | RuntimeException exception) {
+      channel.close();
+      throw exception;
+    }
+  }
+
+  /** Whether {@code path} holds more than what {@link #open} creates. */
+  public static boolean hasState(Path path) throws IOException {
+    return Files.exists(path)
+        && listEntries(path).stream().anyMatch(name -> !IDENTITY.matcher(name).matches());
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private static boolean tryLock(FileChannel channel) {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException exception) {
+      return false;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void checkIdentity(Path path, String clusterId, String nodeId) throws IOException {
+    List<String> entries = listEntries(path);
+    String formatVersion = String.valueOf(FormatVersion.CURRENT);
+    if (entries.isEmpty()) {
+      Files.createFile(
+          path.resolve(
+              "identity_format=%s_cluster=%s_node=%s".formatted(formatVersion, clusterId, nodeId)));
+      TextFiles.syncDirectory(path);
+      TextFiles.syncDirectory(path.resolve(".."));
+      return;
+    }
+    List<Matcher> identities =
+        entries.stream().map(IDENTITY::matcher).filter(Matcher::matches).toList();
+    if (identities.isEmpty()) {
+      throw new CommandException(
+          "data directory " + path + " is neither empty nor a lazyrep data directory");
+    }
+    for (Matcher identity : identities) {
+      requireEqual(path, "format version", identity.group(1), formatVersion);
+      requireEqual(path, "cluster id", identity.group(2), clusterId);
+      requireEqual(path, "node id", identity.group(3), nodeId);
+    }
+  }
+
+  private static void requireEqual(Path path, String name, String actual, String expected) {
+    if (!actual.equals(expected)) {
+      throw new CommandException(
+          "data directory %s has %s %s, expected %s".formatted(path, name, actual, expected));
+    }
+  }
+
+  /** Omits the lock file, and the entry that a mount point has. */
+  private static List<String> listEntries(Path path) throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries
+          .map(entry -> entry.getFileName().toString())
+          .filter(name -> !name.equals(LOCK_FILE_NAME) && !name.equals("lost+found"))
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.lazyrep.cli.node;
+
+import io.lazyrep.cli.admin.NodeReport;
+import io.lazyrep.cli.config.ConfigReader;
+import io.lazyrep.cli.config.NodeIds;
+import io.lazyrep.cli.config.NodePorts;
+import io.lazyrep.cli.node.HttpEndpoint.Response;
+import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.transport.NettyTransport;
+import io.lazyrep.transport.NodeContext;
+import io.lazyrep.transport.RunningNode;
+import io.lazyrep.transport.Transport;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node in this process: its role, and the status and HTTP endpoints around it. */
+public final class NodeServer {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final NodeStatus STARTING = new NodeStatus(false, "starting", false, null, null);
+  private static final int EXIT_CODE_BUG = 70;
+
+  private final ClusterConfig cluster;
+  private final NodeConfig node;
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private volatile @Nullable RunningNode role;
+
+  public NodeServer(Path configFile, String nodeId) {
+    this.cluster = ConfigReader.read(configFile);
+    this.node = NodeIds.findNode(cluster, nodeId);
+  }
+
+  /** Runs the node until the process gets SIGTERM or SIGINT. */
+  public void run() throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler(NodeServer::halt);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "shutdown"));
+    try (DataDirectory ignored = DataDirectory.open(cluster, node)) {
+      NodePorts.requireBindable(node);
+      if (node.role() == Role.REPLICA) {
+        Roles.checkEngineInstalled(cluster);
+      }
+      serve();
+      LOG.info("{} stopped", node.id());
+    } finally {
+      stopped.complete(null);
+    }
+  }
+
+  private void serve() throws IOException {
+    NodeMetrics.register(metrics, node, this::getStatus);
+    try (Transport transport = NettyTransport.listen(cluster, node.id())) {
+      serveReports(transport.createReactor("status"));
+      try (RunningNode started = Roles.start(new NodeContext(cluster, node, transport, metrics));
+          HttpEndpoint ignored = serveHttp()) {
+        role = started;
+        LOG.info(
+            "{} of cluster {} runs on {} with ports {}",
+            node.id(),
+            cluster.clusterId(),
+            node.host(),
+            NodePorts.list(node));
+        stopRequested.join();
+        LOG.info("{} is stopping", node.id());
+      }
+    }
+  }
+
+  private void serveReports(Reactor reactor) {
+    reactor.serve(NodeReport.PROTOCOL, () -> (link, request) -> link.send(createReport()));
+  }
+
+  private HttpEndpoint serveHttp() throws IOException {
+    Map<String, Supplier<Response>> routes = new HashMap<>();
+    routes.put("/metrics", () -> new Response(200, "text/plain; version=0.0.4", metrics.scrape()));
+    routes.put("/health", this::createHealthResponse);
+    return new HttpEndpoint(new InetSocketAddress(node.host(), node.httpPort()), routes);
+  }
+
+  private NodeStatus getStatus() {
+    RunningNode current = role;
+    return current == null ? STARTING : current.getStatus();
+  }
+
+  private NodeReport createReport() {
+    return new NodeReport(
+        getStatus(),
+        ProcessHandle.current().pid(),
+        node.role() == Role.DISPATCHER ? NodeMetrics.summarizeTraffic(metrics) : null);
+  }
+
+  private Response createHealthResponse() {
+    NodeStatus status = getStatus();
+    return status.isUp()
+        ? Response.ofText(200, "up")
+        : Response.ofText(503, "recovering: " + status.detail());
+  }
+
+  private void stop() {
+    stopRequested.complete(null);
+    stopped.join();
+  }
+
+  /** State may be inconsistent after a bug, so no shutdown code runs. Recovery handles a crash. */
+  private static void halt(Thread thread, Throwable failure) {
+    try {
+      LOG.error("halting after an uncaught exception in thread {}", thread.getName(), failure);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE_BUG);
+    }
+  }
+}

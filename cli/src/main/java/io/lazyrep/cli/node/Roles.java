@@ -1,0 +1,54 @@
+package io.lazyrep.cli.node;
+
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.replica.Replica;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.transport.NodeContext;
+import io.lazyrep.transport.RunningNode;
+import java.io.IOException;
+
+/** The only class that knows the implementations of the roles and the engines. */
+public final class Roles {
+  private Roles() {}
+
+  static RunningNode start(NodeContext context) {
+    return switch (context.node().role()) {
+      case CERTIFIER -> throw new CommandException("this build has no certifier");
+      case REPLICA -> Replica.start(context, Roles::createEngine);
+      case DISPATCHER -> throw new CommandException("this build has no dispatcher");
+    };
+  }
+
+  private static Engine createEngine(EngineContext context) {
+    if (context.cluster().engine() == EngineKind.POSTGRES) {
+      throw new CommandException("this build has no PostgreSQL engine");
+    }
+    throw new CommandException("this build has no embedded engine");
+  }
+
+  /** Throws, with installation instructions, if a replica of {@code cluster} cannot run here. */
+  public static void checkEngineInstalled(ClusterConfig cluster) {
+    if (cluster.engine() == EngineKind.POSTGRES) {
+      try {
+        PostgresInstallation.locate(cluster);
+      } catch (IllegalStateException exception) {
+        throw new CommandException(String.valueOf(exception.getMessage()), exception);
+      }
+    }
+  }
+
+  /** Makes {@code node} a founding certifier. Only the forming of a cluster may call it. */
+  public static void formatCertifier(ClusterConfig cluster, NodeConfig node) throws IOException {
+    try (DataDirectory ignored = DataDirectory.open(cluster, node)) {
+      if (DataDirectory.hasState(node.dataDirectory())) {
+        throw new CommandException("data directory " + node.dataDirectory() + " is not empty");
+      }
+      // FORMAT
+    }
+  }
+}
