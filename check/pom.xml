@@ -10,8 +10,26 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.lazyrep</groupId>
+      <artifactId>lazyrep-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lazyrep</groupId>
+      <artifactId>lazyrep-bench</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
+    </dependency>
+    <!-- The annotations on pgjdbc's classes, without which the compiler warns. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -204,6 +204,12 @@ public final class Session {
     }
   }
 
+  /** Closes the connection. The next request connects to the next address. */
+  public void switchAddress() {
+    close();
+    failOver();
+  }
+
   private void failOver() {
     abortConnection();
     connection = null;

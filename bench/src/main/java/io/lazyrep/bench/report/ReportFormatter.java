@@ -27,7 +27,7 @@ public final class ReportFormatter {
           report.goodput(),
           report.limitMs());
     }
-    out.println("Checks: " + report.checks());
+    out.println("Checks run, by the anomaly that they look for: " + report.checks());
     report.invalidReasons().forEach(reason -> out.println("INVALID: " + reason));
     return text + formatAnomalies(report.anomalies());
   }

@@ -22,6 +22,12 @@ public final class Checks {
     }
   }
 
+  /** Records the findings of a check that examined {@code itemCount} items at once. */
+  public void addResults(String name, long itemCount, List<Anomaly> found) {
+    counts.computeIfAbsent(name, unused -> new LongAdder()).add(itemCount);
+    found.forEach(anomalies::add);
+  }
+
   public Map<String, Long> getCounts() {
     var result = new TreeMap<String, Long>();
     counts.forEach((kind, count) -> result.put(kind, count.sum()));
