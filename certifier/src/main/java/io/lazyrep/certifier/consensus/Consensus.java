@@ -41,12 +41,6 @@ public interface Consensus extends AutoCloseable {
   long getConfirmedTerm();
 
   /**
-   * A complete read barrier: like {@link #awaitCommitIndex}, but the term is reported only after a
-   * majority has confirmed it. It costs a round trip, so callers share one among their requests.
-   */
-  void awaitReadBarrier(LongConsumer onApplied);
-
-  /**
    * Requests a call of {@link StateMachine#saveSnapshot}, after which the log is truncated. {@code
    * onCompletion} receives whether a snapshot was saved.
    */

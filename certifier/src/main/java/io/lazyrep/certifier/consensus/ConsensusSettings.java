@@ -1,0 +1,26 @@
+package io.lazyrep.certifier.consensus;
+
+import io.lazyrep.core.config.Setting;
+import java.util.List;
+
+/** The settings of the certifiers' replicated log. */
+public final class ConsensusSettings {
+  public static final Setting<Integer> ELECTION_TIMEOUT_MS =
+      Setting.ofInt(
+          "certifier.election_timeout_ms",
+          500,
+          100,
+          "How long the leader may be silent before another certifier replaces it. Keep it above"
+              + " four fsyncs plus two round trips.");
+
+  public static final Setting<String> SHARED_MEMORY_DIRECTORY =
+      Setting.ofString(
+          "certifier.shared_memory_directory",
+          "/dev/shm",
+          "A tmpfs directory in which a certifier records what it has acknowledged, so that after"
+              + " a process restart it can vote without asking the other certifiers.");
+
+  public static final List<Setting<?>> ALL = List.of(ELECTION_TIMEOUT_MS, SHARED_MEMORY_DIRECTORY);
+
+  private ConsensusSettings() {}
+}

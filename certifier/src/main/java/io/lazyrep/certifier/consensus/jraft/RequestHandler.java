@@ -1,0 +1,156 @@
+package io.lazyrep.certifier.consensus.jraft;
+
+import io.lazyrep.certifier.consensus.restart.EntryId;
+import io.lazyrep.certifier.consensus.restart.RestartRule;
+import io.lazyrep.certifier.consensus.restart.VoterState;
+import io.lazyrep.certifier.consensus.rpc.PeerRequest;
+import io.lazyrep.certifier.consensus.rpc.PeerResponse;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+
+/** Passes the Raft requests of peers to a running JRaft node, subject to the restart rule. */
+final class RequestHandler {
+  private final RaftContext context;
+  private final NodeImpl node;
+  private final RestartRule rule;
+  private final DeliveryQueue deliveries;
+  private final LeaderMonitor leaderMonitor;
+  private final AtomicBoolean isInstallingSnapshot = new AtomicBoolean();
+
+  RequestHandler(
+      RaftContext context,
+      NodeImpl node,
+      RestartRule rule,
+      DeliveryQueue deliveries,
+      LeaderMonitor leaderMonitor) {
+    this.context = context;
+    this.node = node;
+    this.rule = rule;
+    this.deliveries = deliveries;
+    this.leaderMonitor = leaderMonitor;
+  }
+
+  static RpcRequests.RequestVoteResponse createDenial(long term) {
+    return RpcRequests.RequestVoteResponse.newBuilder().setTerm(term).setGranted(false).build();
+  }
+
+  void handleRequest(PeerRequest request, Consumer<PeerResponse> responder) {
+    if (request instanceof PeerRequest.AppendRequest append) {
+      handleAppend(append, responder);
+    } else if (request instanceof PeerRequest.VoteRequest vote) {
+      handleVote(vote, responder);
+    } else if (request instanceof PeerRequest.InstallSnapshotRequest install) {
+      handleSnapshot(install, responder);
+    } else if (request instanceof PeerRequest.FileRequest file) {
+      var message =
+          ProtobufMessages.parseMessage(RpcRequests.GetFileRequest.parser(), file.message());
+      context
+          .workers()
+          .execute(
+              () ->
+                  callNode(
+                      responder, done -> FileService.getInstance().handleGetFile(message, done)));
+    }
+  }
+
+  private void handleAppend(PeerRequest.AppendRequest append, Consumer<PeerResponse> responder) {
+    var message =
+        ProtobufMessages.parseMessage(RpcRequests.AppendEntriesRequest.parser(), append.message());
+    // JRaft holds unapplied entries in memory. Its own limit also counts uncommitted ones, and so
+    // could refuse forever the entry that would commit them.
+    if (message.getEntriesCount() > 0 && deliveries.isFull()) {
+      responder.accept(new PeerResponse.Failure("the peer's state machine lags"));
+      return;
+    }
+    if (message.getTerm() >= context.storage().getVoter().term()) {
+      leaderMonitor.onLeaderContact(message.getCommittedIndex());
+    }
+    callNode(responder, done -> node.handleAppendEntriesRequest(message, done));
+  }
+
+  /** Runs on the control reactor like the probes, so no probe falls between check and vote. */
+  private void handleVote(PeerRequest.VoteRequest vote, Consumer<PeerResponse> responder) {
+    var message =
+        ProtobufMessages.parseMessage(RpcRequests.RequestVoteRequest.parser(), vote.message());
+    VoterState voter = context.storage().getVoter();
+    boolean isAllowed =
+        new EntryId(message.getLastLogTerm(), message.getLastLogIndex()).isAtLeast(voter.floor())
+            && (message.getPreVote() || vote.nonce() == rule.getVoteNonce());
+    callNode(
+        response ->
+            responder.accept(
+                response instanceof PeerResponse.RaftResponse raft
+                    ? new PeerResponse.VoteResponse(rule.getVoteNonce(), raft.message())
+                    : response),
+        done -> {
+          if (!isAllowed) {
+            return createDenial(voter.term());
+          }
+          return message.getPreVote()
+              ? node.handlePreVoteRequest(message)
+              : node.handleRequestVoteRequest(message);
+        });
+  }
+
+  /** JRaft fails on a request that repeats the one whose snapshot it is loading. */
+  private void handleSnapshot(
+      PeerRequest.InstallSnapshotRequest install, Consumer<PeerResponse> responder) {
+    if (isInstallingSnapshot.getAndSet(true)) {
+      responder.accept(new PeerResponse.Failure("the peer is installing a snapshot"));
+      return;
+    }
+    var message =
+        ProtobufMessages.parseMessage(
+            RpcRequests.InstallSnapshotRequest.parser(), install.message());
+    Consumer<PeerResponse> onResponse =
+        response -> {
+          isInstallingSnapshot.set(false);
+          responder.accept(response);
+        };
+    context
+        .workers()
+        .execute(() -> callNode(onResponse, done -> node.handleInstallSnapshot(message, done)));
+  }
+
+  /** {@code method} returns its response, or null if it will pass one to its argument. */
+  private void callNode(
+      Consumer<PeerResponse> responder, Function<RpcRequestClosure, @Nullable Message> method) {
+    RpcRequestClosure done =
+        new RpcRequestClosure(null) {
+          @Override
+          public void sendResponse(Message response) {
+            responder.accept(toPeerResponse(response));
+          }
+        };
+    Message response;
+    try {
+      response = method.apply(done);
+    } catch (RuntimeException exception) {
+      // JRaft throws if it is shut down during the call.
+      context.reportFailure(exception);
+      responder.accept(new PeerResponse.Failure(exception.toString()));
+      return;
+    }
+    if (response != null) {
+      done.sendResponse(response);
+    }
+  }
+
+  private PeerResponse toPeerResponse(Message response) {
+    if (context.stopped().isDone()) {
+      return new PeerResponse.Failure("the peer is stopping");
+    }
+    if (response instanceof RpcRequests.ErrorResponse error) {
+      return new PeerResponse.Failure(error.getErrorCode() + " " + error.getErrorMsg());
+    }
+    return new PeerResponse.RaftResponse(response.toByteArray());
+  }
+}

@@ -1,0 +1,12 @@
+package io.lazyrep.certifier.consensus.restart;
+
+
+/**
+ * A node's state, read after a probe arrived.
+ *
+ * @param isLeader whether the node leads in {@code term}
+ * @param lastId for a leader, includes the entries that it has not fsynced yet
+ * @param isDamaged see {@link VoterState#isDamaged}
+ */
+public record NodeReport(
+    boolean isConfirmed, boolean isLeader, long term, EntryId lastId, boolean isDamaged) {}

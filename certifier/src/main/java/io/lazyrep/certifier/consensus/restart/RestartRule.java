@@ -1,0 +1,153 @@
+package io.lazyrep.certifier.consensus.restart;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps Raft safe when a node restarts with a disk that may be old or empty. One instance serves
+ * one incarnation of a node, on one thread.
+ *
+ * <p>A restarted node is unconfirmed: it only sends and answers probes, until their replies give it
+ * a {@link Floor}. With 2f+1 nodes, of which at most f have lost data and not caught up, there are
+ * two ways to get one:
+ *
+ * <ul>
+ *   <li>Replies from f+1 confirmed other nodes, among them the leader of their highest term.
+ *   <li>Two consecutive rounds of replies from all other nodes. One round is not enough: a follower
+ *       may reply, then acknowledge an entry that the leader commits with a forgotten
+ *       acknowledgement, and the leader may lose that entry in a crash before it replies.
+ * </ul>
+ *
+ * <p>A forgotten vote may still be in flight, or held by a candidate that was not probed. So a node
+ * that has answered a probe grants no vote in an election that began earlier: a vote request must
+ * carry the voter's nonce, which changes with each new prober and each restart.
+ *
+ * <p>See journal/restart-rule.md for the counterexamples.
+ */
+public final class RestartRule {
+  private final int peerCount;
+  private final RandomGenerator random;
+  private final long incarnation;
+
+  private long round;
+  private final Map<String, NodeReport> latestReports = new HashMap<>();
+  private final Map<String, NodeReport> roundReports = new HashMap<>();
+  private @Nullable Floor previousRoundFloor;
+  private int damagedNodeCount;
+
+  private long voteNonce;
+  private final Map<String, Long> proberIncarnations = new HashMap<>();
+  private final Map<String, Long> peerNonces = new HashMap<>();
+  private Map<String, Long> electionNonces = Map.of();
+  private long electionTerm;
+
+  /** {@code peerCount} is 2f, the number of other nodes. */
+  public RestartRule(int peerCount, RandomGenerator random) {
+    this.peerCount = peerCount;
+    this.random = random;
+    this.incarnation = random.nextLong();
+    this.voteNonce = random.nextLong();
+  }
+
+  /**
+   * Returns the probe to send to all other nodes. An unconfirmed node repeats this until it has a
+   * floor. So does a confirmed node without a leader whose log is below its floor, because the
+   * floor may name an uncommitted entry that no longer exists anywhere.
+   */
+  public Probe createProbe() {
+    return new Probe(incarnation, round);
+  }
+
+  /** Must be called before the {@link NodeReport} for {@code probe} is read. */
+  public void onProbe(String senderId, Probe probe) {
+    Long previous = proberIncarnations.put(senderId, probe.incarnation());
+    if (previous == null || previous != probe.incarnation()) {
+      voteNonce = random.nextLong();
+    }
+  }
+
+  public void onProbeReply(String senderId, Probe probe, NodeReport report) {
+    if (probe.incarnation() == incarnation) {
+      latestReports.put(senderId, report);
+      if (probe.round() == round) {
+        roundReports.put(senderId, report);
+      }
+    }
+  }
+
+  /**
+   * Returns a floor if the replies so far prove one, and starts the next round if this one is
+   * complete. If more than f nodes are known to be damaged, committed entries may be gone, and the
+   * rounds give no floor. So empty disks never start a second history.
+   */
+  public @Nullable Floor computeFloor(boolean isLocalNodeDamaged) {
+    Floor roundsFloor = roundReports.size() == peerCount ? finishRound(isLocalNodeDamaged) : null;
+    List<NodeReport> confirmed =
+        latestReports.values().stream().filter(NodeReport::isConfirmed).toList();
+    Floor quorumFloor = computeMaximum(confirmed, new Floor(0, EntryId.ZERO));
+    boolean hasLeader =
+        confirmed.stream()
+            .anyMatch(report -> report.isLeader() && report.term() == quorumFloor.term());
+    if (confirmed.size() > peerCount / 2 && hasLeader) {
+      latestReports.clear();
+      return quorumFloor;
+    }
+    return roundsFloor;
+  }
+
+  /** Whether the last complete round found more damaged nodes than the cluster tolerates. */
+  public boolean hasTooManyDamagedNodes() {
+    return damagedNodeCount > peerCount / 2;
+  }
+
+  /** The value to put in each reply to a vote or pre-vote request. */
+  public long getVoteNonce() {
+    return voteNonce;
+  }
+
+  /** Records the nonce in a reply to a vote or pre-vote request. */
+  public void onVoteNonce(String voterId, long nonce) {
+    peerNonces.put(voterId, nonce);
+  }
+
+  /**
+   * Returns the nonce for a vote request of {@code term}, or 0 if none is known. Only nonces that
+   * arrived before the term's first vote request are used.
+   */
+  public long getElectionNonce(String voterId, long term) {
+    if (term > electionTerm) {
+      electionTerm = term;
+      electionNonces = Map.copyOf(peerNonces);
+    }
+    return term == electionTerm ? electionNonces.getOrDefault(voterId, 0L) : 0;
+  }
+
+  private @Nullable Floor finishRound(boolean isLocalNodeDamaged) {
+    damagedNodeCount =
+        (int) roundReports.values().stream().filter(NodeReport::isDamaged).count()
+            + (isLocalNodeDamaged ? 1 : 0);
+    Floor floor =
+        previousRoundFloor == null || hasTooManyDamagedNodes()
+            ? null
+            : computeMaximum(roundReports.values(), previousRoundFloor);
+    previousRoundFloor = computeMaximum(roundReports.values(), new Floor(0, EntryId.ZERO));
+    roundReports.clear();
+    round++;
+    return floor;
+  }
+
+  private static Floor computeMaximum(Collection<NodeReport> reports, Floor initial) {
+    Floor floor = initial;
+    for (NodeReport report : reports) {
+      floor =
+          new Floor(
+              Math.max(floor.term(), report.term()), EntryId.max(floor.lastId(), report.lastId()));
+    }
+    return floor;
+  }
+}

@@ -1,0 +1,99 @@
+package io.lazyrep.certifier.consensus.storage;
+
+import io.lazyrep.certifier.consensus.restart.EntryId;
+import io.lazyrep.core.codec.Codec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/** Adds checksums and fsyncs to JRaft's snapshot directories, which have neither. */
+public final class SnapshotManifest {
+  private static final String FILE_NAME = "__manifest";
+  private static final Codec<Content> CODEC = Codec.of(Content.class);
+
+  record Content(byte[] snapshotMeta, Map<String, Long> checksumsByFileName) {}
+
+  private SnapshotManifest() {}
+
+  /** Makes the files in the directory of {@code writer} a durable part of its snapshot. */
+  public static void addFiles(SnapshotWriter writer) throws IOException {
+    Path directory = Path.of(writer.getPath());
+    Map<String, Long> checksums = new TreeMap<>();
+    for (Path file : FileOperations.listSorted(directory)) {
+      checksums.put(file.getFileName().toString(), computeChecksum(file));
+    }
+    Content content = new Content(writer.getCurrentMeta().toByteArray(), checksums);
+    Files.write(
+        directory.resolve(FILE_NAME), FileOperations.addChecksum(CODEC.encode(content)).array());
+    for (Path file : FileOperations.listSorted(directory)) {
+      FileOperations.syncPath(file);
+      writer.addFile(file.getFileName().toString());
+    }
+  }
+
+  /**
+   * Verifies the snapshot in {@code directory} and returns its metadata. JRaft's own metadata file
+   * is rewritten from the manifest, so a flipped bit in it has no effect.
+   */
+  public static synchronized SnapshotMeta verifyFiles(Path directory) throws IOException {
+    Content content =
+        CODEC.decode(FileOperations.readChecksummedFile(directory.resolve(FILE_NAME)));
+    RaftOptions options = new RaftOptions();
+    options.setSyncMeta(true);
+    LocalSnapshotMetaTable table = new LocalSnapshotMetaTable(options);
+    table.setMeta(SnapshotMeta.parseFrom(content.snapshotMeta()));
+    table.addFile(FILE_NAME, LocalFileMeta.getDefaultInstance());
+    for (Map.Entry<String, Long> entry : content.checksumsByFileName().entrySet()) {
+      Path file = directory.resolve(entry.getKey());
+      if (!Files.exists(file) || computeChecksum(file) != entry.getValue()) {
+        throw new CorruptStorageException(file, "it is missing or fails its checksum");
+      }
+      table.addFile(entry.getKey(), LocalFileMeta.getDefaultInstance());
+    }
+    if (!table.saveToFile(directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE).toString())) {
+      throw new IOException("cannot write the snapshot metadata in " + directory);
+    }
+    return table.getMeta();
+  }
+
+  /** Verifies the latest snapshot below {@code root}, and returns the id of its last entry. */
+  static EntryId verifyLatest(Path root) throws IOException {
+    String prefix = Snapshot.JRAFT_SNAPSHOT_PREFIX;
+    long index =
+        FileOperations.listSorted(root).stream()
+            .map(directory -> directory.getFileName().toString())
+            .filter(name -> name.startsWith(prefix))
+            .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
+            .max()
+            .orElse(0);
+    return index == 0
+        ? EntryId.ZERO
+        : new EntryId(verifyFiles(getDirectory(root, index)).getLastIncludedTerm(), index);
+  }
+
+  /** Returns the directory of the snapshot that ends at {@code index}. */
+  public static Path getDirectory(Path root, long index) {
+    return root.resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index);
+  }
+
+  private static long computeChecksum(Path file) throws IOException {
+    try (InputStream content = Files.newInputStream(file);
+        CheckedInputStream input = new CheckedInputStream(content, new CRC32C())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return input.getChecksum().getValue();
+    }
+  }
+}
