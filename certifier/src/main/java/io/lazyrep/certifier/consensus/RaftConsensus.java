@@ -91,7 +91,8 @@ public final class RaftConsensus implements Consensus {
     this.electionTimeoutMillis = context.cluster().get(ConsensusSettings.ELECTION_TIMEOUT_MS);
     this.storageConfig = createStorageConfig(context.cluster(), context.node(), opener);
     this.reactor = reactor;
-    List<String> peerIds = storageConfig.nodeIds().stream().filter(id -> !id.equals(nodeId)).toList();
+    List<String> peerIds =
+        storageConfig.nodeIds().stream().filter(id -> !id.equals(nodeId)).toList();
     this.network = new PeerNetwork(context.transport(), peerIds, 3L * electionTimeoutMillis);
     this.workers = RaftWorkers.create(network.getDataReactor());
     this.deliveries = new DeliveryQueue(reactor, stateMachine);
@@ -108,7 +109,7 @@ public final class RaftConsensus implements Consensus {
   @Override
   public void awaitCommitIndex(LongConsumer onApplied) {
     RaftNode current = node;
-    long commitIndex = current == null ? -1 : current.getCommitIndex();
+    long commitIndex = current == null ? -1 : current.getCommitIndex(deliveries.getLeaderTerm());
     if (commitIndex < 0) {
       onApplied.accept(NO_TERM);
     } else {

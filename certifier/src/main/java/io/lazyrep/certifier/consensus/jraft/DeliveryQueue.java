@@ -1,8 +1,8 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import io.lazyrep.certifier.consensus.StateMachine;
 import io.lazyrep.certifier.consensus.CommittedEntry;
 import io.lazyrep.certifier.consensus.Consensus;
+import io.lazyrep.certifier.consensus.StateMachine;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,17 +1,16 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import io.lazyrep.core.runtime.Reactor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
-
 /**
  * Tracks the leader, and starts an election as soon as it has timed out or closed its connection.
  * JRaft checks only once per election timeout, so by itself it takes up to twice that long.
- * Followers take turns in the order of their ids, which avoids split votes. A false alarm costs only
- * a pre-vote, which the nodes that still hear the leader deny.
+ * Followers take turns in the order of their ids, which avoids split votes. A false alarm costs
+ * only a pre-vote, which the nodes that still hear the leader deny.
  */
 final class LeaderMonitor {
   /** Longer than the heartbeat interval, by which the followers' last contacts may differ. */

@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.util.Utils;

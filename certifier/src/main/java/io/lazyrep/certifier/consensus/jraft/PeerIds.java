@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-
 import com.alipay.sofa.jraft.entity.PeerId;
 
 /** JRaft sees node ids in place of host names, so a node keeps its identity at a new address. */

@@ -1,9 +1,8 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import java.io.UncheckedIOException;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
 
 /** Decodes JRaft's messages. They come from authenticated peers, so an invalid one is a bug. */
 final class ProtobufMessages {

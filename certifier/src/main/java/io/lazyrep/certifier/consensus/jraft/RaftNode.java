@@ -1,5 +1,11 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
 import io.lazyrep.certifier.consensus.Consensus;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.RestartRule;
@@ -17,13 +23,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.error.RaftError;
 
 /**
  * One incarnation of a certifier's Raft node. It only takes part in probes until it is confirmed,
@@ -52,6 +51,8 @@ public final class RaftNode implements PeerNetwork.Handler {
 
   private boolean isCatchUpQueued;
   private volatile boolean isCaughtUp;
+private volatile long lastLeaderTerm;
+private final CompletableFuture<Void> startCompletion = new CompletableFuture<>();
 
   public RaftNode(RaftContext context, DeliveryQueue deliveries) {
     this.context = context;
@@ -86,10 +87,8 @@ public final class RaftNode implements PeerNetwork.Handler {
     }
   }
 
-  /** Returns the commit index, or -1 if JRaft is not running. */
-  public long getCommitIndex() {
-    Started current = started;
-    return current == null ? -1 : NodeInternals.getCommitIndex(current.node());
+  /** Returns the commit index, or -1 unless this incarnation last led in {@code term}. */
+public long getCommitIndex(long term) { Started current = started; return current == null || term != lastLeaderTerm ? -1 : NodeInternals.getCommitIndex(current.node());
   }
 
   public long getConfirmedTerm() {
@@ -169,7 +168,7 @@ public final class RaftNode implements PeerNetwork.Handler {
           RaftOptionsFactory.createOptions(
               context,
               new RequestSender(context, rule),
-              new StateMachineBridge(context, node, deliveries)))) {
+              new StateMachineBridge(context, node, deliveries, this::onLeaderStart)))) {
         LeaderMonitor monitor = new LeaderMonitor(context, node);
         setStarted(
             new Started(
@@ -194,8 +193,10 @@ public final class RaftNode implements PeerNetwork.Handler {
   }
 
   private synchronized void setStarted(@Nullable Started started) {
-    this.started = started;
-  }
+    this.started = started; startCompletion.complete(null); }
+
+/** A single node elects itself while JRaft starts, before proposals could reach it. */
+private void onLeaderStart(long term) { startCompletion.join(); lastLeaderTerm = term; }
 
   private void handleTick() {
     Started current = started;

@@ -1,9 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import io.lazyrep.certifier.consensus.Consensus;
-import java.time.Duration;
-import java.util.List;
-
 import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -12,6 +8,9 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroupFactory;
 import com.alipay.sofa.jraft.util.concurrent.FixedThreadsExecutorGroup;
+import io.lazyrep.certifier.consensus.Consensus;
+import java.time.Duration;
+import java.util.List;
 
 /** JRaft's settings. The measurements behind them are in journal/consensus.md. */
 final class RaftOptionsFactory {

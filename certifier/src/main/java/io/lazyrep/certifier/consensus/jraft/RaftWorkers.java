@@ -1,18 +1,17 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
-import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-
 /**
- * The thread pool of one JRaft group. After each proposal JRaft submits one task per follower, which
- * builds a request and hands it to the data reactor. Those tasks run on that reactor directly, which
- * saves a thread wake-up for each. All others may block, and get a thread.
+ * The thread pool of one JRaft group. After each proposal JRaft submits one task per follower,
+ * which builds a request and hands it to the data reactor. Those tasks run on that reactor
+ * directly, which saves a thread wake-up for each. All others may block, and get a thread.
  */
 public final class RaftWorkers extends ThreadPoolExecutor {
   private static final AtomicInteger GROUP_COUNT = new AtomicInteger();

@@ -1,5 +1,10 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.RestartRule;
 import io.lazyrep.certifier.consensus.restart.VoterState;
@@ -9,12 +14,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
-import com.alipay.sofa.jraft.rpc.RpcRequests;
-import com.alipay.sofa.jraft.storage.FileService;
-import com.google.protobuf.Message;
 
 /** Passes the Raft requests of peers to a running JRaft node, subject to the restart rule. */
 final class RequestHandler {

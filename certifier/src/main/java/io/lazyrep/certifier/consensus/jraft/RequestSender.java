@@ -1,5 +1,10 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.protobuf.Parser;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.RestartRule;
 import io.lazyrep.certifier.consensus.rpc.PeerNetwork;
@@ -9,12 +14,6 @@ import io.lazyrep.certifier.consensus.storage.SnapshotManifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.error.RemotingException;
-import com.alipay.sofa.jraft.rpc.InvokeCallback;
-import com.alipay.sofa.jraft.rpc.RpcRequests;
-import com.google.protobuf.Parser;
 
 /**
  * Sends JRaft's requests. Callbacks run on the reactor that received the response, and never inside

@@ -1,15 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import io.lazyrep.certifier.consensus.CommittedEntry;
-import io.lazyrep.certifier.consensus.restart.EntryId;
-import io.lazyrep.certifier.consensus.storage.SnapshotManifest;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -20,6 +10,16 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.lazyrep.certifier.consensus.CommittedEntry;
+import io.lazyrep.certifier.consensus.restart.EntryId;
+import io.lazyrep.certifier.consensus.storage.SnapshotManifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** JRaft's view of the state machine. Runs on JRaft's state machine thread. */
 final class StateMachineBridge extends StateMachineAdapter {
@@ -28,8 +28,10 @@ final class StateMachineBridge extends StateMachineAdapter {
   private final RaftContext context;
   private final NodeImpl node;
   private final DeliveryQueue deliveries;
+private final LongConsumer leaderStartListener;
 
-  StateMachineBridge(RaftContext context, NodeImpl node, DeliveryQueue deliveries) {
+  StateMachineBridge(RaftContext context, NodeImpl node, DeliveryQueue deliveries, LongConsumer leaderStartListener) {
+ this.leaderStartListener = leaderStartListener;
     this.context = context;
     this.node = node;
     this.deliveries = deliveries;
@@ -60,6 +62,7 @@ final class StateMachineBridge extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
+leaderStartListener.accept(term);
     // Nothing is proposed before this event, so the commit index is that of the term's first entry.
     deliveries.addLeaderStart(term, NodeInternals.getCommitIndex(node));
   }

@@ -1,15 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import io.lazyrep.certifier.consensus.restart.EntryId;
-import io.lazyrep.certifier.consensus.storage.NodeStorage;
-import io.lazyrep.certifier.consensus.storage.StoredEntry;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
@@ -22,10 +12,19 @@ import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.lazyrep.certifier.consensus.restart.EntryId;
+import io.lazyrep.certifier.consensus.storage.NodeStorage;
+import io.lazyrep.certifier.consensus.storage.StoredEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Presents a {@link NodeStorage} as JRaft's log and meta storage. JRaft ignores some storage errors,
- * so each one is also reported to {@code onFailure}, which must silence the node.
+ * Presents a {@link NodeStorage} as JRaft's log and meta storage. JRaft ignores some storage
+ * errors, so each one is also reported to {@code onFailure}, which must silence the node.
  */
 final class StorageAdapter extends DefaultJRaftServiceFactory {
   private static final byte[] NO_DATA = new byte[0];

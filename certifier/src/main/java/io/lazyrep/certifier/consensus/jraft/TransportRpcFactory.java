@@ -1,8 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -14,6 +11,8 @@ import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcServer;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The service provider that replaces JRaft's unauthenticated Bolt RPC. */
 @SPI(priority = 1)

@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.restart;
 
-
 /** Identifies a log entry. Logs are ordered by the id of their last entry, as in Raft elections. */
 public record EntryId(long term, long index) implements Comparable<EntryId> {
   /** The last id of an empty log. */

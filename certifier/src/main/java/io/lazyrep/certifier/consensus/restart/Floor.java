@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.restart;
 
-
 /**
  * An upper bound on what a node's earlier incarnations promised.
  *

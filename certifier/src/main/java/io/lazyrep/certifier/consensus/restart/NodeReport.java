@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.restart;
 
-
 /**
  * A node's state, read after a probe arrived.
  *

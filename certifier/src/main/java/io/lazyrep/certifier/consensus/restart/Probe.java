@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.restart;
 
-
 /**
  * A request for a {@link NodeReport}.
  *

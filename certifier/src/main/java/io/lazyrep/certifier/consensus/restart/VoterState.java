@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.restart;
 
-
 /**
  * The durable state that decides how a node votes.
  *

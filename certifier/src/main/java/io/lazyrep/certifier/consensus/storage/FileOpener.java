@@ -1,12 +1,13 @@
 package io.lazyrep.certifier.consensus.storage;
 
 import java.io.IOException;
-import java.nio.file.Path;
-
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** Opens the log's files. Tests substitute channels that lose unsynced writes or run out of space. */
+/**
+ * Opens the log's files. Tests substitute channels that lose unsynced writes or run out of space.
+ */
 @FunctionalInterface
 public interface FileOpener {
   FileOpener DEFAULT =

@@ -1,15 +1,14 @@
 package io.lazyrep.certifier.consensus.storage;
 
 import io.lazyrep.core.runtime.InjectedFault;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-
-import java.io.EOFException;
-import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
 
 /** Complete reads and writes, fsync and checksums. */

@@ -1,17 +1,16 @@
 package io.lazyrep.certifier.consensus.storage;
 
 import io.lazyrep.certifier.consensus.restart.EntryId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.Closeable;
-import java.nio.channels.FileChannel;
 
 /**
  * One file of consecutive log entries, followed by zeros or a torn write. Each entry has a header:
@@ -81,7 +80,8 @@ final class LogSegment implements Closeable {
     for (int offset = getEndOffset(); offset <= content.limit() - HEADER_BYTES; offset++) {
       if (isValidHeader(content, offset)
           && content.getLong(offset + SYNCED_INDEX_OFFSET) >= invalidIndex) {
-        throw new CorruptStorageException(file, "the entry at index " + invalidIndex + " is invalid");
+        throw new CorruptStorageException(
+            file, "the entry at index " + invalidIndex + " is invalid");
       }
     }
   }

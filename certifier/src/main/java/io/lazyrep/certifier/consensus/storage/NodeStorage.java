@@ -4,17 +4,16 @@ import io.lazyrep.certifier.consensus.restart.AcknowledgedState;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.Floor;
 import io.lazyrep.certifier.consensus.restart.VoterState;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.io.Closeable;
-import java.util.function.UnaryOperator;
-import org.apache.commons.io.FileUtils;
 
 /**
  * All Raft state of one node: the log, the voter state, the snapshots and the shared-memory record.

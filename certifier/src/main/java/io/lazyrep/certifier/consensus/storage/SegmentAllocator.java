@@ -1,18 +1,17 @@
 package io.lazyrep.certifier.consensus.storage;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-
-import java.io.Closeable;
-import java.nio.channels.FileChannel;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import io.netty.util.concurrent.DefaultThreadFactory;
 
 /**
  * Keeps one zero-filled file ready to become the next segment. An fdatasync after an overwrite
@@ -44,7 +43,8 @@ final class SegmentAllocator implements Closeable {
     try {
       spare.join();
     } catch (CompletionException exception) {
-      throw new IOException("cannot allocate " + spareFile + ": " + exception.getCause(), exception);
+      throw new IOException(
+          "cannot allocate " + spareFile + ": " + exception.getCause(), exception);
     }
     Path file = directory.resolve(LogSegment.createFileName(firstIndex, random.nextLong()));
     Files.move(spareFile, file);

@@ -4,9 +4,8 @@ import io.lazyrep.certifier.consensus.restart.VoterState;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.codec.Codec;
 import java.io.IOException;
-import java.util.TreeSet;
-
 import java.nio.channels.FileChannel;
+import java.util.TreeSet;
 
 /**
  * Stores a {@link VoterState}. The file is overwritten in place, which takes one fdatasync, and is

@@ -1,0 +1,99 @@
+package io.lazyrep.certifier.consensus;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.runtime.Protocol;
+import io.lazyrep.transport.NettyReactor;
+import io.lazyrep.transport.Transport;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+import java.util.function.BiPredicate;
+import io.netty.channel.ServerChannel;
+
+/** A transport that drops the messages that a partition blocks. */
+record FaultyTransport(Transport delegate, String localId, BiPredicate<String, String> isBlocked)
+    implements Transport {
+  @Override
+  public NettyReactor createReactor(String threadName) {
+    return new FilteringReactor(delegate.createReactor(localId + "-" + threadName), this);
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  private <I, O> LinkHandler<I, O> addFilter(LinkHandler<I, O> handler) {
+    return new LinkHandler<>() {
+      @Override
+      public void onOpen(Link<O> link) {
+        handler.onOpen(link);
+      }
+
+      @Override
+      public void onMessage(Link<O> link, I message) {
+        if (!isBlocked.test(link.getPeerId(), localId)) {
+          handler.onMessage(link, message);
+        }
+      }
+
+      @Override
+      public void onClose(Link<O> link) {
+        handler.onClose(link);
+      }
+    };
+  }
+
+  private record FilteringReactor(NettyReactor delegate, FaultyTransport transport)
+      implements NettyReactor {
+    @Override
+    public <Q, R> Cancellable connect(
+        Protocol<Q, R> protocol, String nodeId, LinkHandler<R, Q> handler) {
+      return delegate.connect(protocol, nodeId, transport.addFilter(handler));
+    }
+
+    @Override
+    public <Q, R> void serve(Protocol<Q, R> protocol, Supplier<LinkHandler<Q, R>> handlerFactory) {
+      delegate.serve(protocol, () -> transport.addFilter(handlerFactory.get()));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      delegate.execute(task);
+    }
+
+    @Override
+    public long getNanoTime() {
+      return delegate.getNanoTime();
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+      return delegate.schedule(delay, task);
+    }
+
+    @Override
+    public Cancellable scheduleRepeating(Duration interval, Runnable task) {
+      return delegate.scheduleRepeating(interval, task);
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+      return delegate.getEventLoop();
+    }
+
+    @Override
+    public Class<? extends ServerChannel> getServerChannelType() {
+      return delegate.getServerChannelType();
+    }
+
+    @Override
+    public Class<? extends Channel> getUnixChannelType() {
+      return delegate.getUnixChannelType();
+    }
+  }
+}
