@@ -1,5 +1,7 @@
 package io.lazyrep.certifier.consensus;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lazyrep.certifier.consensus.storage.FaultyDisk;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
@@ -9,7 +11,10 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,17 +26,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.UUID;
 import org.apache.commons.io.FileUtils;
 
 /** Raft nodes in this process, with real sockets and files. */
@@ -39,7 +39,11 @@ final class ConsensusCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   record Node(
-      String id, Transport transport, Reactor reactor, Consensus consensus, ListStateMachine state) {
+      String id,
+      Transport transport,
+      Reactor reactor,
+      Consensus consensus,
+      ListStateMachine state) {
     /** Runs {@code request} on the reactor, and returns what it passes to its callback. */
     <T> T callOnReactor(Consumer<Consumer<T>> request) {
       CompletableFuture<T> result = new CompletableFuture<>();
@@ -76,7 +80,7 @@ final class ConsensusCluster implements AutoCloseable {
         new ClusterConfig(
             UUID.randomUUID().toString(),
             "secret",
-            EngineKind.values()[0],
+            EngineKind.POSTGRES,
             "database",
             "owner",
             "",

@@ -1,5 +1,10 @@
 package io.lazyrep.certifier.consensus;
 
+import static io.lazyrep.certifier.consensus.ConsensusCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lazyrep.certifier.consensus.ConsensusCluster.Node;
 import io.lazyrep.certifier.consensus.storage.FaultyDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,11 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static io.lazyrep.certifier.consensus.ConsensusCluster.waitUntil;
-import io.lazyrep.certifier.consensus.ConsensusCluster.Node;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

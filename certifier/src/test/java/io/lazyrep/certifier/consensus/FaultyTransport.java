@@ -8,11 +8,10 @@ import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.time.Duration;
-import java.util.function.Supplier;
-
-import java.util.function.BiPredicate;
 import io.netty.channel.ServerChannel;
+import java.time.Duration;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /** A transport that drops the messages that a partition blocks. */
 record FaultyTransport(Transport delegate, String localId, BiPredicate<String, String> isBlocked)

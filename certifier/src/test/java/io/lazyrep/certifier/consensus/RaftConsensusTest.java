@@ -1,13 +1,13 @@
 package io.lazyrep.certifier.consensus;
 
+import static io.lazyrep.certifier.consensus.ConsensusCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.certifier.consensus.ConsensusCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.lazyrep.certifier.consensus.ConsensusCluster.waitUntil;
-import io.lazyrep.certifier.consensus.ConsensusCluster.Node;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,7 +106,8 @@ class RaftConsensusTest {
   @Test
   void followerWithFullDeliveryQueueCatchesUpAfterResuming() throws IOException {
     try (var cluster = new ConsensusCluster(directory, 3)) {
-      Node follower = cluster.getNode(cluster.getOtherIds(cluster.commitValue("first").id()).get(0));
+      Node follower =
+          cluster.getNode(cluster.getOtherIds(cluster.commitValue("first").id()).get(0));
       cluster.assertConvergence();
       follower.reactor().execute(() -> follower.consensus().setDeliveryPaused(true));
       for (int number = 0; number < 24; number++) {

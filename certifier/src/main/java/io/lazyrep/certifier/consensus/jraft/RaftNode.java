@@ -51,8 +51,8 @@ public final class RaftNode implements PeerNetwork.Handler {
 
   private boolean isCatchUpQueued;
   private volatile boolean isCaughtUp;
-private volatile long lastLeaderTerm;
-private final CompletableFuture<Void> startCompletion = new CompletableFuture<>();
+  private volatile long lastLeaderTerm;
+  private final CompletableFuture<Void> startCompletion = new CompletableFuture<>();
 
   public RaftNode(RaftContext context, DeliveryQueue deliveries) {
     this.context = context;
@@ -88,7 +88,11 @@ private final CompletableFuture<Void> startCompletion = new CompletableFuture<>(
   }
 
   /** Returns the commit index, or -1 unless this incarnation last led in {@code term}. */
-public long getCommitIndex(long term) { Started current = started; return current == null || term != lastLeaderTerm ? -1 : NodeInternals.getCommitIndex(current.node());
+  public long getCommitIndex(long term) {
+    Started current = started;
+    return current == null || term != lastLeaderTerm
+        ? -1
+        : NodeInternals.getCommitIndex(current.node());
   }
 
   public long getConfirmedTerm() {
@@ -193,10 +197,15 @@ public long getCommitIndex(long term) { Started current = started; return curren
   }
 
   private synchronized void setStarted(@Nullable Started started) {
-    this.started = started; startCompletion.complete(null); }
+    this.started = started;
+    startCompletion.complete(null);
+  }
 
-/** A single node elects itself while JRaft starts, before proposals could reach it. */
-private void onLeaderStart(long term) { startCompletion.join(); lastLeaderTerm = term; }
+  /** A single node elects itself while JRaft starts, before proposals could reach it. */
+  private void onLeaderStart(long term) {
+    startCompletion.join();
+    lastLeaderTerm = term;
+  }
 
   private void handleTick() {
     Started current = started;

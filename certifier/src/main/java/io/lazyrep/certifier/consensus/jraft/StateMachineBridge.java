@@ -17,8 +17,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** JRaft's view of the state machine. Runs on JRaft's state machine thread. */
@@ -28,10 +28,14 @@ final class StateMachineBridge extends StateMachineAdapter {
   private final RaftContext context;
   private final NodeImpl node;
   private final DeliveryQueue deliveries;
-private final LongConsumer leaderStartListener;
+  private final LongConsumer leaderStartListener;
 
-  StateMachineBridge(RaftContext context, NodeImpl node, DeliveryQueue deliveries, LongConsumer leaderStartListener) {
- this.leaderStartListener = leaderStartListener;
+  StateMachineBridge(
+      RaftContext context,
+      NodeImpl node,
+      DeliveryQueue deliveries,
+      LongConsumer leaderStartListener) {
+    this.leaderStartListener = leaderStartListener;
     this.context = context;
     this.node = node;
     this.deliveries = deliveries;
@@ -62,7 +66,7 @@ private final LongConsumer leaderStartListener;
 
   @Override
   public void onLeaderStart(long term) {
-leaderStartListener.accept(term);
+    leaderStartListener.accept(term);
     // Nothing is proposed before this event, so the commit index is that of the term's first entry.
     deliveries.addLeaderStart(term, NodeInternals.getCommitIndex(node));
   }

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -127,10 +126,10 @@ final class LogSegment implements Closeable {
     if (!isValidEntry(content, 0, index)) {
       throw new CorruptStorageException(file, "the entry at index " + index + " is invalid");
     }
+    byte[] data = new byte[byteCount - HEADER_BYTES];
+    content.get(HEADER_BYTES, data);
     return new StoredEntry(
-        new EntryId(content.getLong(TERM_OFFSET), index),
-        content.getInt(TYPE_OFFSET),
-        Arrays.copyOfRange(content.array(), HEADER_BYTES, byteCount));
+        new EntryId(content.getLong(TERM_OFFSET), index), content.getInt(TYPE_OFFSET), data);
   }
 
   /** Durably removes everything after the entry at {@code lastIndex}. */
