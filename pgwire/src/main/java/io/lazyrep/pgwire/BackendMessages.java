@@ -99,4 +99,13 @@ public final class BackendMessages {
   public static void writeWarning(ByteBuf output, SqlError warning) {
     ErrorFields.of("WARNING", warning).write(output, 'N');
   }
+
+  /** Names the newest supported protocol version and the protocol options that were ignored. */
+  public static void writeNegotiateProtocolVersion(
+      ByteBuf output, int protocolVersion, List<String> ignoredOptions) {
+    int lengthIndex = WireFormat.beginMessage(output, 'v');
+    output.writeInt(protocolVersion).writeInt(ignoredOptions.size());
+    ignoredOptions.forEach(option -> WireFormat.writeString(output, option));
+    WireFormat.endMessage(output, lengthIndex);
+  }
 }

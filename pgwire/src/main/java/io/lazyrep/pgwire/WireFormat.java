@@ -105,4 +105,11 @@ public final class WireFormat {
   public static String decodeUtf8(String bytes) {
     return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
   }
+
+  /** Throws 08P01 if a message has bytes after its last field. */
+  public static void requireEnd(ByteBuf body) {
+    if (body.isReadable()) {
+      throw new SqlErrorException(SqlError.PROTOCOL_VIOLATION, "invalid message format");
+    }
+  }
 }

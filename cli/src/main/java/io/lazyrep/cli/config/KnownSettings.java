@@ -2,6 +2,7 @@ package io.lazyrep.cli.config;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.Setting;
+import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.replica.ReplicaSettings;
 import java.util.Comparator;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 /** The settings of all modules. */
 public final class KnownSettings {
   static final List<Setting<?>> ALL =
-      Stream.<List<Setting<?>>>of(ReplicaSettings.ALL, PostgresSettings.ALL)
+      Stream.<List<Setting<?>>>of(DispatcherSettings.ALL, ReplicaSettings.ALL, PostgresSettings.ALL)
           .flatMap(List::stream)
           .sorted(Comparator.comparing(Setting::key))
           .toList();

@@ -4,6 +4,7 @@ import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.dispatcher.Dispatcher;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.replica.Replica;
 import io.lazyrep.replica.engine.Engine;
@@ -20,7 +21,7 @@ public final class Roles {
     return switch (context.node().role()) {
       case CERTIFIER -> throw new CommandException("this build has no certifier");
       case REPLICA -> Replica.start(context, Roles::createEngine);
-      case DISPATCHER -> throw new CommandException("this build has no dispatcher");
+      case DISPATCHER -> Dispatcher.start(context);
     };
   }
 

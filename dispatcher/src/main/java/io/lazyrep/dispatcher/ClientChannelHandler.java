@@ -1,0 +1,77 @@
+package io.lazyrep.dispatcher;
+
+import io.lazyrep.dispatcher.session.ClientConnection;
+import io.lazyrep.dispatcher.session.ClientSocket;
+import io.lazyrep.dispatcher.session.SqlServer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects a client's Netty channel to its {@link ClientConnection}. */
+final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements ClientSocket {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientChannelHandler.class);
+
+  private final Channel channel;
+  private final ClientConnection connection;
+
+  /** Call it on the event loop of {@code channel}, which is also that of {@code server}. */
+  ClientChannelHandler(Channel channel, SqlServer server) {
+    this.channel = channel;
+    connection = server.accept(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    connection.onBytes((ByteBuf) message);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // Netty reports the change inside a write, where the connection must not be called.
+    if (channel.isWritable()) {
+      channel.eventLoop().execute(connection::onWritable);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    connection.onDisconnect();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("closing the connection of client {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+
+  @Override
+  public ByteBuf allocateBuffer() {
+    return channel.alloc().ioBuffer();
+  }
+
+  @Override
+  public void send(ByteBuf bytes) {
+    channel.writeAndFlush(bytes, channel.voidPromise());
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
+  }
+
+  @Override
+  public void close() {
+    channel.close();
+  }
+}

@@ -1,0 +1,179 @@
+package io.lazyrep.dispatcher;
+
+import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.session.SessionRegistry;
+import io.lazyrep.dispatcher.session.SqlServer;
+import io.lazyrep.transport.NettyReactor;
+import io.lazyrep.transport.NodeContext;
+import io.lazyrep.transport.RunningNode;
+import io.micrometer.core.instrument.Gauge;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node that clients connect to. Its event loops share no transaction state: each has its own
+ * sessions, replica links, certifier client and version vector.
+ */
+public final class Dispatcher implements RunningNode {
+  private static final int CORES_PER_LOOP = 16;
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final WriteBufferWaterMark CLIENT_WATER_MARK =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
+
+  private record Loop(NettyReactor reactor, ClusterAccess cluster, SqlServer server) {}
+
+  private final List<Loop> loops = new ArrayList<>();
+  private final SessionRegistry registry;
+  private final Channel serverChannel;
+
+  private Dispatcher(NodeContext context) {
+    ClusterConfig config = context.cluster();
+    registry = new SessionRegistry(config.get(DispatcherSettings.MAX_CONNECTIONS));
+    Gauge.builder("lazyrep.dispatcher.sessions", registry, SessionRegistry::getSessionCount)
+        .description("Authenticated client connections")
+        .register(context.metrics());
+    DispatcherMetrics metrics = new DispatcherMetrics(context.metrics());
+    SecureRandom random = new SecureRandom();
+    for (int number = 1; number <= getLoopCount(config); number++) {
+      NettyReactor reactor = context.transport().createReactor("dispatcher-loop-" + number);
+      loops.add(
+          CompletableFuture.supplyAsync(
+                  () -> {
+                    ClusterAccess cluster =
+                        ClusterAccess.create(
+                            config,
+                            reactor,
+                            new RemoteCertifierClient(reactor, config),
+                            metrics,
+                            random.nextLong());
+                    return new Loop(reactor, cluster, new SqlServer(config, cluster, registry));
+                  },
+                  reactor)
+              .join());
+    }
+    serverChannel = listen(context.node(), loops);
+  }
+
+  public static RunningNode start(NodeContext context) {
+    return new Dispatcher(context);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    boolean isUp = loops.stream().allMatch(loop -> loop.cluster().replicas().hasServingReplica());
+    return new NodeStatus(isUp, isUp ? "" : "no replica is serving", false, null, null);
+  }
+
+  /** Follows the replicas of {@code config}. */
+  public void updateCluster(ClusterConfig config) {
+    loops.forEach(loop -> loop.reactor().execute(() -> loop.cluster().updateReplicas(config)));
+  }
+
+  /** Accepts no more clients, and waits up to {@code timeout} for the open transactions to end. */
+  public void drain(Duration timeout) {
+    serverChannel.close().syncUninterruptibly();
+    CompletableFuture.allOf(
+            loops.stream()
+                .map(
+                    loop ->
+                        CompletableFuture.supplyAsync(loop.server()::drain, loop.reactor())
+                            .thenCompose(drained -> drained))
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  @Override
+  public void close() {
+    serverChannel.close().syncUninterruptibly();
+    for (Loop loop : loops) {
+      CompletableFuture.runAsync(
+              () -> {
+                loop.server().close();
+                loop.cluster().certifier().close();
+              },
+              loop.reactor())
+          .join();
+    }
+  }
+
+  /** A machine with few cores is taken to be the dispatcher's own, and a large one to be shared. */
+  private static int getLoopCount(ClusterConfig config) {
+    int configured = config.get(DispatcherSettings.EVENT_LOOPS);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return configured > 0
+        ? configured
+        : Math.max(coreCount >= 4 ? 2 : 1, coreCount / CORES_PER_LOOP);
+  }
+
+  private static Channel listen(NodeConfig node, List<Loop> loops) {
+    NettyReactor acceptor = loops.get(0).reactor();
+    Channel channel = new ReflectiveChannelFactory<>(acceptor.getServerChannelType()).newChannel();
+    channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    channel.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+    channel.pipeline().addLast(new Acceptor(loops));
+    acceptor.getEventLoop().register(channel).syncUninterruptibly();
+    return channel
+        .bind(new InetSocketAddress(node.host(), node.sqlPort()))
+        .syncUninterruptibly()
+        .channel();
+  }
+
+  /** Gives the event loops new clients in turn. */
+  private static final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final List<Loop> loops;
+    private int nextIndex;
+
+    Acceptor(List<Loop> loops) {
+      this.loops = loops;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Loop loop = loops.get(nextIndex);
+      nextIndex = (nextIndex + 1) % loops.size();
+      Channel client = (Channel) message;
+      client
+          .pipeline()
+          .addLast(
+              new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                  channel.pipeline().addLast(new ClientChannelHandler(channel, loop.server()));
+                  channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                  channel.config().setWriteBufferWaterMark(CLIENT_WATER_MARK);
+                }
+              });
+      loop.reactor().getEventLoop().register(client);
+    }
+
+    /** A failure such as the limit of open files would otherwise repeat without a pause. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LoggerFactory.getLogger(Dispatcher.class)
+          .warn("could not accept a client: {}", cause.toString());
+      context.channel().config().setAutoRead(false);
+      context
+          .executor()
+          .schedule(() -> context.channel().config().setAutoRead(true), 1, TimeUnit.SECONDS);
+    }
+  }
+}

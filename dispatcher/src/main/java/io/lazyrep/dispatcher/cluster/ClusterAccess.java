@@ -1,0 +1,81 @@
+package io.lazyrep.dispatcher.cluster;
+
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.DispatcherSettings;
+import java.time.Duration;
+import java.util.Random;
+
+/** Everything through which the sessions of one event loop reach the rest of the cluster. */
+public record ClusterAccess(
+    Scheduler scheduler,
+    Random random,
+    Timeouts timeouts,
+    DispatcherMetrics metrics,
+    CertifierClient certifier,
+    VersionVector versions,
+    BarrierBatcher barriers,
+    ReplicaPool replicas,
+    AnalysisCache analyses,
+    VerifierCache verifiers,
+    AdmissionControl admission,
+    ResendPolicy resendPolicy,
+    Watchdog watchdog,
+    NotificationHub notifications,
+    TransactionIds ids) {
+
+  /**
+   * Connects to the replicas. Call it on {@code reactor}.
+   *
+   * @param issuer unique among all event loops and process starts
+   */
+  public static ClusterAccess create(
+      ClusterConfig config,
+      Reactor reactor,
+      CertifierClient certifier,
+      DispatcherMetrics metrics,
+      long issuer) {
+    VersionVector versions = new VersionVector();
+    CommitHistory history = new CommitHistory();
+    BarrierBatcher barriers = new BarrierBatcher(reactor, certifier, versions, history);
+    ReplicaPool replicas = new ReplicaPool(reactor, history);
+    ClusterAccess access =
+        new ClusterAccess(
+            reactor,
+            new Random(issuer),
+            Timeouts.of(config),
+            metrics,
+            certifier,
+            versions,
+            barriers,
+            replicas,
+            new AnalysisCache(reactor, replicas, versions),
+            new VerifierCache(replicas, versions, barriers),
+            new AdmissionControl(
+                reactor, replicas, versions, config.get(DispatcherSettings.TARGET_LAG)),
+            new ResendPolicy(),
+            new Watchdog(reactor),
+            new NotificationHub(certifier),
+            new TransactionIds(issuer, versions, config.secret()));
+    access.updateReplicas(config);
+    return access;
+  }
+
+  public void updateReplicas(ClusterConfig config) {
+    replicas.setMembers(config.getNodes(Role.REPLICA).stream().map(NodeConfig::id).toList());
+  }
+
+  public long getNanoTime() {
+    return scheduler.getNanoTime();
+  }
+
+  /** A random delay whose bound doubles with {@code failureCount}, up to {@code maxDelay}. */
+  public Duration computeBackoff(int failureCount, Duration maxDelay) {
+    long boundNanos = Math.min(maxDelay.toNanos(), 500_000L << Math.min(failureCount, 20));
+    return Duration.ofNanos(boundNanos / 2 + random.nextLong(boundNanos / 2));
+  }
+}

@@ -1,0 +1,242 @@
+package io.lazyrep.dispatcher.cluster;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The link of one event loop to one replica, and what that loop knows of the replica's state. */
+public final class ReplicaConnection implements LinkHandler<ReplicaResponse, ReplicaRequest> {
+  /** The delay that each queued attempt is assumed to add. */
+  private static final long SERVICE_NANOS = 100_000;
+
+  /** A running replica sends a message at least this often. */
+  private static final long EXPECTED_SILENCE_NANOS =
+      ReplicaResponse.HEARTBEAT_INTERVAL.toNanos() * 3 / 2;
+
+  /** Limits the effect on routing of one long statement on an otherwise idle replica. */
+  private static final long MAX_STALL_NANOS = 2_000_000;
+
+  private static final long MAX_PENALTY_NANOS = 50_000_000;
+
+  private final String id;
+  private final Scheduler scheduler;
+  private final CommitHistory history;
+  private final Runnable servingListener;
+  private final Long2ObjectOpenHashMap<Attempt> attempts = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Consumer<ReplicaResponse>> lookups =
+      new Long2ObjectOpenHashMap<>();
+  private @Nullable Link<ReplicaRequest> link;
+  private long nextId = 1;
+  private boolean isServing;
+  private long appliedVersion;
+  private int inFlightCount;
+  private int silentCheckCount;
+  private int foreignQueueLength;
+  private long lagNanos;
+  private long penaltyNanos;
+  private long lastMessageNanos;
+  private long lastProgressNanos;
+
+  ReplicaConnection(
+      String id, Scheduler scheduler, CommitHistory history, Runnable servingListener) {
+    this.id = id;
+    this.scheduler = scheduler;
+    this.history = history;
+    this.servingListener = servingListener;
+  }
+
+  /** The abort of a transaction whose replica no longer answers. */
+  public Completion createFailure() {
+    return Completion.of(new Outcome.Aborted(createFailureError()), 0);
+  }
+
+  public SqlError createFailureError() {
+    return ClusterErrors.createConflict(
+        "the failure of " + id + ", which ran the transaction", null);
+  }
+
+  public long getLastMessageNanos() {
+    return lastMessageNanos;
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public boolean isServing() {
+    return isServing;
+  }
+
+  public long getAppliedVersion() {
+    return appliedVersion;
+  }
+
+  /** The smoothed time by which the replica trails the commits. */
+  public long getLagNanos() {
+    return lagNanos;
+  }
+
+  /** How long the next message has been overdue, or 0. */
+  public long getOverdueNanos(long nowNanos) {
+    return Math.max(0, nowNanos - lastMessageNanos - EXPECTED_SILENCE_NANOS);
+  }
+
+  /** Diverts new transactions after another replica overtook an attempt. The effect decays. */
+  public void addPenalty(long delayNanos) {
+    penaltyNanos = Math.min(MAX_PENALTY_NANOS, penaltyNanos + delayNanos / 8);
+  }
+
+  /** The replica must be serving. */
+  public Attempt createAttempt() {
+    Attempt attempt = new Attempt(this, nextId);
+    attempts.put(nextId++, attempt);
+    return attempt;
+  }
+
+  public void closeSession(SessionId session) {
+    send(new ReplicaRequest.CloseSession(session));
+  }
+
+  long estimateWaitNanos(long requiredVersion, long nowNanos) {
+    long waitNanos =
+        (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS
+            + penaltyNanos
+            + getOverdueNanos(nowNanos);
+    if (inFlightCount > 0) {
+      waitNanos += Math.min(MAX_STALL_NANOS, (nowNanos - lastProgressNanos) / 4);
+    }
+    return appliedVersion < requiredVersion ? waitNanos + SERVICE_NANOS + lagNanos : waitNanos;
+  }
+
+  /** Sends the request that {@code requestFactory} creates from an id. The reply may never come. */
+  Cancellable lookUp(
+      LongFunction<ReplicaRequest> requestFactory, Consumer<ReplicaResponse> callback) {
+    long requestId = nextId++;
+    lookups.put(requestId, callback);
+    send(requestFactory.apply(requestId));
+    return () -> lookups.remove(requestId);
+  }
+
+  boolean isIdle() {
+    return attempts.isEmpty();
+  }
+
+  /**
+   * Forces a reconnection once {@code maxSilentChecks} calls have passed without a heartbeat.
+   * Counting calls instead of time keeps a pause of this process from closing healthy links.
+   */
+  void checkLink(long maxSilentChecks) {
+    if (link != null && ++silentCheckCount >= maxSilentChecks) {
+      silentCheckCount = 0;
+      link.close();
+    }
+  }
+
+  /** Stops all use of a connection that will not be opened again. */
+  void disconnect() {
+    link = null;
+    isServing = false;
+  }
+
+  void send(ReplicaRequest request) {
+    if (link != null) {
+      link.send(request);
+    }
+  }
+
+  /** Returns the current time. */
+  long onRequestStarted() {
+    long nowNanos = scheduler.getNanoTime();
+    if (inFlightCount++ == 0) {
+      lastProgressNanos = nowNanos;
+    }
+    return nowNanos;
+  }
+
+  void onRequestEnded() {
+    inFlightCount--;
+  }
+
+  void removeAttempt(long attemptId) {
+    attempts.remove(attemptId);
+  }
+
+  @Override
+  public void onOpen(Link<ReplicaRequest> openedLink) {
+    link = openedLink;
+    silentCheckCount = 0;
+    lastMessageNanos = scheduler.getNanoTime();
+  }
+
+  @Override
+  public void onMessage(Link<ReplicaRequest> source, ReplicaResponse message) {
+    lastMessageNanos = scheduler.getNanoTime();
+    if (message instanceof ReplicaResponse.Done done) {
+      lastProgressNanos = lastMessageNanos;
+      appliedVersion = done.appliedVersion();
+      Attempt attempt = attempts.get(done.attemptId());
+      if (attempt != null) {
+        attempt.deliverDone(done.messages(), done.completion());
+      }
+    } else if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
+      onHeartbeat(heartbeat);
+    } else if (message instanceof ReplicaResponse.Output output) {
+      Attempt attempt = attempts.get(output.attemptId());
+      if (attempt != null) {
+        attempt.deliverOutput(output.messages());
+      }
+    } else if (message instanceof ReplicaResponse.LockCalled lockCalled) {
+      Attempt attempt = attempts.get(lockCalled.attemptId());
+      if (attempt != null) {
+        attempt.deliverLockCall(lockCalled.call());
+      }
+    } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
+      completeLookup(analyzed.requestId(), message);
+    } else if (message instanceof ReplicaResponse.Verifier verifier) {
+      completeLookup(verifier.requestId(), message);
+    } else if (message instanceof ReplicaResponse.Unavailable unavailable) {
+      completeLookup(unavailable.requestId(), message);
+    }
+  }
+
+  @Override
+  public void onClose(Link<ReplicaRequest> closedLink) {
+    disconnect();
+    lookups.clear();
+    for (Attempt attempt : List.copyOf(attempts.values())) {
+      attempt.deliverDone(new byte[0], createFailure());
+    }
+  }
+
+  private void onHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
+    boolean wasServing = isServing;
+    silentCheckCount = 0;
+    isServing = heartbeat.isServing();
+    appliedVersion = heartbeat.appliedVersion();
+    foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
+    lagNanos = (lagNanos + history.getLagNanos(appliedVersion, lastMessageNanos)) / 2;
+    penaltyNanos = penaltyNanos * 7 / 8;
+    if (isServing && !wasServing) {
+      servingListener.run();
+    }
+  }
+
+  private void completeLookup(long requestId, ReplicaResponse response) {
+    Consumer<ReplicaResponse> callback = lookups.remove(requestId);
+    if (callback != null) {
+      callback.accept(response);
+    }
+  }
+}

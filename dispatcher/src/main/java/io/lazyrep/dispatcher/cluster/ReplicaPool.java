@@ -1,0 +1,176 @@
+package io.lazyrep.dispatcher.cluster;
+
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Reactor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of one event loop, and the choice among them by expected wait. */
+public final class ReplicaPool {
+  /** A link that is silent for this long is closed, which also ends its pinned sessions. */
+  public static final Duration LINK_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
+  private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Reactor reactor;
+  private final CommitHistory history;
+  private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
+  private ReplicaConnection[] members = new ReplicaConnection[0];
+  private int rotation;
+  private volatile boolean hasServingReplica;
+
+  ReplicaPool(Reactor reactor, CommitHistory history) {
+    this.reactor = reactor;
+    this.history = history;
+    reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
+  }
+
+  /** A replica that is no longer listed gets no new transaction, and its open ones finish. */
+  public void setMembers(List<String> replicaIds) {
+    members =
+        replicaIds.stream()
+            .map(
+                id -> {
+                  ReplicaConnection member = find(id);
+                  return member == null ? connect(id) : member;
+                })
+            .toArray(ReplicaConnection[]::new);
+  }
+
+  /** May be called from any thread. */
+  public boolean hasServingReplica() {
+    return hasServingReplica;
+  }
+
+  public @Nullable ReplicaConnection find(String replicaId) {
+    for (ReplicaConnection member : members) {
+      if (member.getId().equals(replicaId)) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the serving replica with the least expected wait. Ties go round-robin. */
+  public @Nullable ReplicaConnection choose(
+      long requiredVersion, @Nullable ReplicaConnection excluded) {
+    long nowNanos = reactor.getNanoTime();
+    ReplicaConnection best = null;
+    long bestWaitNanos = Long.MAX_VALUE;
+    rotation = rotation + 1 >= members.length ? 0 : rotation + 1;
+    for (int offset = 0; offset < members.length; offset++) {
+      int index = rotation + offset;
+      ReplicaConnection member = members[index < members.length ? index : index - members.length];
+      if (member.isServing() && member != excluded) {
+        long waitNanos = member.estimateWaitNanos(requiredVersion, nowNanos);
+        if (waitNanos < bestWaitNanos) {
+          best = member;
+          bestWaitNanos = waitNanos;
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Returns the responsive replica at the first quartile of lag. Slower replicas do not matter,
+   * because routing avoids them.
+   */
+  @Nullable ReplicaConnection findLagReference() {
+    long nowNanos = reactor.getNanoTime();
+    List<ReplicaConnection> responsive =
+        Arrays.stream(members)
+            .filter(member -> member.isServing() && member.getOverdueNanos(nowNanos) == 0)
+            .sorted(Comparator.comparingLong(ReplicaConnection::getLagNanos))
+            .toList();
+    return responsive.isEmpty() ? null : responsive.get(responsive.size() / 4);
+  }
+
+  /**
+   * Asks one replica after another until one replies with a {@code replyType}, or until cancelled.
+   */
+  <R extends ReplicaResponse> Cancellable lookUp(
+      long requiredVersion,
+      LongFunction<ReplicaRequest> requestFactory,
+      Class<R> replyType,
+      Consumer<R> callback) {
+    Lookup<R> lookup = new Lookup<>(requiredVersion, requestFactory, replyType, callback);
+    lookup.askReplica(null, FIRST_LOOKUP_TIMEOUT);
+    return lookup;
+  }
+
+  private ReplicaConnection connect(String replicaId) {
+    ReplicaConnection connection =
+        new ReplicaConnection(replicaId, reactor, history, () -> hasServingReplica = true);
+    connections.put(connection, reactor.connect(ReplicaRequest.PROTOCOL, replicaId, connection));
+    return connection;
+  }
+
+  private void maintainLinks() {
+    hasServingReplica = Arrays.stream(members).anyMatch(ReplicaConnection::isServing);
+    for (ReplicaConnection connection : List.copyOf(connections.keySet())) {
+      if (connection.isIdle() && find(connection.getId()) != connection) {
+        Objects.requireNonNull(connections.remove(connection)).cancel();
+        connection.disconnect();
+      } else {
+        connection.checkLink(LINK_TIMEOUT.dividedBy(MAINTENANCE_INTERVAL));
+      }
+    }
+  }
+
+  /** Earlier requests stay valid, so that a slow reply is not lost to a retry. */
+  private final class Lookup<R extends ReplicaResponse> implements Cancellable {
+    private final long requiredVersion;
+    private final LongFunction<ReplicaRequest> requestFactory;
+    private final Class<R> replyType;
+    private final Consumer<R> callback;
+    private final List<Cancellable> pending = new ArrayList<>();
+
+    Lookup(
+        long requiredVersion,
+        LongFunction<ReplicaRequest> requestFactory,
+        Class<R> replyType,
+        Consumer<R> callback) {
+      this.requiredVersion = requiredVersion;
+      this.requestFactory = requestFactory;
+      this.replyType = replyType;
+      this.callback = callback;
+    }
+
+    void askReplica(@Nullable ReplicaConnection previous, Duration timeout) {
+      ReplicaConnection replica = choose(requiredVersion, previous);
+      if (replica != null) {
+        pending.add(replica.lookUp(requestFactory, this::onReply));
+      }
+      Duration nextTimeout = Collections.min(List.of(timeout.multipliedBy(2), MAX_LOOKUP_TIMEOUT));
+      pending.add(reactor.schedule(timeout, () -> askReplica(replica, nextTimeout)));
+    }
+
+    private void onReply(ReplicaResponse reply) {
+      if (replyType.isInstance(reply)) {
+        cancel();
+        callback.accept(replyType.cast(reply));
+      }
+    }
+
+    @Override
+    public void cancel() {
+      pending.forEach(Cancellable::cancel);
+      pending.clear();
+    }
+  }
+}

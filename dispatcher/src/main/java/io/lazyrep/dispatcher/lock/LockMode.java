@@ -1,0 +1,6 @@
+package io.lazyrep.dispatcher.lock;
+
+import io.lazyrep.core.certification.LockName;
+
+/** A cluster-wide lock in one of its two modes. */
+public record LockMode(LockName name, boolean shared) {}

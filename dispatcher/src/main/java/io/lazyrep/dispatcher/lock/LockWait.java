@@ -1,0 +1,88 @@
+package io.lazyrep.dispatcher.lock;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.ClusterErrors;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tries to take one lock at the certifier until it is granted or a limit expires. */
+final class LockWait implements Cancellable {
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(30);
+
+  private final ClusterAccess cluster;
+  private final SessionId session;
+  private final LockMode lock;
+  private final @Nullable WaitLimit limit;
+  private final LongConsumer grantCallback;
+  private final Consumer<SqlError> errorCallback;
+  private Cancellable timer = () -> {};
+  private int refusalCount;
+  private boolean isRequestInFlight;
+  private boolean hasEnded;
+
+  LockWait(
+      ClusterAccess cluster,
+      SessionId session,
+      LockMode lock,
+      @Nullable WaitLimit limit,
+      LongConsumer grantCallback,
+      Consumer<SqlError> errorCallback) {
+    this.cluster = cluster;
+    this.session = session;
+    this.lock = lock;
+    this.limit = limit;
+    this.grantCallback = grantCallback;
+    this.errorCallback = errorCallback;
+  }
+
+  void sendRequest() {
+    isRequestInFlight = true;
+    timer =
+        cluster
+            .scheduler()
+            .schedule(
+                Duration.ofNanos(cluster.timeouts().startNanos()),
+                () -> fail(ClusterErrors.NO_QUORUM));
+    cluster.certifier().tryLock(session, lock.name(), lock.shared(), this::onReply);
+  }
+
+  @Override
+  public void cancel() {
+    if (!hasEnded && isRequestInFlight) {
+      // The request may yet be granted. A session's lock calls take effect in order.
+      cluster.certifier().unlock(session, lock.name(), lock.shared(), () -> {});
+    }
+    hasEnded = true;
+    timer.cancel();
+  }
+
+  private void onReply(long version) {
+    if (hasEnded) {
+      return;
+    }
+    isRequestInFlight = false;
+    timer.cancel();
+    if (version >= 0) {
+      hasEnded = true;
+      grantCallback.accept(version);
+    } else if (limit != null && limit.hasExpired(cluster.getNanoTime())) {
+      fail(limit.error());
+    } else {
+      timer =
+          cluster
+              .scheduler()
+              .schedule(
+                  cluster.computeBackoff(++refusalCount, MAX_POLL_INTERVAL), this::sendRequest);
+    }
+  }
+
+  private void fail(SqlError error) {
+    cancel();
+    errorCallback.accept(error);
+  }
+}

@@ -1,0 +1,234 @@
+package io.lazyrep.dispatcher.lock;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The advisory locks and fences of one session. The certifier knows only whether the session holds
+ * a lock, so counts and lifetimes are kept here. One acquisition is pending at a time.
+ */
+public final class SessionLocks {
+  /** How long a lock is held. */
+  public enum Scope {
+    SESSION,
+    TRANSACTION
+  }
+
+  private static final int MAX_LOCKS = 10_000;
+
+  /** A client is not kept waiting for releases while the certifiers are unavailable. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ClusterAccess cluster;
+  private final SessionId session;
+  private final Map<LockMode, Integer> sessionCounts = new HashMap<>();
+  private final Set<LockMode> transactionLocks = new LinkedHashSet<>();
+  private final Set<LockMode> fences = new LinkedHashSet<>();
+  private @Nullable Cancellable fenceTimer;
+
+  public SessionLocks(ClusterAccess cluster, SessionId session) {
+    this.cluster = cluster;
+    this.session = session;
+  }
+
+  /** The locks without which the session must not commit. */
+  public List<LockName> getAdvisoryLocks() {
+    if (sessionCounts.isEmpty() && transactionLocks.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(sessionCounts.keySet().stream(), transactionLocks.stream())
+        .map(LockMode::name)
+        .distinct()
+        .toList();
+  }
+
+  public boolean hasSessionLocks() {
+    return !sessionCounts.isEmpty();
+  }
+
+  public boolean hasTransactionLocks() {
+    return !transactionLocks.isEmpty() || !fences.isEmpty();
+  }
+
+  /** The argument of {@link #releaseTransactionLocks} that keeps the present locks. */
+  public int getTransactionLockCount() {
+    return transactionLocks.size();
+  }
+
+  /** Takes an advisory lock. A callback can run inside this call. */
+  public Cancellable acquire(
+      LockMode lock,
+      Scope scope,
+      @Nullable WaitLimit limit,
+      Runnable grantCallback,
+      Consumer<SqlError> errorCallback) {
+    return acquireMode(
+        lock,
+        limit,
+        version -> {
+          if (scope == Scope.SESSION) {
+            sessionCounts.merge(lock, 1, Integer::sum);
+          } else {
+            transactionLocks.add(lock);
+          }
+          grantCallback.run();
+        },
+        errorCallback);
+  }
+
+  /** Returns the first of {@code tables} in lock order that is not fenced yet. */
+  public Optional<String> findMissingFence(Set<String> tables) {
+    return tables.stream()
+        .filter(table -> !fences.contains(toFence(table)))
+        .min(Comparator.naturalOrder());
+  }
+
+  /** Fences a table. {@code grantCallback} gets the committed version at the grant. */
+  public Cancellable acquireFence(
+      String table,
+      @Nullable WaitLimit limit,
+      LongConsumer grantCallback,
+      Consumer<SqlError> errorCallback) {
+    LockMode fence = toFence(table);
+    return acquireMode(
+        fence,
+        limit,
+        version -> {
+          fences.add(fence);
+          grantCallback.accept(version);
+        },
+        errorCallback);
+  }
+
+  /** Ends the transaction scope of a lock that the session scope holds too. */
+  public void removeTransactionScope(LockMode lock) {
+    transactionLocks.remove(lock);
+  }
+
+  /** Undoes one session-level acquisition. {@code callback} learns whether there was one. */
+  public void releaseOnce(LockMode lock, Consumer<Boolean> callback) {
+    if (sessionCounts.containsKey(lock)) {
+      sessionCounts.computeIfPresent(lock, (key, count) -> count == 1 ? null : count - 1);
+      unlock(List.of(lock), () -> callback.accept(true));
+    } else {
+      callback.accept(false);
+    }
+  }
+
+  public void releaseSessionLocks(Runnable callback) {
+    List<LockMode> released = List.copyOf(sessionCounts.keySet());
+    sessionCounts.clear();
+    unlock(released, callback);
+  }
+
+  /** Releases the transaction-level advisory locks after the first {@code keptCount}. */
+  public void releaseTransactionLocks(int keptCount, Runnable callback) {
+    List<LockMode> released = transactionLocks.stream().skip(keptCount).toList();
+    released.forEach(transactionLocks::remove);
+    unlock(released, callback);
+  }
+
+  public void releaseFences(Runnable callback) {
+    stopFenceTimer();
+    List<LockMode> released = List.copyOf(fences);
+    fences.clear();
+    unlock(released, callback);
+  }
+
+  /** Releases everything that ends with the transaction. */
+  public void endTransaction(Runnable callback) {
+    releaseFences(() -> releaseTransactionLocks(0, callback));
+  }
+
+  /** Releases the fences unless the session runs another statement soon. */
+  public void startFenceTimer() {
+    if (!fences.isEmpty() && fenceTimer == null) {
+      fenceTimer =
+          cluster
+              .scheduler()
+              .schedule(cluster.timeouts().fenceIdle(), () -> releaseFences(() -> {}));
+    }
+  }
+
+  public void stopFenceTimer() {
+    if (fenceTimer != null) {
+      fenceTimer.cancel();
+      fenceTimer = null;
+    }
+  }
+
+  private Cancellable acquireMode(
+      LockMode lock,
+      @Nullable WaitLimit limit,
+      LongConsumer grantCallback,
+      Consumer<SqlError> errorCallback) {
+    LockWait wait = new LockWait(cluster, session, lock, limit, grantCallback, errorCallback);
+    if (isHeld(lock)) {
+      grantCallback.accept(0);
+    } else if (sessionCounts.size() + transactionLocks.size() + fences.size() >= MAX_LOCKS) {
+      errorCallback.accept(
+          SqlError.of(
+              SqlError.PROGRAM_LIMIT_EXCEEDED,
+              "a session can hold at most " + MAX_LOCKS + " locks"));
+    } else {
+      wait.sendRequest();
+    }
+    return wait;
+  }
+
+  private boolean isHeld(LockMode lock) {
+    return sessionCounts.containsKey(lock)
+        || transactionLocks.contains(lock)
+        || fences.contains(lock);
+  }
+
+  /**
+   * Unlocks those of {@code locks} that no scope holds, and waits until other sessions can take
+   * them.
+   */
+  private void unlock(List<LockMode> locks, Runnable callback) {
+    List<LockMode> free = locks.stream().filter(lock -> !isHeld(lock)).toList();
+    if (free.isEmpty()) {
+      callback.run();
+      return;
+    }
+    AtomicBoolean isPending = new AtomicBoolean(true);
+    Runnable complete =
+        () -> {
+          if (isPending.getAndSet(false)) {
+            callback.run();
+          }
+        };
+    cluster.scheduler().schedule(RELEASE_TIMEOUT, complete);
+    for (int index = 0; index < free.size(); index++) {
+      // The calls take effect in order, so the last reply covers all of them.
+      cluster
+          .certifier()
+          .unlock(
+              session,
+              free.get(index).name(),
+              free.get(index).shared(),
+              index == free.size() - 1 ? complete : () -> {});
+    }
+  }
+
+  private static LockMode toFence(String table) {
+    return new LockMode(new LockName.Fence(table), false);
+  }
+}

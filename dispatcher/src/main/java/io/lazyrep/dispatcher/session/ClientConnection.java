@@ -1,0 +1,104 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client from its first byte to its last. A failure here closes no other connection. */
+public final class ClientConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+  private final SqlServer server;
+  private final ClientInput input;
+  private final ClientOutput output;
+  private @Nullable Handshake handshake;
+  private @Nullable Session session;
+  private boolean isProcessing;
+  private boolean isClosed;
+
+  ClientConnection(SqlServer server, ClientSocket socket) {
+    this.server = server;
+    input = new ClientInput(socket, server.inputBudget);
+    output = new ClientOutput(socket);
+    handshake = new Handshake(server, this, input, output);
+  }
+
+  /** Takes ownership of {@code bytes}. */
+  public void onBytes(ByteBuf bytes) {
+    if (isClosed) {
+      bytes.release();
+    } else {
+      input.append(bytes);
+      processInput();
+    }
+  }
+
+  public void onWritable() {
+    output.onWritable();
+    processInput();
+  }
+
+  public void onDisconnect() {
+    close(null);
+  }
+
+  /** Handles as much input as the state allows. It is called again whenever that state changes. */
+  void processInput() {
+    if (isProcessing || isClosed) {
+      return;
+    }
+    isProcessing = true;
+    try {
+      if (handshake != null) {
+        handshake.processInput();
+      }
+      if (session != null) {
+        session.processInput();
+      }
+      input.compact();
+    } catch (SqlErrorException exception) {
+      close(exception.getError());
+    } catch (RuntimeException exception) {
+      LOG.error("closing a client connection after an internal error", exception);
+      close(SqlError.of("XX000", "internal error in the dispatcher"));
+    } finally {
+      isProcessing = false;
+      if (isClosed) {
+        input.release();
+      }
+    }
+  }
+
+  void startSession(StartupParameters parameters) {
+    handshake = null;
+    server.onAuthenticated(this);
+    session = new Session(server, this, input, output, parameters);
+    session.start();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Idempotent. Sends {@code error} as FATAL. */
+  void close(@Nullable SqlError error) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    server.onClosed(this);
+    if (handshake != null) {
+      handshake.cancel();
+    }
+    if (session != null) {
+      session.release();
+    }
+    output.close(error);
+    if (!isProcessing) {
+      input.release();
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.lazyrep.dispatcher.session;
+
+import io.netty.buffer.ByteBuf;
+
+/** The connection to one client. No method calls back into the caller. */
+public interface ClientSocket {
+  ByteBuf allocateBuffer();
+
+  /** Sends {@code bytes} and releases them. */
+  void send(ByteBuf bytes);
+
+  /** False while the client is too far behind with reading. */
+  boolean isWritable();
+
+  void setReading(boolean isReading);
+
+  void close();
+}

@@ -1,0 +1,62 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.dispatcher.statement.Identifiers;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.StatementCache;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol-level prepared statements of a session. The empty name is the unnamed statement. */
+final class PreparedStatements {
+  private static final long MAX_NAMED_BYTES = 128 << 20;
+
+  private final Map<String, ParsedStatement> statements = new HashMap<>();
+  private long namedBytes;
+
+  ParsedStatement get(String name) {
+    ParsedStatement statement = statements.get(name);
+    if (statement == null) {
+      throw new SqlErrorException(
+          "26000",
+          name.isEmpty()
+              ? "unnamed prepared statement does not exist"
+              : "prepared statement " + Identifiers.quote(name) + " does not exist");
+    }
+    return statement;
+  }
+
+  void add(String name, ParsedStatement statement) {
+    if (!name.isEmpty() && statements.containsKey(name)) {
+      throw new SqlErrorException(
+          "42P05", "prepared statement " + Identifiers.quote(name) + " already exists");
+    }
+    if (namedBytes + estimateNamedBytes(name, statement) > MAX_NAMED_BYTES) {
+      throw new SqlErrorException(
+          SqlError.PROGRAM_LIMIT_EXCEEDED,
+          "the prepared statements of a session can take at most " + MAX_NAMED_BYTES + " bytes");
+    }
+    replace(name, statement);
+  }
+
+  /** Sets or, for null, removes a statement. Returns the previous one. */
+  @Nullable ParsedStatement replace(String name, @Nullable ParsedStatement statement) {
+    ParsedStatement previous =
+        statement == null ? statements.remove(name) : statements.put(name, statement);
+    namedBytes += estimateNamedBytes(name, statement) - estimateNamedBytes(name, previous);
+    return previous;
+  }
+
+  void removeNamed() {
+    statements.keySet().removeIf(name -> !name.isEmpty());
+    namedBytes = 0;
+  }
+
+  private static long estimateNamedBytes(String name, @Nullable ParsedStatement statement) {
+    return name.isEmpty() || statement == null
+        ? 0
+        : StatementCache.estimateBytes(statement.statement());
+  }
+}

@@ -1,0 +1,270 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.SqlScript;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The message loop of an authenticated client. */
+final class Session implements Pipeline.Owner {
+  private final SqlServer server;
+  private final ClientConnection connection;
+  private final ClientInput input;
+  private final ClientOutput output;
+  private final SessionContext context;
+  private final Pipeline pipeline;
+  private final PreparedStatements statements = new PreparedStatements();
+  private final NotificationQueue notifications;
+  private final StatementRunner runner;
+  private final ExtendedProtocol extendedProtocol;
+  private final SessionRegistry.CancelKey cancelKey;
+
+  /** The remaining statements of the Query message in progress. */
+  private @Nullable Iterator<String> script;
+
+  private boolean hasStarted;
+  private boolean skipsUntilSync;
+
+  /** Whether no message has followed the last ReadyForQuery, which reported no transaction. */
+  private boolean isIdle;
+
+  /** Whether the buffered output must not wait for the result of the batch in flight. */
+  private boolean needsFlush;
+
+  Session(
+      SqlServer server,
+      ClientConnection connection,
+      ClientInput input,
+      ClientOutput output,
+      StartupParameters parameters) {
+    this.server = server;
+    this.connection = connection;
+    this.input = input;
+    this.output = output;
+    ClusterAccess cluster = server.cluster;
+    SessionState state =
+        new SessionState(
+            WireFormat.decodeUtf8(parameters.user()),
+            parameters.engineSettings(),
+            Map.of(),
+            Map.of());
+    context = new SessionContext(cluster, state, parameters.dispatcherSettings());
+    parameters.dispatcherSettings().forEach(context::checkSetting);
+    pipeline = new Pipeline(cluster, context, output, this);
+    notifications = new NotificationQueue(cluster, context, connection);
+    runner = new StatementRunner(cluster, context, pipeline, statements, notifications);
+    extendedProtocol = new ExtendedProtocol(server.statements, pipeline, statements, runner);
+    cancelKey = server.registry.register(() -> cluster.scheduler().execute(pipeline::cancel));
+  }
+
+  /** Has an engine validate the startup parameters and report the initial ones. */
+  void start() {
+    pipeline.forward(new Operation.ReportParameters(), null);
+    pipeline.commit(
+        () -> {
+          hasStarted = true;
+          context.getParameters().writeChanges(output.getBuffer());
+          BackendMessages.writeBackendKeyData(
+              output.getBuffer(), cancelKey.processId(), cancelKey.secret());
+          writeReadyForQuery();
+        });
+  }
+
+  /** Throws a SqlErrorException if the connection must end. */
+  void processInput() {
+    boolean hasProgressed = true;
+    while (hasProgressed && !pipeline.isBusy() && output.hasCapacity()) {
+      if (isIdle && server.isDraining()) {
+        throw new SqlErrorException(SqlServer.SHUTDOWN);
+      }
+      hasProgressed =
+          (script == null || pipeline.expectsCopyData())
+              ? processMessage()
+              : continueScript(script);
+    }
+    if (connection.isClosed()) {
+      return;
+    }
+    if (isIdle) {
+      notifications.deliver(output);
+    }
+    if (needsFlush || !pipeline.isBusy()) {
+      needsFlush = false;
+      output.flush();
+    }
+  }
+
+  void release() {
+    server.registry.unregister(cancelKey);
+    pipeline.close();
+    notifications.onTransactionEnd();
+  }
+
+  @Override
+  public void onError(byte[] errorResponse) {
+    if (!hasStarted) {
+      connection.close(
+          ErrorFields.read(Unpooled.wrappedBuffer(errorResponse).skipBytes(WireFormat.HEADER_BYTES))
+              .toSqlError());
+      return;
+    }
+    output.getBuffer().writeBytes(errorResponse);
+    if (script == null) {
+      skipsUntilSync = true;
+    } else {
+      script = Collections.emptyIterator();
+    }
+  }
+
+  @Override
+  public void onTransactionEnd() {
+    extendedProtocol.closePortals();
+    notifications.onTransactionEnd();
+  }
+
+  @Override
+  public void resume() {
+    connection.processInput();
+  }
+
+  private boolean continueScript(Iterator<String> remaining) {
+    if (!remaining.hasNext()) {
+      synchronize();
+    } else if (pipeline.isBatchFull()) {
+      pipeline.runBatch();
+    } else {
+      try {
+        runner.runSimple(remaining.next());
+      } catch (SqlErrorException exception) {
+        pipeline.raise(exception.getError());
+      }
+    }
+    return true;
+  }
+
+  private boolean processMessage() {
+    int type = input.peekType(server.maxMessageBytes);
+    boolean isCopyPending = pipeline.expectsCopyData() && !pipeline.isBatchEmpty();
+    if (type < 0 ? isCopyPending : type != 'S' && pipeline.isBatchFull()) {
+      pipeline.runBatch();
+      return true;
+    }
+    if (type < 0) {
+      return false;
+    }
+    if ("QPBDECHSXFdcf".indexOf(type) < 0) {
+      throw new SqlErrorException(
+          SqlError.PROTOCOL_VIOLATION, "invalid frontend message type " + type);
+    }
+    ByteBuf body = input.readBody();
+    try {
+      if (type == 'X') {
+        connection.close(null);
+      } else if (pipeline.expectsCopyData()) {
+        handleCopyMessage(type, body);
+      } else if (!skipsUntilSync || type == 'S') {
+        handleMessage(type, body);
+      }
+    } catch (SqlErrorException exception) {
+      pipeline.raise(exception.getError());
+    } catch (IndexOutOfBoundsException exception) {
+      pipeline.raise(SqlError.of(SqlError.PROTOCOL_VIOLATION, "insufficient data left in message"));
+    }
+    return true;
+  }
+
+  private void handleMessage(int type, ByteBuf body) {
+    if (type == 'd' || type == 'c' || type == 'f') {
+      // A client may keep sending the data of a COPY that has failed.
+      return;
+    }
+    isIdle = false;
+    switch (type) {
+      case 'Q' -> handleQuery(body);
+      case 'P' -> extendedProtocol.handleParse(body);
+      case 'B' -> extendedProtocol.handleBind(body);
+      case 'D' -> extendedProtocol.handleDescribe(body);
+      case 'E' -> extendedProtocol.handleExecute(body);
+      case 'C' -> extendedProtocol.handleClose(body);
+      case 'H' -> pipeline.runBatch(() -> needsFlush = true);
+      case 'S' -> {
+        // Like the end of a Query message, a Sync is answered also if its batch fails.
+        skipsUntilSync = false;
+        script = Collections.emptyIterator();
+      }
+      default -> {
+        script = Collections.emptyIterator();
+        throw new SqlErrorException(
+            SqlError.ofUnsupported(
+                "the FunctionCall message is not supported",
+                "Call the function in a SELECT statement."));
+      }
+    }
+  }
+
+  private void handleQuery(ByteBuf body) {
+    script = Collections.emptyIterator();
+    String text = WireFormat.readString(body);
+    WireFormat.requireEnd(body);
+
+    statements.replace("", null);
+    List<String> texts = text.indexOf(';') < 0 ? List.of(text) : SqlScript.split(text);
+    script = (texts.isEmpty() ? List.of("") : texts).iterator();
+  }
+
+  private void handleCopyMessage(int type, ByteBuf body) {
+    if (type == 'd') {
+      pipeline.forward(new Operation.CopyData(ByteBufUtil.getBytes(body)), null);
+    } else if (type != 'H' && type != 'S') {
+      String failure =
+          type == 'f'
+              ? body.toString(StandardCharsets.ISO_8859_1).replace("\0", "")
+              : "unexpected message type " + type;
+      pipeline.forward(
+          type == 'c' ? new Operation.CopyDone() : new Operation.CopyFail(failure), null);
+      pipeline.runBatch();
+    }
+  }
+
+  /** Runs what is pending, ends an implicit transaction, and reports that the session is ready. */
+  private void synchronize() {
+    if (pipeline.getTransaction().isExplicit()) {
+      pipeline.runBatch(this::writeReadyForQuery);
+    } else {
+      pipeline.commit(this::writeReadyForQuery);
+    }
+  }
+
+  private void writeReadyForQuery() {
+    Transaction transaction = pipeline.getTransaction();
+    script = null;
+    isIdle = !transaction.isExplicit();
+    if (isIdle) {
+      notifications.deliver(output);
+    }
+    context.getParameters().writeChanges(output.getBuffer());
+    BackendMessages.writeReadyForQuery(
+        output.getBuffer(), isIdle ? 'I' : transaction.isFailed() ? 'E' : 'T');
+    // The reply to a BEGIN that a statement follows shares the packet of that statement's result.
+    needsFlush |= isIdle || transaction.hasStarted() || transaction.isFailed();
+    if (context.getFatalError() != null) {
+      connection.close(context.getFatalError());
+    }
+  }
+}

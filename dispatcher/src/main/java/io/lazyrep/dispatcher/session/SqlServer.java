@@ -1,0 +1,100 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.statement.StatementCache;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The client connections of one event loop, and what they share. */
+public final class SqlServer {
+  static final SqlError SHUTDOWN =
+      SqlError.of("57P01", "terminating connection due to administrator command");
+
+  /** The number of largest messages that may be incomplete at once. */
+  private static final int INPUT_BUDGET_MESSAGES = 2;
+
+  final ClusterConfig config;
+  final ClusterAccess cluster;
+  final SessionRegistry registry;
+  final StatementCache statements = new StatementCache();
+  final ClientInput.InputBudget inputBudget;
+  final int maxMessageBytes;
+  final Duration authenticationTimeout;
+
+  private final int maxUnauthenticated;
+  private final Set<ClientConnection> unauthenticated = new LinkedHashSet<>();
+  private final Set<ClientConnection> authenticated = new LinkedHashSet<>();
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private boolean isDraining;
+
+  public SqlServer(ClusterConfig config, ClusterAccess cluster, SessionRegistry registry) {
+    this.config = config;
+    this.cluster = cluster;
+    this.registry = registry;
+    maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
+    inputBudget =
+        new ClientInput.InputBudget(
+            Math.max(128L << 20, (long) INPUT_BUDGET_MESSAGES * maxMessageBytes));
+    authenticationTimeout = config.get(DispatcherSettings.AUTHENTICATION_TIMEOUT);
+    maxUnauthenticated = config.get(DispatcherSettings.MAX_UNAUTHENTICATED_CONNECTIONS);
+  }
+
+  /**
+   * Refusing the newest connection instead of closing the oldest would let idle sockets block
+   * logins.
+   */
+  public ClientConnection accept(ClientSocket socket) {
+    if (unauthenticated.size() >= maxUnauthenticated) {
+      unauthenticated
+          .iterator()
+          .next()
+          .close(SqlError.of("53300", "too many connections are waiting to authenticate"));
+    }
+    ClientConnection connection = new ClientConnection(this, socket);
+    unauthenticated.add(connection);
+    return connection;
+  }
+
+  /** Ends each session with 57P01 once it is idle outside a transaction. */
+  public CompletableFuture<Void> drain() {
+    isDraining = true;
+    List.copyOf(authenticated).forEach(ClientConnection::processInput);
+    completeDrain();
+    return drained;
+  }
+
+  /** Ends every connection at once. */
+  public void close() {
+    Stream.concat(unauthenticated.stream(), authenticated.stream())
+        .toList()
+        .forEach(connection -> connection.close(SHUTDOWN));
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  void onAuthenticated(ClientConnection connection) {
+    unauthenticated.remove(connection);
+    authenticated.add(connection);
+  }
+
+  void onClosed(ClientConnection connection) {
+    unauthenticated.remove(connection);
+    authenticated.remove(connection);
+    completeDrain();
+  }
+
+  private void completeDrain() {
+    if (isDraining && authenticated.isEmpty()) {
+      drained.complete(null);
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.statement.Command;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.FieldDescription;
+import io.lazyrep.pgwire.WireFormat;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one statement: a command at the dispatcher, and anything else at the engine. */
+final class StatementRunner {
+  private static final byte[] EMPTY_QUERY_RESPONSE =
+      WireFormat.toBytes(BackendMessages::writeEmptyQueryResponse);
+
+  private final ClusterAccess cluster;
+  private final SessionContext context;
+  private final Pipeline pipeline;
+  private final PreparedStatements statements;
+  private final NotificationQueue notifications;
+  private final TransactionControl control;
+
+  StatementRunner(
+      ClusterAccess cluster,
+      SessionContext context,
+      Pipeline pipeline,
+      PreparedStatements statements,
+      NotificationQueue notifications) {
+    this.cluster = cluster;
+    this.context = context;
+    this.pipeline = pipeline;
+    this.statements = statements;
+    this.notifications = notifications;
+    control = new TransactionControl(pipeline, context);
+  }
+
+  static byte[] encodeTag(String tag) {
+    return WireFormat.toBytes(buffer -> BackendMessages.writeCommandComplete(buffer, tag));
+  }
+
+  static byte[] describeResult(Command.ReturnsValue query, boolean isBinary) {
+    return WireFormat.toBytes(
+        buffer ->
+            BackendMessages.writeRowDescription(
+                buffer, List.of(FieldDescription.ofText(query.column(), isBinary))));
+  }
+
+  /** Throws 25P02 unless the state of the transaction allows {@code statement}. */
+  void checkRunnable(ParsedStatement statement) {
+    if (pipeline.getTransaction().isFailed()
+        && !switch (statement.kind()) {
+          case COMMIT, ROLLBACK, ROLLBACK_TO, EMPTY -> true;
+          default -> false;
+        }) {
+      throw new SqlErrorException(
+          "25P02",
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** Runs one statement of a Query message. */
+  void runSimple(String text) {
+    ParsedStatement statement = ParsedStatement.parse(Statement.of(text));
+    checkRunnable(statement);
+    if (statement.command() == null) {
+      pipeline.forward(statement);
+      if (statement.readsClientData()) {
+        pipeline.runBatch();
+      }
+      return;
+    }
+    if (statement.command() instanceof Command.ReturnsValue query) {
+      pipeline.reply(describeResult(query, false));
+    }
+    runCommand(statement, null);
+  }
+
+  /**
+   * Runs a command after the operations before it. {@code parameter} is the value of {@code $1}.
+   */
+  void runCommand(ParsedStatement statement, @Nullable String parameter) {
+    Command command = Objects.requireNonNull(statement.command());
+    if (command instanceof Command.Commit commit) {
+      control.commit(commit.chains());
+    } else if (command instanceof Command.Savepoint savepoint) {
+      control.createSavepoint(statement, savepoint.name());
+    } else if (command instanceof Command.Release release) {
+      control.releaseSavepoint(statement, release.name());
+    } else if (command instanceof Command.RollbackTo rollback) {
+      control.rollBackToSavepoint(statement, rollback.name());
+    } else if (command instanceof Command.Empty) {
+      pipeline.reply(EMPTY_QUERY_RESPONSE);
+    } else {
+      pipeline.runBatch(() -> runAfterBatch(statement, command, parameter));
+    }
+  }
+
+  private void runAfterBatch(
+      ParsedStatement statement, Command command, @Nullable String parameter) {
+    if (command instanceof Command.Begin begin) {
+      control.begin(begin);
+    } else if (command instanceof Command.Rollback rollback) {
+      control.rollBack(rollback.chains());
+    } else if (command instanceof Command.SetModes modes) {
+      control.setModes(modes);
+    } else if (command instanceof Command.SetValue set) {
+      setValue(statement, set);
+    } else if (command instanceof Command.ResetAll) {
+      context.setLocalState(context.getLocalState().withoutSettings());
+      pipeline.forward(statement);
+    } else if (command instanceof Command.DiscardAll) {
+      discardAll();
+    } else if (command instanceof Command.Deallocate deallocate) {
+      deallocate(statement, deallocate.name());
+    } else if (command instanceof Command.Listen listen) {
+      awaitBarrier(
+          () -> {
+            notifications.listen(listen.channel());
+            pipeline.reply(encodeTag("LISTEN"));
+          });
+    } else if (command instanceof Command.Unlisten unlisten) {
+      notifications.unlisten(unlisten.channel());
+      pipeline.reply(encodeTag("UNLISTEN"));
+    } else if (command instanceof Command.Show show) {
+      boolean isLastReplica = show.column().equals(TrackedSetting.LAST_REPLICA);
+      replyWithValue(
+          isLastReplica
+              ? context.getLastReplicaId()
+              : context.getSetting(Objects.requireNonNull(TrackedSetting.find(show.column()))),
+          "SHOW");
+    } else if (command instanceof Command.GetTransactionId) {
+      revealTransactionId();
+    } else if (command instanceof Command.GetTransactionStatus query) {
+      resolveTransaction(query.id() == null ? parameter : query.id());
+    }
+  }
+
+  private void setValue(ParsedStatement statement, Command.SetValue command) {
+    TrackedSetting setting = command.setting();
+    String value = command.value() == null ? context.getDefault(setting) : command.value();
+    context.checkSetting(setting, value);
+    // If the engine rejects the value, the rollback that must follow reverts it here too.
+    context.setLocalState(context.getLocalState().withSetting(setting, value, command.isLocal()));
+    if (setting.isKnownToEngine()) {
+      pipeline.forward(statement);
+      return;
+    }
+    if (command.isLocal()) {
+      control.warnOutsideBlock("SET LOCAL");
+    }
+    pipeline.reply(encodeTag(command.tag()));
+  }
+
+  private void discardAll() {
+    if (pipeline.getTransaction().isExplicit() || pipeline.getTransaction().hasStarted()) {
+      throw new SqlErrorException("25001", "DISCARD ALL cannot run inside a transaction block");
+    }
+    statements.removeNamed();
+    context.reset();
+    pipeline.awaitRelease(
+        context.getLocks()::releaseSessionLocks, () -> pipeline.reply(encodeTag("DISCARD ALL")));
+  }
+
+  /** The engine keeps the statements of SQL {@code PREPARE}. */
+  private void deallocate(ParsedStatement statement, @Nullable String name) {
+    if (name == null) {
+      statements.removeNamed();
+    }
+    if (name != null && statements.replace(name, null) != null) {
+      pipeline.reply(encodeTag("DEALLOCATE"));
+    } else {
+      pipeline.forward(statement);
+    }
+  }
+
+  private void revealTransactionId() {
+    Transaction transaction = pipeline.getTransaction();
+    Runnable reveal =
+        () -> {
+          replyWithValue(cluster.ids().format(transaction.revealId(cluster.ids())), "SELECT 1");
+          pipeline.awaitClient(() -> {});
+        };
+    if (transaction.hasStarted()) {
+      reveal.run();
+    } else {
+      awaitBarrier(reveal);
+    }
+  }
+
+  private void resolveTransaction(@Nullable String idText) {
+    TransactionId id = cluster.ids().parse(Objects.requireNonNullElse(idText, ""));
+    pipeline.<Verdict>awaitCertifiers(
+        callback -> cluster.certifier().resolve(id, callback),
+        verdict -> {
+          if (verdict instanceof Verdict.Expired) {
+            throw new SqlErrorException(
+                SqlError.TRANSACTION_RESOLUTION_UNKNOWN,
+                "the transaction is older than the certifiers' record of outcomes");
+          }
+          replyWithValue(
+              verdict instanceof Verdict.Committed ? "committed" : "aborted", "SELECT 1");
+        });
+  }
+
+  private void awaitBarrier(Runnable next) {
+    pipeline.<Boolean>awaitCertifiers(
+        callback -> cluster.barriers().await(() -> callback.accept(true)), isFresh -> next.run());
+  }
+
+  private void replyWithValue(String value, String tag) {
+    pipeline.reply(
+        WireFormat.toBytes(
+            buffer -> {
+              BackendMessages.writeDataRow(
+                  buffer, List.of(value.getBytes(StandardCharsets.ISO_8859_1)));
+              BackendMessages.writeCommandComplete(buffer, tag);
+            }));
+  }
+}

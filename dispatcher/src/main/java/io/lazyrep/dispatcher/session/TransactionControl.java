@@ -1,0 +1,153 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.dispatcher.statement.Command;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the commands that begin and end transactions and savepoints. */
+final class TransactionControl {
+  private static final String NO_ACTIVE_TRANSACTION = "25P01";
+  private static final byte[] COMMIT_COMPLETE = StatementRunner.encodeTag("COMMIT");
+  private static final byte[] ROLLBACK_COMPLETE = StatementRunner.encodeTag("ROLLBACK");
+
+  private final Pipeline pipeline;
+  private final SessionContext context;
+
+  TransactionControl(Pipeline pipeline, SessionContext context) {
+    this.pipeline = pipeline;
+    this.context = context;
+  }
+
+  /** Needs no round trip: the replica learns of the transaction with its first statement. */
+  void begin(Command.Begin command) {
+    Transaction transaction = pipeline.getTransaction();
+    if (transaction.isExplicit()) {
+      warn("25001", "there is already a transaction in progress");
+    }
+    transaction.makeExplicit();
+    setAccessMode(command.isReadOnly(), command.tag());
+  }
+
+  void setModes(Command.SetModes command) {
+    if (!command.isSessionDefault()) {
+      warnOutsideBlock("SET TRANSACTION");
+      setAccessMode(command.isReadOnly(), "SET");
+    } else if (command.isReadOnly() == null) {
+      pipeline.reply(StatementRunner.encodeTag("SET"));
+    } else {
+      setAtEngine("default_transaction_read_only", command.isReadOnly(), "SET");
+    }
+  }
+
+  /** Unlike the other commands, it may be called while the batch holds operations. */
+  void commit(boolean chains) {
+    Transaction transaction = pipeline.getTransaction();
+    if (transaction.isFailed()) {
+      pipeline.runBatch(() -> rollBack(chains));
+    } else {
+      pipeline.commit(prepareEnd("COMMIT", chains, COMMIT_COMPLETE));
+    }
+  }
+
+  void rollBack(boolean chains) {
+    pipeline.rollBack(prepareEnd("ROLLBACK", chains, ROLLBACK_COMPLETE));
+  }
+
+  void createSavepoint(ParsedStatement statement, String name) {
+    Transaction transaction = requireBlock("SAVEPOINT");
+    pipeline.forward(statement);
+    pipeline.runBatch(
+        () ->
+            transaction.addSavepoint(
+                new Transaction.Savepoint(
+                    name, context.getLocalState(), context.getLocks().getTransactionLockCount())));
+  }
+
+  void releaseSavepoint(ParsedStatement statement, String name) {
+    Transaction transaction = requireBlock("RELEASE SAVEPOINT");
+    int index = transaction.findSavepoint(name);
+    pipeline.forward(statement);
+    pipeline.runBatch(() -> transaction.removeSavepointsFrom(index));
+  }
+
+  void rollBackToSavepoint(ParsedStatement statement, String name) {
+    Transaction transaction = requireBlock("ROLLBACK TO SAVEPOINT");
+    int index = transaction.findSavepoint(name);
+    pipeline.forward(statement);
+    pipeline.runBatch(
+        () -> {
+          Transaction.Savepoint savepoint = transaction.getSavepoint(index);
+          transaction.removeSavepointsFrom(index + 1);
+          transaction.setFailure(null);
+          context.setLocalState(savepoint.localState());
+          pipeline.awaitRelease(
+              callback ->
+                  context.getLocks().releaseTransactionLocks(savepoint.lockCount(), callback),
+              () -> {});
+        });
+  }
+
+  void warnOutsideBlock(String commandName) {
+    if (!pipeline.getTransaction().isExplicit()) {
+      warn(NO_ACTIVE_TRANSACTION, describeMissingBlock(commandName));
+    }
+  }
+
+  /** Returns what follows the end of the transaction. */
+  private Runnable prepareEnd(String commandName, boolean chains, byte[] commandComplete) {
+    Transaction ending =
+        chains ? requireBlock(commandName + " AND CHAIN") : pipeline.getTransaction();
+    return () -> {
+      if (!ending.isExplicit()) {
+        warn(NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
+      }
+      if (chains) {
+        pipeline.getTransaction().makeExplicit();
+        pipeline.getTransaction().setReadOnly(ending.getReadOnly());
+      }
+      pipeline.reply(commandComplete);
+    };
+  }
+
+  private void setAccessMode(@Nullable Boolean isReadOnly, String tag) {
+    Transaction transaction = pipeline.getTransaction();
+    if (isReadOnly != null) {
+      transaction.setReadOnly(isReadOnly);
+    }
+    if (isReadOnly != null && transaction.hasStarted()) {
+      setAtEngine("transaction_read_only", isReadOnly, tag);
+    } else {
+      pipeline.reply(StatementRunner.encodeTag(tag));
+    }
+  }
+
+  private void setAtEngine(String setting, boolean value, String tag) {
+    pipeline.runHidden(
+        ParsedStatement.parse(Statement.of("SET " + setting + " = " + (value ? "on" : "off"))),
+        () -> pipeline.reply(StatementRunner.encodeTag(tag)));
+  }
+
+  private Transaction requireBlock(String commandName) {
+    if (!pipeline.getTransaction().isExplicit()) {
+      throw new SqlErrorException(NO_ACTIVE_TRANSACTION, describeMissingBlock(commandName));
+    }
+    return pipeline.getTransaction();
+  }
+
+  private void warn(String sqlState, String message) {
+    pipeline.reply(
+        WireFormat.toBytes(
+            buffer -> BackendMessages.writeWarning(buffer, SqlError.of(sqlState, message))));
+  }
+
+  private static String describeMissingBlock(String commandName) {
+    return commandName + " can only be used in transaction blocks";
+  }
+}

@@ -1,0 +1,56 @@
+package io.lazyrep.dispatcher.statement;
+
+import org.jspecify.annotations.Nullable;
+
+/** A statement that the dispatcher answers itself, or whose effect it must track. */
+public sealed interface Command {
+  record Empty() implements Command {}
+
+  /** A null {@code isReadOnly} keeps the default. */
+  record Begin(String tag, @Nullable Boolean isReadOnly) implements Command {}
+
+  record Commit(boolean chains) implements Command {}
+
+  record Rollback(boolean chains) implements Command {}
+
+  record Savepoint(String name) implements Command {}
+
+  record Release(String name) implements Command {}
+
+  record RollbackTo(String name) implements Command {}
+
+  /**
+   * Sets the modes of this transaction or the session's defaults. Every accepted isolation level
+   * means snapshot isolation, so only the access mode has an effect.
+   */
+  record SetModes(boolean isSessionDefault, @Nullable Boolean isReadOnly) implements Command {}
+
+  /** A null {@code value} restores the default. */
+  record SetValue(TrackedSetting setting, @Nullable String value, boolean isLocal, String tag)
+      implements Command {}
+
+  record ResetAll() implements Command {}
+
+  record DiscardAll() implements Command {}
+
+  /** A null {@code name} means all statements. */
+  record Deallocate(@Nullable String name) implements Command {}
+
+  record Listen(String channel) implements Command {}
+
+  /** A null {@code channel} means all channels. */
+  record Unlisten(@Nullable String channel) implements Command {}
+
+  /** A command whose result is one row with one text column. */
+  sealed interface ReturnsValue extends Command {
+    String column();
+  }
+
+  /** The column is the name of the setting. */
+  record Show(String column) implements ReturnsValue {}
+
+  record GetTransactionId(String column) implements ReturnsValue {}
+
+  /** A null {@code id} stands for the first parameter. */
+  record GetTransactionStatus(String column, @Nullable String id) implements ReturnsValue {}
+}

@@ -1,0 +1,245 @@
+package io.lazyrep.dispatcher.statement;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.Token;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes the statements that are a {@link Command}. */
+public final class CommandParser {
+  private static final Set<String> ISOLATION_SETTINGS =
+      Set.of("transaction_isolation", "default_transaction_isolation");
+  private static final Set<String> ACCEPTED_ISOLATION_LEVELS =
+      Set.of("repeatable read", "read committed", "read uncommitted");
+
+  private final TokenCursor cursor;
+
+  private CommandParser(List<Token> tokens) {
+    cursor = new TokenCursor(tokens);
+  }
+
+  /** Returns null for a statement of the engine. Throws for a malformed or unsupported command. */
+  static @Nullable Command parse(StatementKind kind, List<Token> tokens) {
+    CommandParser parser = new CommandParser(tokens);
+    Command command = parser.parseCommand(kind);
+    parser.cursor.require(command == null || parser.cursor.isAtEnd());
+    return command;
+  }
+
+  /** Whether {@code key} selects an isolation level. Throws unless that level can be provided. */
+  public static boolean checkIsolationSetting(String key, @Nullable String value) {
+    if (!ISOLATION_SETTINGS.contains(key)) {
+      return false;
+    }
+    if ("serializable".equalsIgnoreCase(value)) {
+      throw createSerializableError();
+    }
+    if (value != null && !ACCEPTED_ISOLATION_LEVELS.contains(value.toLowerCase(Locale.ROOT))) {
+      throw new SqlErrorException(
+          "22023", "invalid value for parameter \"" + key + "\": " + Identifiers.quote(value));
+    }
+    return true;
+  }
+
+  private @Nullable Command parseCommand(StatementKind kind) {
+    return switch (kind) {
+      case EMPTY -> new Command.Empty();
+      case BEGIN -> parseBegin();
+      case COMMIT -> new Command.Commit(parseChain());
+      case ROLLBACK -> new Command.Rollback(parseChain());
+      case SAVEPOINT -> {
+        cursor.readToken();
+        yield new Command.Savepoint(cursor.readIdentifier());
+      }
+      case RELEASE -> {
+        cursor.readToken();
+        yield new Command.Release(parseName("savepoint"));
+      }
+      case ROLLBACK_TO -> {
+        cursor.skipPast("to");
+        yield new Command.RollbackTo(parseName("savepoint"));
+      }
+      case TWO_PHASE ->
+          throw new SqlErrorException(
+              SqlError.ofUnsupported(
+                  "prepared transactions are not supported",
+                  "Use COMMIT, and lazyrep.transaction_status to resolve an unknown outcome."));
+      case SET -> cursor.accept("reset") ? parseReset() : parseSet();
+      case SHOW -> parseShow();
+      case DISCARD -> cursor.accept("discard", "all") ? new Command.DiscardAll() : null;
+      case DEALLOCATE -> {
+        cursor.readToken();
+        yield new Command.Deallocate(
+            cursor.accept("all") || cursor.accept("prepare", "all") ? null : parseName("prepare"));
+      }
+      case LISTEN -> {
+        cursor.readToken();
+        yield new Command.Listen(cursor.readIdentifier());
+      }
+      case UNLISTEN -> {
+        cursor.readToken();
+        yield new Command.Unlisten(cursor.acceptSymbol("*") ? null : cursor.readIdentifier());
+      }
+      case QUERY -> cursor.accept("select") ? parseFunctionCall() : null;
+      default -> null;
+    };
+  }
+
+  /** Reads a name after an optional {@code keyword}, which can also be the name itself. */
+  private String parseName(String keyword) {
+    return cursor.accept(keyword) && cursor.isAtEnd() ? keyword : cursor.readIdentifier();
+  }
+
+  private Command parseBegin() {
+    if (cursor.accept("begin")) {
+      cursor.acceptAny("work", "transaction");
+      return new Command.Begin("BEGIN", parseModes());
+    }
+    cursor.require(cursor.accept("start", "transaction"));
+    return new Command.Begin("START TRANSACTION", parseModes());
+  }
+
+  private boolean parseChain() {
+    cursor.readToken();
+    cursor.acceptAny("work", "transaction");
+    return !cursor.accept("and", "no", "chain") && cursor.accept("and", "chain");
+  }
+
+  /** Returns whether the modes say read-only, or null if they do not name an access mode. */
+  private @Nullable Boolean parseModes() {
+    Boolean isReadOnly = null;
+    while (!cursor.isAtEnd()) {
+      if (cursor.accept("isolation", "level")) {
+        if (cursor.accept("serializable")) {
+          throw createSerializableError();
+        }
+        cursor.require(
+            ACCEPTED_ISOLATION_LEVELS.stream().anyMatch(level -> cursor.accept(level.split(" "))));
+      } else if (cursor.accept("read")) {
+        isReadOnly = cursor.accept("only");
+        cursor.require(isReadOnly || cursor.accept("write"));
+      } else {
+        cursor.require(cursor.accept("deferrable") || cursor.accept("not", "deferrable"));
+      }
+      cursor.acceptSymbol(",");
+    }
+    return isReadOnly;
+  }
+
+  private @Nullable Command parseSet() {
+    cursor.readToken();
+    if (cursor.accept("session", "characteristics", "as", "transaction")) {
+      return new Command.SetModes(true, parseModes());
+    }
+    boolean isLocal = !cursor.accept("session") && cursor.accept("local");
+    String key = parseSettingKey();
+    if (key.equals("transaction")) {
+      if (cursor.accept("snapshot")) {
+        throw new SqlErrorException(
+            SqlError.ofUnsupported(
+                "a snapshot cannot be shared between sessions",
+                "Read in one transaction, for example with pg_dump without --jobs."));
+      }
+      return new Command.SetModes(false, parseModes());
+    }
+    TrackedSetting setting = TrackedSetting.find(key);
+    if (setting == null && !ISOLATION_SETTINGS.contains(key)) {
+      return null;
+    }
+    if (cursor.accept("from", "current")) {
+      return null;
+    }
+    cursor.require(cursor.accept("to") || cursor.acceptSymbol("="));
+    String value = cursor.accept("default") ? null : parseValue();
+    if (setting == null) {
+      checkIsolationSetting(key, value);
+      return new Command.SetModes(true, null);
+    }
+    return new Command.SetValue(setting, value, isLocal, "SET");
+  }
+
+  private String parseValue() {
+    StringBuilder value = new StringBuilder();
+    do {
+      value.append(cursor.readToken().value());
+    } while (!cursor.isAtEnd());
+    return value.toString();
+  }
+
+  private @Nullable Command parseReset() {
+    if (cursor.accept("all")) {
+      return new Command.ResetAll();
+    }
+    TrackedSetting setting = TrackedSetting.find(parseSettingKey());
+    return setting == null ? null : new Command.SetValue(setting, null, false, "RESET");
+  }
+
+  private @Nullable Command parseShow() {
+    cursor.readToken();
+    String key = parseSettingKey();
+    if (key.equals(TrackedSetting.LAST_REPLICA)) {
+      return new Command.Show(key);
+    }
+    TrackedSetting setting = TrackedSetting.find(key);
+    return setting == null || setting.isKnownToEngine() ? null : new Command.Show(key);
+  }
+
+  private String parseSettingKey() {
+    return String.join(".", cursor.acceptQualifiedName()).toLowerCase(Locale.ROOT);
+  }
+
+  private @Nullable Command parseFunctionCall() {
+    if (cursor.acceptSymbol("*") && !cursor.accept("from")) {
+      return null;
+    }
+    List<String> name = cursor.acceptQualifiedName();
+    boolean isId = name.equals(List.of("lazyrep", "transaction_id"));
+    if (!isId && !name.equals(List.of("lazyrep", "transaction_status"))) {
+      return null;
+    }
+    requireSimpleCall(cursor.acceptSymbol("("));
+    String id = isId ? null : parseArgument();
+    requireSimpleCall(cursor.acceptSymbol(")"));
+    skipTextCast();
+    String column = cursor.accept("as") ? cursor.readIdentifier() : name.get(1);
+    requireSimpleCall(cursor.isAtEnd());
+    return isId
+        ? new Command.GetTransactionId(column)
+        : new Command.GetTransactionStatus(column, id);
+  }
+
+  /** Returns the literal, or null for {@code $1}. Drivers that inline values add parentheses. */
+  private @Nullable String parseArgument() {
+    boolean isParenthesized = cursor.acceptSymbol("(");
+    String literal = cursor.acceptValue(Token.Type.STRING);
+    requireSimpleCall(literal != null || "$1".equals(cursor.acceptValue(Token.Type.PARAMETER)));
+    skipTextCast();
+    requireSimpleCall(!isParenthesized || cursor.acceptSymbol(")"));
+    skipTextCast();
+    return literal;
+  }
+
+  private void skipTextCast() {
+    requireSimpleCall(!cursor.acceptSymbol("::") || cursor.acceptAny("text", "varchar"));
+  }
+
+  private static void requireSimpleCall(boolean condition) {
+    if (!condition) {
+      throw new SqlErrorException(
+          SqlError.ofUnsupported(
+              "lazyrep.transaction_id and lazyrep.transaction_status cannot be part of a larger query",
+              "Use SELECT lazyrep.transaction_id(), or SELECT lazyrep.transaction_status(id) with a string literal or $1."));
+    }
+  }
+
+  private static SqlErrorException createSerializableError() {
+    return new SqlErrorException(
+        SqlError.ofUnsupported(
+            "isolation level SERIALIZABLE is not supported",
+            "Use REPEATABLE READ, and SELECT ... FOR UPDATE on the rows that a decision depends on."));
+  }
+}

@@ -1,0 +1,76 @@
+package io.lazyrep.dispatcher.statement;
+
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.Token;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The tables whose other writers a statement must stop so that it can commit under load. They come
+ * from its text alone: a table that is missed costs a retry, never a wrong result.
+ *
+ * @param tables names without a schema
+ * @param waits false for {@code NOWAIT}
+ */
+public record FenceRequest(Set<String> tables, boolean waits) {
+  public static final FenceRequest NONE = new FenceRequest(Set.of(), true);
+
+  static FenceRequest parse(StatementKind kind, List<Token> tokens) {
+    if (kind != StatementKind.DDL && kind != StatementKind.TRUNCATE && kind != StatementKind.LOCK) {
+      return NONE;
+    }
+    TokenCursor cursor = new TokenCursor(tokens);
+    Set<String> tables = new HashSet<>();
+    if (cursor.acceptAny("truncate", "lock")
+        || cursor.accept("drop", "table")
+        || cursor.accept("alter", "table")) {
+      cursor.accept("table");
+      do {
+        addTable(cursor, tables);
+      } while (cursor.acceptSymbol(","));
+    } else if (cursor.acceptAny("create", "alter", "drop")) {
+      cursor.accept("or", "replace");
+      cursor.acceptAny("unique", "constraint");
+      if (cursor.acceptAny("index", "trigger", "policy") && cursor.skipPast("on")) {
+        addTable(cursor, tables);
+      }
+    }
+    // Writers hold ROW EXCLUSIVE, which does not conflict with these modes.
+    if (kind == StatementKind.LOCK
+        && (cursor.accept("in", "access", "share")
+            || cursor.accept("in", "row")
+            || cursor.accept("in", "share", "update"))) {
+      return NONE;
+    }
+    while (kind == StatementKind.DDL && !cursor.isAtEnd()) {
+      if (cursor.accept("references") || cursor.accept("partition", "of")) {
+        addTable(cursor, tables);
+      } else {
+        cursor.readToken();
+      }
+    }
+    return new FenceRequest(Set.copyOf(tables), !cursor.skipPast("nowait"));
+  }
+
+  /** Returns a request for the tables of both. */
+  public FenceRequest merge(FenceRequest other) {
+    if (other.tables.isEmpty()) {
+      return this;
+    }
+    Set<String> union = new HashSet<>(tables);
+    union.addAll(other.tables);
+    return new FenceRequest(union, waits && other.waits);
+  }
+
+  private static void addTable(TokenCursor cursor, Set<String> tables) {
+    cursor.accept("if", "exists");
+    cursor.accept("only");
+    List<String> name = cursor.acceptQualifiedName();
+    if (!name.isEmpty()) {
+      tables.add(WireFormat.decodeUtf8(name.get(name.size() - 1)));
+    }
+    cursor.acceptSymbol("*");
+  }
+}

@@ -1,0 +1,95 @@
+package io.lazyrep.dispatcher.statement;
+
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.StatementShape;
+import io.lazyrep.sql.Token;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the text of a statement tells the dispatcher.
+ *
+ * @param command null if only the engine interprets the statement
+ * @param shape the key of its analysis, or null if it is not analyzed
+ * @param touchesNoTable whether it neither reads a table nor changes how later names resolve
+ * @param readsClientData whether it is {@code COPY ... FROM STDIN}
+ */
+public record ParsedStatement(
+    Statement statement,
+    StatementKind kind,
+    @Nullable Command command,
+    @Nullable String shape,
+    boolean touchesNoTable,
+    boolean readsClientData,
+    FenceRequest fences) {
+
+  /** A longer statement is not analyzed, and so waits for all tables. */
+  private static final int MAX_TOKENS = 10_000;
+
+  private static final int MAX_ANALYZED_BYTES = 256 << 10;
+
+  /** The first words after {@code SET} of the settings that change what a name means. */
+  private static final Set<String> RESOLUTION_WORDS =
+      Set.of(
+          "search_path",
+          "schema",
+          "role",
+          "authorization",
+          "session_authorization",
+          "all",
+          "row_security",
+          "constraints",
+          "names",
+          "client_encoding");
+
+  /** Parses a text with at most one statement. Throws for a malformed or unsupported command. */
+  public static ParsedStatement parse(Statement statement) {
+    List<Token> tokens = SqlLexer.tokenize(statement.text(), MAX_TOKENS);
+    StatementKind kind = StatementKind.classify(tokens);
+    Command command = CommandParser.parse(kind, tokens);
+    boolean isAnalyzed =
+        command == null
+            && (kind == StatementKind.QUERY || kind == StatementKind.DML)
+            && tokens.size() < MAX_TOKENS
+            && statement.text().length() <= MAX_ANALYZED_BYTES;
+    return new ParsedStatement(
+        statement,
+        kind,
+        command,
+        isAnalyzed ? StatementShape.of(tokens).text() : null,
+        touchesNoTable(kind, tokens),
+        kind == StatementKind.COPY_IN && namesStandardInput(tokens),
+        FenceRequest.parse(kind, tokens));
+  }
+
+  public boolean isUpdate() {
+    return kind == StatementKind.DML || kind == StatementKind.COPY_IN;
+  }
+
+  private static boolean touchesNoTable(StatementKind kind, List<Token> tokens) {
+    return switch (kind) {
+      case SHOW, SAVEPOINT, RELEASE, ROLLBACK_TO, NOTIFY, DEALLOCATE, CLOSE -> true;
+      case SET ->
+          tokens.stream()
+              .limit(4)
+              .noneMatch(
+                  token -> RESOLUTION_WORDS.contains(token.value().toLowerCase(Locale.ROOT)));
+      default -> false;
+    };
+  }
+
+  /** PostgreSQL reads from the client for {@code FROM STDOUT} too. */
+  private static boolean namesStandardInput(List<Token> tokens) {
+    TokenCursor cursor = new TokenCursor(tokens);
+    while (cursor.skipPast("from")) {
+      if (cursor.acceptAny("stdin", "stdout")) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,89 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.dispatcher.statement.FenceRequest;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.StatementCache;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that one Run sends to a replica. */
+public final class Batch {
+  private static final int MAX_OPERATIONS = 4096;
+  private static final long MAX_BYTES = 1 << 20;
+
+  /** Parse, Bind, Describe and Execute of one large statement stay together. */
+  private static final int MIN_OPERATIONS = 4;
+
+  private final List<Operation> operations = new ArrayList<>(4);
+  private final List<ParsedStatement> statements = new ArrayList<>(1);
+  private FenceRequest fences = FenceRequest.NONE;
+  private long byteCount;
+  private boolean needsSnapshot;
+  private boolean isUpdate;
+
+  /** Adds an operation. {@code statement} is the one that it starts to execute, if any. */
+  public void add(Operation operation, @Nullable ParsedStatement statement) {
+    operations.add(operation);
+    byteCount += estimateBytes(operation);
+    needsSnapshot |=
+        !(operation instanceof Operation.Parse
+            || operation instanceof Operation.DescribeStatement
+            || operation instanceof Operation.Echo
+            || operation instanceof Operation.ReportParameters);
+    if (statement != null
+        && (statements.isEmpty() || !statements.get(statements.size() - 1).equals(statement))) {
+      statements.add(statement);
+      fences = fences.merge(statement.fences());
+      isUpdate |= statement.isUpdate();
+    }
+  }
+
+  public boolean isEmpty() {
+    return operations.isEmpty();
+  }
+
+  public boolean isFull() {
+    return operations.size() >= MAX_OPERATIONS
+        || (byteCount >= MAX_BYTES && operations.size() >= MIN_OPERATIONS);
+  }
+
+  /** False if it only needs the schema. */
+  public boolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
+  List<Operation> getOperations() {
+    return operations;
+  }
+
+  /** The statements that it executes, without consecutive repetitions. */
+  List<ParsedStatement> getStatements() {
+    return statements;
+  }
+
+  FenceRequest getFences() {
+    return fences;
+  }
+
+  /** Whether a statement writes by its keyword. Others may write too. */
+  boolean isUpdate() {
+    return isUpdate;
+  }
+
+  private static long estimateBytes(Operation operation) {
+    if (operation instanceof Operation.Bind bind) {
+      return (long) StatementCache.estimateBytes(bind.statement()) / 2 + bind.arguments().length;
+    } else if (operation instanceof Operation.Query query) {
+      return query.statement().text().length();
+    } else if (operation instanceof Operation.Parse parse) {
+      return StatementCache.estimateBytes(parse.statement()) / 2;
+    } else if (operation instanceof Operation.DescribeStatement describe) {
+      return StatementCache.estimateBytes(describe.statement()) / 2;
+    } else if (operation instanceof Operation.CopyData copy) {
+      return copy.data().length;
+    }
+    return operation instanceof Operation.Echo echo ? echo.messages().length : 0;
+  }
+}

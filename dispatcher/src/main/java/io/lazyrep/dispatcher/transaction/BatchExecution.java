@@ -1,0 +1,531 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.ClusterErrors;
+import io.lazyrep.dispatcher.cluster.ReplicaConnection;
+import io.lazyrep.dispatcher.cluster.VersionVector;
+import io.lazyrep.dispatcher.cluster.Watchdog;
+import io.lazyrep.dispatcher.lock.SessionLocks;
+import io.lazyrep.dispatcher.lock.WaitLimit;
+import io.lazyrep.dispatcher.statement.FenceRequest;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one batch through fences, admission, the barrier, a replica and certification. The first
+ * batch of a transaction runs again after an abort for as long as the client has seen no result.
+ */
+public final class BatchExecution
+    implements Watchdog.Watched, Attempt.Listener, Certification.Listener, LockCallHandler.Caller {
+  /** The result of an update is held up to this size, so that the update can be retried. */
+  private static final int HELD_UPDATE_BYTES = 1 << 20;
+
+  private static final int APPLY_TIME_FACTOR = 4;
+
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final Batch batch;
+  private final boolean finish;
+  private final ResultListener listener;
+  private final boolean isFirstBatch;
+  private final long arrivalNanos;
+  private final TimedWait wait = new TimedWait();
+  private final HeldOutput output;
+  private final RetryPolicy retryPolicy;
+  private FenceRequest fences;
+  private long startDeadlineNanos;
+  private long minimumVersion;
+  private boolean isRetryAllowed;
+  private boolean hasRetried;
+  private boolean awaitsAnalysis;
+  private boolean hasEnded;
+  private @Nullable AttemptRace race;
+  private @Nullable Attempt attempt;
+  private @Nullable ReplicaConnection avoidedReplica;
+  private @Nullable LockCallHandler lockCalls;
+  private @Nullable Completion completion;
+  private @Nullable Certification certification;
+
+  /** {@code finish} commits the transaction after the batch. */
+  public BatchExecution(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      boolean finish,
+      ResultListener listener) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.batch = batch;
+    this.finish = finish;
+    this.listener = listener;
+    isFirstBatch = !transaction.hasStarted();
+    isRetryAllowed = isFirstBatch;
+    arrivalNanos = cluster.getNanoTime();
+    fences = batch.getFences();
+    output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);
+    retryPolicy = new RetryPolicy(cluster, arrivalNanos);
+    renewStartDeadline(arrivalNanos);
+  }
+
+  /** The listener can be called inside this call. */
+  public void start() {
+    cluster.watchdog().add(this);
+    session.getLocks().stopFenceTimer();
+    if (isFirstBatch && batch.isUpdate()) {
+      awaitAdmission(this::acquireFences);
+    } else {
+      acquireFences();
+    }
+  }
+
+  /** Handles a CancelRequest. A commit that has begun completes. */
+  public void cancel() {
+    if (completion != null) {
+      return;
+    }
+    if (attempt == null || isFirstBatch) {
+      fail(ClusterErrors.CANCELED);
+    } else {
+      stopWaiting();
+      attempt.cancel();
+    }
+  }
+
+  /** Ends the execution without a result, because the client has gone. */
+  public void abandon() {
+    if (certification != null) {
+      certification.abandon();
+    }
+    suspend();
+    end();
+  }
+
+  @Override
+  public void check(long nowNanos) {
+    if (hasEnded) {
+      return;
+    }
+    SqlError timeout = wait.findTimeout(nowNanos);
+    boolean isLate = nowNanos - startDeadlineNanos >= 0;
+    if (timeout != null) {
+      fail(timeout);
+    } else if (certification != null) {
+      certification.check(nowNanos);
+    } else if (race != null) {
+      race.check(nowNanos);
+      if (isLate && !race.isProgressing(nowNanos)) {
+        fail(ClusterErrors.NO_FRESH_REPLICA);
+      }
+    } else if (awaitsAnalysis) {
+      continueAttempt();
+    } else if (attempt != null && completion == null) {
+      if (attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), transaction.runNanos)) {
+        attempt.abort();
+        onDone(attempt, new byte[0], attempt.getReplica().createFailure());
+      } else if (isLate && attempt.isHeldBack()) {
+        abortTransaction(ClusterErrors.NO_FRESH_REPLICA);
+      }
+    }
+  }
+
+  private void awaitAdmission(Runnable next) {
+    boolean isAdmitted = transaction.isAdmitted || cluster.admission().tryAdmit();
+    transaction.isAdmitted = true;
+    if (isAdmitted) {
+      next.run();
+      return;
+    }
+    cluster.metrics().recordDelayedUpdate();
+    wait.set(
+        cluster
+            .admission()
+            .await(
+                () -> {
+                  wait.clear();
+                  next.run();
+                }),
+        cluster.getNanoTime() + cluster.timeouts().admissionNanos(),
+        ClusterErrors.OVERLOADED);
+  }
+
+  private void acquireFences() {
+    SessionLocks locks = session.getLocks();
+    Optional<String> table =
+        fences.tables().isEmpty() ? Optional.empty() : locks.findMissingFence(fences.tables());
+    if (table.isPresent()) {
+      // Fences are taken in name order, so only an open transaction can be part of a cycle.
+      WaitLimit limit =
+          fences.waits()
+              ? LockLimits.create(cluster, session, arrivalNanos, !isFirstBatch)
+              : WaitLimit.ofNoWait(arrivalNanos);
+      wait.set(
+          locks.acquireFence(
+              table.get(),
+              limit,
+              version -> {
+                minimumVersion = Math.max(minimumVersion, version);
+                renewStartDeadline(cluster.getNanoTime());
+                acquireFences();
+              },
+              this::fail));
+    } else if (isFirstBatch) {
+      wait.set(
+          cluster.barriers().await(this::startRace),
+          cluster.getNanoTime() + cluster.timeouts().startNanos(),
+          ClusterErrors.NO_QUORUM);
+    } else {
+      continueAttempt();
+    }
+  }
+
+  private void startRace() {
+    wait.clear();
+    if (!hasRetried) {
+      cluster.metrics().recordStartDelay(cluster.getNanoTime() - arrivalNanos);
+    }
+    ReplicaConnection pinned = session.getPinnedReplica();
+    if (pinned != null && !pinned.isServing()) {
+      loseSession(pinned.getId() + ", which holds its temporary tables or cursors, has failed");
+      return;
+    }
+    Freshness freshness = new Freshness(cluster, session, finish);
+    transaction.freshness = freshness;
+    race =
+        new AttemptRace(
+            cluster, session, transaction, freshness, batch, finish, minimumVersion, this);
+    race.start(avoidedReplica);
+  }
+
+  private void continueAttempt() {
+    Attempt open = Objects.requireNonNull(transaction.attempt);
+    if (open.hasEnded()) {
+      fail(
+          transaction.abortError == null
+              ? open.getReplica().createFailureError()
+              : transaction.abortError);
+      return;
+    }
+    try {
+      awaitsAnalysis = !getFreshness().checkLaterBatch(batch);
+    } catch (SqlErrorException exception) {
+      abortTransaction(exception.getError());
+      return;
+    }
+    if (awaitsAnalysis) {
+      wait.set(() -> {}, startDeadlineNanos, ClusterErrors.NO_FRESH_REPLICA);
+    } else {
+      wait.clear();
+      attempt = open;
+      open.run(null, minimumVersion, batch.getOperations(), finish, this);
+    }
+  }
+
+  @Override
+  public void onOutput(Attempt source, byte[] messages) {
+    adoptAttempt(source);
+    output.addPart(source, messages);
+  }
+
+  @Override
+  public void onLockCall(Attempt source, LockCall call) {
+    adoptAttempt(source);
+    if (lockCalls == null) {
+      lockCalls = new LockCallHandler(cluster, session, transaction, this);
+    }
+    lockCalls.handleCall(source, call);
+  }
+
+  @Override
+  public void onDone(Attempt source, byte[] messages, Completion result) {
+    adoptAttempt(source);
+    stopWaiting();
+    completion = result;
+    output.addLastPart(messages);
+    transaction.runNanos += cluster.getNanoTime() - source.getSentNanos();
+    Outcome outcome = result.outcome();
+    if (outcome instanceof Outcome.Finished finished) {
+      commit(source, finished.writeset());
+    } else if (outcome instanceof Outcome.Failed failure) {
+      onOperationFailed(failure);
+    } else if (outcome instanceof Outcome.Aborted aborted) {
+      onReplicaAbort(source, aborted.error());
+    } else if (outcome instanceof Outcome.SessionLost lost) {
+      loseSession(lost.reason());
+    } else {
+      transaction.hasEffects = !(outcome instanceof Outcome.Open open) || open.hasEffects();
+      acceptResult();
+      listener.onOpen(outcome instanceof Outcome.CopyIn);
+    }
+  }
+
+  private void onOperationFailed(Outcome.Failed failure) {
+    if (canRetry() && RetryPolicy.isConflict(failure) && retryAfterLoss(null)) {
+      return;
+    }
+    List<Operation> operations = batch.getOperations();
+    boolean isCommitFailure = finish && failure.operationIndex() >= operations.size();
+    if (isCommitFailure
+        && !transaction.isExplicit()
+        && !operations.isEmpty()
+        && operations.get(operations.size() - 1) instanceof Operation.Query) {
+      output.removeFinalCommandComplete();
+    }
+    // The operations before the failed one can outlive it through a savepoint.
+    transaction.hasEffects = true;
+    acceptResult();
+    SqlError waitError = lockCalls == null ? null : lockCalls.getWaitError();
+    if (waitError != null && failure.sqlState().equals(SqlError.QUERY_CANCELED)) {
+      reportError(waitError, isCommitFailure);
+    } else {
+      listener.onFailure(failure.sqlState(), failure.errorResponse(), isCommitFailure);
+    }
+  }
+
+  private void onReplicaAbort(Attempt source, SqlError error) {
+    avoidedReplica = source.getReplica();
+    completion = null;
+    if (canRetry()
+        && error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
+        && retryAfterLoss(null)) {
+      return;
+    }
+    if (canRetry()
+        && error.sqlState().equals(SqlError.CANNOT_CONNECT_NOW)
+        && cluster.getNanoTime() - startDeadlineNanos < 0) {
+      retry(retryPolicy.recordWait());
+    } else {
+      abortTransaction(error);
+    }
+  }
+
+  private void commit(Attempt source, @Nullable Writeset writeset) {
+    TransactionId revealedId = transaction.getRevealedId();
+    if (writeset == null && (revealedId == null || !transaction.isExplicit())) {
+      source.abort();
+      onCommitted();
+      return;
+    }
+    Writeset submitted =
+        writeset == null
+            ? new Writeset(
+                cluster.versions().getCommittedVersion(), false, List.of(), List.of(), new byte[0])
+            : writeset;
+    awaitAdmission(
+        () -> {
+          TransactionId id = revealedId == null ? cluster.ids().createTransactionId() : revealedId;
+          certification = new Certification(cluster, session, source, id, submitted, this);
+        });
+  }
+
+  @Override
+  public void onCommitted() {
+    Outcome.Finished finished = getFinished();
+    if (finished.writeset() != null) {
+      session.setLastUpdateNanos(transaction.runNanos);
+    }
+    acceptResult();
+    session.applyCommit(Objects.requireNonNull(attempt).getReplica(), finished);
+    listener.onCommitted(certification != null);
+  }
+
+  @Override
+  public void onAborted(Verdict.Aborted abort) {
+    minimumVersion = Math.max(minimumVersion, abort.retryVersion());
+    SqlError error = ClusterErrors.describeAbort(abort);
+    if (!canRetry()
+        || transaction.getRevealedId() != null
+        || abort.cause() == Verdict.Cause.LOCK_LOST
+        || abort.cause() == Verdict.Cause.REFUSED) {
+      fail(error);
+    } else if (abort.cause() == Verdict.Cause.FENCED) {
+      awaitForeignFence();
+    } else if (!retryAfterLoss(getFinished().writeset())) {
+      fail(error);
+    }
+  }
+
+  @Override
+  public void onUnresolved(SqlError error) {
+    fail(error);
+  }
+
+  private void awaitForeignFence() {
+    long nowNanos = cluster.getNanoTime();
+    WaitLimit limit = LockLimits.create(cluster, session, arrivalNanos, false);
+    if (limit != null && limit.hasExpired(nowNanos)) {
+      fail(limit.error());
+      return;
+    }
+    // The owner of that fence may be waiting for one of this session's.
+    session.getLocks().releaseFences(() -> {});
+    renewStartDeadline(nowNanos);
+    retry(retryPolicy.recordWait());
+  }
+
+  /** Returns false if the transaction has lost too often. */
+  private boolean retryAfterLoss(@Nullable Writeset lostWriteset) {
+    Duration delay = retryPolicy.recordLoss();
+    if (delay == null) {
+      return false;
+    }
+    if (finish && fences.tables().isEmpty() && retryPolicy.needsFences(lostWriteset)) {
+      List<String> tables =
+          lostWriteset == null
+              ? getFreshness().findKnownTables(batch)
+              : lostWriteset.tables().stream()
+                  .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
+                  .map(TableAccess::table)
+                  .toList();
+      fences =
+          new FenceRequest(
+              tables.stream().map(VersionVector::getUnqualifiedName).collect(Collectors.toSet()),
+              true);
+    }
+    renewStartDeadline(cluster.getNanoTime());
+    retry(delay);
+    return true;
+  }
+
+  private void retry(Duration delay) {
+    cluster.metrics().recordRetry();
+    suspend();
+    if (delay.isZero()) {
+      acquireFences();
+    } else {
+      wait.set(cluster.scheduler().schedule(delay, this::acquireFences));
+    }
+  }
+
+  @Override
+  public boolean canRetry() {
+    return isRetryAllowed && !output.isStreaming();
+  }
+
+  @Override
+  public void forbidRetry() {
+    isRetryAllowed = false;
+  }
+
+  @Override
+  public void suspend() {
+    stopWaiting();
+    if (race != null) {
+      race.abort();
+    }
+    if (attempt != null && !attempt.hasEnded()) {
+      session.discardAttempt(attempt);
+    }
+    output.discard();
+    hasRetried = true;
+    race = null;
+    attempt = null;
+    completion = null;
+    certification = null;
+  }
+
+  @Override
+  public void restart() {
+    renewStartDeadline(cluster.getNanoTime());
+    acquireFences();
+  }
+
+  /** Ends with an error of the dispatcher. An attempt that ran this batch is aborted. */
+  @Override
+  public void fail(SqlError error) {
+    boolean hasFinished = completion != null && completion.outcome() instanceof Outcome.Finished;
+    if (hasFinished) {
+      // The result of an autocommit statement is shown only if it commits.
+      if (!transaction.isExplicit()) {
+        output.discard();
+      }
+      acceptResult();
+    }
+    suspend();
+    end();
+    reportError(error, hasFinished || (finish && batch.isEmpty()));
+  }
+
+  /** Ends the whole transaction, so that no savepoint can revive it. */
+  private void abortTransaction(SqlError error) {
+    transaction.abortError = error;
+    transaction.abortAttempt();
+    fail(error);
+  }
+
+  private void loseSession(String reason) {
+    SqlError error = SessionContext.createLossError(reason);
+    session.setFatalError(error);
+    abortTransaction(
+        ClusterErrors.createConflict("the loss of the session's state", error.message()));
+  }
+
+  /** Makes the current attempt the one that the client sees. */
+  private void acceptResult() {
+    Completion accepted = Objects.requireNonNull(completion);
+    transaction.attempt = Objects.requireNonNull(attempt);
+    getFreshness().setSnapshotVersion(accepted.snapshotVersion());
+    session.applyCompletion(attempt.getReplica(), accepted);
+    output.release();
+    end();
+  }
+
+  private void adoptAttempt(Attempt winner) {
+    attempt = winner;
+    race = null;
+  }
+
+  private void reportError(SqlError error, boolean isCommitFailure) {
+    listener.onFailure(
+        error.sqlState(),
+        WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error)),
+        isCommitFailure);
+  }
+
+  private void renewStartDeadline(long nowNanos) {
+    startDeadlineNanos =
+        nowNanos
+            + cluster.timeouts().startNanos()
+            + APPLY_TIME_FACTOR * session.getLastUpdateNanos();
+  }
+
+  private void stopWaiting() {
+    wait.clear();
+    if (lockCalls != null) {
+      lockCalls.cancel();
+    }
+  }
+
+  private void end() {
+    hasEnded = true;
+    cluster.watchdog().remove(this);
+    session.getLocks().startFenceTimer();
+  }
+
+  private Freshness getFreshness() {
+    return Objects.requireNonNull(transaction.freshness);
+  }
+
+  private Outcome.Finished getFinished() {
+    return (Outcome.Finished) Objects.requireNonNull(completion).outcome();
+  }
+}

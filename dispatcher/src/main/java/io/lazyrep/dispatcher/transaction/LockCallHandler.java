@@ -1,0 +1,141 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.lock.LockMode;
+import io.lazyrep.dispatcher.lock.SessionLocks;
+import io.lazyrep.dispatcher.lock.WaitLimit;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the advisory lock calls of one batch.
+ *
+ * <p>If the batch can run again, it waits for a busy lock without an attempt and restarts with the
+ * lock held. It then occupies no engine connection, and its snapshot includes the commit of the
+ * previous owner.
+ */
+final class LockCallHandler implements Cancellable {
+  /** The execution whose statement made the call. */
+  interface Caller {
+    boolean canRetry();
+
+    /** A session-level call cannot be undone. */
+    void forbidRetry();
+
+    /** Aborts the attempt until {@link #restart} or {@link #fail}. */
+    void suspend();
+
+    void restart();
+
+    void fail(SqlError error);
+  }
+
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final SessionLocks locks;
+  private final Transaction transaction;
+  private final Caller caller;
+  private final Set<LockMode> reservedSessionLocks = new HashSet<>();
+  private Cancellable pending = () -> {};
+  private @Nullable SqlError waitError;
+
+  LockCallHandler(
+      ClusterAccess cluster, SessionContext session, Transaction transaction, Caller caller) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.caller = caller;
+    locks = session.getLocks();
+  }
+
+  void handleCall(Attempt attempt, LockCall call) {
+    if (call instanceof LockCall.Acquire acquire) {
+      tryAcquire(attempt, acquire);
+      return;
+    }
+    caller.forbidRetry();
+    if (call instanceof LockCall.Release release) {
+      locks.releaseOnce(new LockMode(release.name(), release.shared()), attempt::answerLockCall);
+    } else {
+      locks.releaseSessionLocks(() -> attempt.answerLockCall(true));
+    }
+  }
+
+  /** The error that the engine's 57014 stands for, if this handler cancelled the statement. */
+  @Nullable SqlError getWaitError() {
+    return waitError;
+  }
+
+  @Override
+  public void cancel() {
+    pending.cancel();
+  }
+
+  private void tryAcquire(Attempt attempt, LockCall.Acquire call) {
+    pending =
+        acquire(
+            attempt,
+            call,
+            WaitLimit.ofNoWait(cluster.getNanoTime()),
+            error -> {
+              if (!error.sqlState().equals(WaitLimit.LOCK_NOT_AVAILABLE)) {
+                cancelStatement(attempt, error);
+              } else if (call.waits()) {
+                awaitLock(attempt, call);
+              } else {
+                attempt.answerLockCall(false);
+              }
+            });
+  }
+
+  private void awaitLock(Attempt attempt, LockCall.Acquire call) {
+    boolean mayDeadlock =
+        locks.hasSessionLocks() || locks.hasTransactionLocks() || transaction.hasEffects;
+    WaitLimit limit = LockLimits.create(cluster, session, attempt.getSentNanos(), mayDeadlock);
+    if (!caller.canRetry()) {
+      pending = acquire(attempt, call, limit, error -> cancelStatement(attempt, error));
+      return;
+    }
+    LockMode lock = new LockMode(call.name(), call.shared());
+    if (!call.transactionLevel()) {
+      reservedSessionLocks.add(lock);
+    }
+    caller.suspend();
+    pending =
+        locks.acquire(lock, SessionLocks.Scope.TRANSACTION, limit, caller::restart, caller::fail);
+  }
+
+  private Cancellable acquire(
+      Attempt attempt,
+      LockCall.Acquire call,
+      @Nullable WaitLimit limit,
+      Consumer<SqlError> errorCallback) {
+    LockMode lock = new LockMode(call.name(), call.shared());
+    return locks.acquire(
+        lock,
+        call.transactionLevel() ? SessionLocks.Scope.TRANSACTION : SessionLocks.Scope.SESSION,
+        limit,
+        () -> {
+          if (!call.transactionLevel()) {
+            caller.forbidRetry();
+            if (reservedSessionLocks.remove(lock)) {
+              locks.removeTransactionScope(lock);
+            }
+          }
+          attempt.answerLockCall(true);
+        },
+        errorCallback);
+  }
+
+  private void cancelStatement(Attempt attempt, SqlError error) {
+    waitError = error;
+    caller.forbidRetry();
+    attempt.cancel();
+  }
+}

@@ -1,0 +1,194 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.ReplicaConnection;
+import io.lazyrep.dispatcher.lock.SessionLocks;
+import io.lazyrep.dispatcher.statement.Identifiers;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a client session that outlives its transactions. */
+public final class SessionContext {
+  /** The settings that can change which tables a statement touches. */
+  private static final List<String> RESOLUTION_SETTINGS =
+      List.of("search_path", "role", "session_authorization", "row_security", "client_encoding");
+
+  private final ClusterAccess cluster;
+  private final SessionId id;
+  private final SessionLocks locks;
+  private final ReportedParameters parameters = new ReportedParameters();
+  private final Map<TrackedSetting, String> startupSettings;
+  private SessionState state;
+  private String resolutionContext;
+  private LocalState committedLocalState = LocalState.EMPTY;
+  private LocalState localState = LocalState.EMPTY;
+  private @Nullable ReplicaConnection pinnedReplica;
+  private @Nullable SqlError fatalError;
+  private String lastReplicaId = "";
+  private long lastUpdateNanos;
+
+  /** {@code startupSettings} are the defaults of the settings that the engine does not know. */
+  public SessionContext(
+      ClusterAccess cluster, SessionState state, Map<TrackedSetting, String> startupSettings) {
+    this.cluster = cluster;
+    id = cluster.ids().createSessionId();
+    locks = new SessionLocks(cluster, id);
+    this.state = state;
+    this.startupSettings = startupSettings;
+    resolutionContext = createResolutionContext(state);
+  }
+
+  public SessionLocks getLocks() {
+    return locks;
+  }
+
+  public ReportedParameters getParameters() {
+    return parameters;
+  }
+
+  public LocalState getLocalState() {
+    return localState;
+  }
+
+  public void setLocalState(LocalState newState) {
+    localState = newState;
+  }
+
+  /** Returns the current value of {@code setting}, which is empty if it was never set. */
+  public String getSetting(TrackedSetting setting) {
+    String value = localState.settings().get(setting);
+    if (value == null && setting.isKnownToEngine()) {
+      value = state.settings().get(setting.getKey());
+    }
+    return value == null ? getDefault(setting) : value;
+  }
+
+  /** Throws 22023 if {@code value} is invalid. The engine checks the settings that it knows. */
+  public void checkSetting(TrackedSetting setting, String value) {
+    if (setting == TrackedSetting.TABLES) {
+      Freshness.parseTables(value);
+    } else if (setting == TrackedSetting.REPLICA
+        && !value.isEmpty()
+        && cluster.replicas().find(value) == null) {
+      throw new SqlErrorException(
+          "22023", "the cluster has no replica " + Identifiers.quote(value));
+    }
+  }
+
+  /** Returns the value that {@code RESET} restores. */
+  public String getDefault(TrackedSetting setting) {
+    return setting.isKnownToEngine()
+        ? state.startupParameters().getOrDefault(setting.getKey(), "")
+        : startupSettings.getOrDefault(setting, "");
+  }
+
+  /** The replica that produced the latest result, or empty. */
+  public String getLastReplicaId() {
+    return lastReplicaId;
+  }
+
+  /** The reason why the session cannot continue after its current statement, if there is one. */
+  public @Nullable SqlError getFatalError() {
+    return fatalError;
+  }
+
+  /** Keeps or reverts the changes of the transaction that ends. */
+  public void endTransaction(boolean isCommitted) {
+    localState = isCommitted ? localState.commit() : committedLocalState;
+    committedLocalState = localState;
+    parameters.endTransaction(isCommitted);
+  }
+
+  /** Returns to the state of a new session, except for the locks. */
+  public void reset() {
+    if (pinnedReplica != null) {
+      pinnedReplica.closeSession(id);
+      pinnedReplica = null;
+    }
+    setState(Map.of(), Map.of());
+    localState = LocalState.EMPTY;
+    parameters.reset();
+    endTransaction(true);
+  }
+
+  static SqlError createLossError(String reason) {
+    return SqlError.of("57P02", "terminating the session: " + reason);
+  }
+
+  /** Aborts an attempt whose result is not used, which may have pinned the session already. */
+  void discardAttempt(Attempt attempt) {
+    attempt.abort();
+    if (attempt.isFinishing() && pinnedReplica == null) {
+      attempt.getReplica().closeSession(id);
+    }
+  }
+
+  SessionId getId() {
+    return id;
+  }
+
+  SessionState getState() {
+    return state;
+  }
+
+  /** Returns null while temporary objects can change what a name means. */
+  @Nullable String getResolutionContext() {
+    return pinnedReplica == null ? resolutionContext : null;
+  }
+
+  @Nullable ReplicaConnection getPinnedReplica() {
+    return pinnedReplica;
+  }
+
+  /** How long the latest update ran. Replicas may need as long again to apply it. */
+  long getLastUpdateNanos() {
+    return lastUpdateNanos;
+  }
+
+  void setLastUpdateNanos(long durationNanos) {
+    lastUpdateNanos = durationNanos;
+  }
+
+  void setFatalError(SqlError error) {
+    fatalError = error;
+  }
+
+  /** Takes over what a result changed whether or not its transaction commits. */
+  void applyCompletion(ReplicaConnection replica, Completion completion) {
+    lastReplicaId = replica.getId();
+    parameters.update(completion.reportedParameters());
+    if (completion.variables() != null) {
+      setState(state.settings(), completion.variables());
+    }
+  }
+
+  void applyCommit(ReplicaConnection replica, Outcome.Finished finished) {
+    pinnedReplica = finished.isPinned() ? replica : null;
+    if (finished.settings() != null) {
+      setState(finished.settings(), state.variables());
+    }
+  }
+
+  private void setState(Map<String, String> settings, Map<String, String> variables) {
+    state = new SessionState(state.user(), state.startupParameters(), settings, variables);
+    resolutionContext = createResolutionContext(state);
+  }
+
+  private static String createResolutionContext(SessionState state) {
+    StringBuilder context = new StringBuilder(state.user());
+    for (String key : RESOLUTION_SETTINGS) {
+      String value = state.settings().getOrDefault(key, state.startupParameters().get(key));
+      context.append('\0').append(value == null ? "" : "=" + value);
+    }
+    return context.toString();
+  }
+}

@@ -1,0 +1,126 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.cluster.TransactionIds;
+import io.lazyrep.dispatcher.statement.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one client transaction, which can span several attempts. */
+public final class Transaction {
+  /** What {@code ROLLBACK TO} restores at the dispatcher. */
+  public record Savepoint(String name, LocalState localState, int lockCount) {}
+
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private boolean isExplicit;
+  private @Nullable Boolean isReadOnly;
+  private DispatcherMetrics.@Nullable TransactionOutcome failure;
+  private @Nullable TransactionId revealedId;
+
+  /** The attempt whose results the client has seen. */
+  @Nullable Attempt attempt;
+
+  /** Present once {@link #attempt} is. */
+  @Nullable Freshness freshness;
+
+  /** Why a replica ended {@link #attempt}. */
+  @Nullable SqlError abortError;
+
+  boolean hasEffects;
+  boolean isAdmitted;
+
+  /** The time that its completed Runs took. */
+  long runNanos;
+
+  public boolean isExplicit() {
+    return isExplicit;
+  }
+
+  public void makeExplicit() {
+    isExplicit = true;
+  }
+
+  /** The access mode that the client chose, or null for the session's default. */
+  public @Nullable Boolean getReadOnly() {
+    return isReadOnly;
+  }
+
+  public void setReadOnly(@Nullable Boolean readOnly) {
+    isReadOnly = readOnly;
+  }
+
+  /** Whether it refuses all statements until a rollback. */
+  public boolean isFailed() {
+    return failure != null;
+  }
+
+  /** The kind of the error that made it fail. */
+  public DispatcherMetrics.@Nullable TransactionOutcome getFailure() {
+    return failure;
+  }
+
+  public void setFailure(DispatcherMetrics.@Nullable TransactionOutcome newFailure) {
+    failure = newFailure;
+  }
+
+  /** Whether a replica has given it a snapshot. */
+  public boolean hasStarted() {
+    return attempt != null;
+  }
+
+  /** Whether a commit differs from a rollback. The status of a revealed id must match the reply. */
+  public boolean needsCommit() {
+    return hasEffects || (isExplicit && revealedId != null);
+  }
+
+  /** Whether {@code ROLLBACK TO} could end the failed state. */
+  public boolean canRecover() {
+    return !savepoints.isEmpty() && attempt != null && !attempt.hasEnded();
+  }
+
+  /** Returns the id for the client. From now on the transaction is submitted under no other. */
+  public TransactionId revealId(TransactionIds ids) {
+    if (revealedId == null) {
+      revealedId = ids.createTransactionId();
+    }
+    return revealedId;
+  }
+
+  public void abortAttempt() {
+    if (attempt != null) {
+      attempt.abort();
+    }
+  }
+
+  public void addSavepoint(Savepoint savepoint) {
+    savepoints.add(savepoint);
+  }
+
+  /** Returns the index of the newest savepoint called {@code name}, or throws 3B001. */
+  public int findSavepoint(String name) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    throw new SqlErrorException(
+        "3B001", "savepoint " + Identifiers.quote(name) + " does not exist");
+  }
+
+  public Savepoint getSavepoint(int index) {
+    return savepoints.get(index);
+  }
+
+  public void removeSavepointsFrom(int index) {
+    savepoints.subList(index, savepoints.size()).clear();
+  }
+
+  @Nullable TransactionId getRevealedId() {
+    return revealedId;
+  }
+}
