@@ -116,6 +116,41 @@ final class ClusterCommand {
     System.out.println(nodeId + (isStarted ? " is started" : " already runs"));
   }
 
+  @Command(
+      name = "stop-node",
+      description = "Lets a node's open transactions finish, and stops it.")
+  void stopNode(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "NODE_ID", description = "Such as replica-1.") String nodeId)
+      throws IOException {
+    directory.openCluster().stopNode(nodeId);
+    System.out.println(nodeId + " is stopped");
+  }
+
+  @Command(name = "add-node", description = "Adds a node to the running cluster, and starts it.")
+  void addNode(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "ROLE", description = "replica or dispatcher.") Role role)
+      throws IOException {
+    String nodeId = directory.openCluster().addNode(role);
+    startNode(directory, nodeId);
+  }
+
+  @Command(
+      name = "remove-node",
+      description = "Drains and stops a replica or dispatcher, and removes it from the cluster.")
+  void removeNode(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "NODE_ID", description = "Such as replica-1.") String nodeId)
+      throws IOException {
+    LocalCluster cluster = directory.openCluster();
+    cluster.removeNode(nodeId);
+    System.out.println(
+        nodeId
+            + " is removed. You can delete "
+            + cluster.getConfig().getNode(nodeId).dataDirectory());
+  }
+
   static void printConnectionHelp(LocalCluster cluster) {
     ClusterConfig config = cluster.getConfig();
     NodeConfig dispatcher = config.getNodes(Role.DISPATCHER).get(0);

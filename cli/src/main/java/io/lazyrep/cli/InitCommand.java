@@ -5,11 +5,14 @@ import io.lazyrep.cli.config.ConfigWriter;
 import io.lazyrep.cli.config.NewCluster;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
+import io.lazyrep.cli.config.TlsPolicy;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.local.ClusterShape;
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.transport.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +27,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "init",
-    description = "Writes the configuration and the secrets of a new cluster on real machines.")
+    description =
+        "Writes the configuration, the secrets and the certificates of a new cluster on real machines.")
 final class InitCommand implements Callable<Integer> {
   @Mixin private ClusterCommand.DirectoryOption directory = new ClusterCommand.DirectoryOption();
 
@@ -86,10 +90,14 @@ final class InitCommand implements Callable<Integer> {
     addNodes(nodes, Role.REPLICA, replicaHosts);
     addNodes(nodes, Role.DISPATCHER, dispatcherHosts);
     Files.createDirectories(path);
-    ConfigWriter.write(NewCluster.generate(path, engine, nodes, settings), path);
+    ClusterConfig cluster = NewCluster.generate(path, engine, nodes, settings);
+    if (TlsPolicy.findUnprotectedNode(cluster).isPresent()) {
+      settings.put(TlsSettings.DIRECTORY.key(), "tls");
+    }
+    ConfigWriter.write(cluster.withSettings(settings), path);
     System.out.printf(
         "Wrote %s. The owner's password is in %s.%n"
-            + "Copy the other files to every machine, and then run there:%n"
+            + "Copy the other files to every machine, except tls/ca.key and other nodes' keys. Then run:%n"
             + "  lazyrep format --config FILE --id certifier-N   (once, for each certifier)%n"
             + "  lazyrep node --config FILE --id NODE_ID%n",
         configFile, path.resolve(NewCluster.PASSWORD_FILE_NAME));

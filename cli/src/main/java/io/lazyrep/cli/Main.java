@@ -3,6 +3,7 @@ package io.lazyrep.cli;
 import io.lazyrep.bench.BenchCommand;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.FormatVersion;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class Main {
     COMMANDS.put("verify", VerifyCommand.class);
     COMMANDS.put("bench", BenchCommand.class);
     COMMANDS.put("init", InitCommand.class);
+    COMMANDS.put("certificates", CertificatesCommand.class);
     COMMANDS.put("format", FormatCommand.class);
     COMMANDS.put("node", NodeCommand.class);
   }
@@ -55,7 +57,8 @@ public final class Main {
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(
             (exception, command, parseResult) -> {
-              if (exception instanceof CommandException) {
+              if (exception instanceof CommandException
+                  || exception instanceof UncheckedIOException) {
                 command.getErr().println("lazyrep: " + exception.getMessage());
               } else if (exception instanceof FileSystemException) {
                 command.getErr().println("lazyrep: " + exception);

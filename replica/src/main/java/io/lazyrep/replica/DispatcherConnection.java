@@ -198,6 +198,10 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
     queueLength += delta;
   }
 
+  boolean isIdle() {
+    return attempts.isEmpty();
+  }
+
   int getQueueLength() {
     return queueLength;
   }

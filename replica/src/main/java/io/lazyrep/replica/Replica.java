@@ -9,7 +9,9 @@ import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** A replica node: an agent and its engine on one event loop. */
@@ -54,6 +56,14 @@ public final class Replica implements RunningNode {
   @Override
   public NodeStatus getStatus() {
     return agent.getStatus();
+  }
+
+  @Override
+  public void drain(Duration timeout) {
+    CompletableFuture.supplyAsync(agent::drain, reactor)
+        .thenCompose(drained -> drained)
+        .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
   }
 
   @Override

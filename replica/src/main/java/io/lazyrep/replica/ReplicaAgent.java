@@ -38,6 +38,9 @@ public final class ReplicaAgent {
   /** A recovering replica serves once it has applied what was committed this long ago. */
   private static final Duration CATCH_UP_LAG = Duration.ofMillis(250);
 
+  /** Also the time for attempts to arrive that a dispatcher sent before it knew of a drain. */
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
+
   private final Reactor reactor;
   private final CertifierClient certifier;
   private final Engine engine;
@@ -51,6 +54,7 @@ public final class ReplicaAgent {
   private Duration restartDelay = MIN_RESTART_DELAY;
   private long schemaVersion;
   private boolean isStopped;
+  private boolean isDraining;
   private volatile long committedVersion;
   private volatile boolean isServing;
   private volatile String lastFailure = "";
@@ -79,6 +83,22 @@ public final class ReplicaAgent {
     reactor.serve(ReplicaAdminRequest.PROTOCOL, () -> new AdminConnection(this));
     reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::sendHeartbeats);
     startEngine();
+  }
+
+  /** Asks the dispatchers for no new attempts, and completes once the open ones have ended. */
+  public CompletableFuture<Void> drain() {
+    isDraining = true;
+    sendHeartbeats();
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    Cancellable poll =
+        reactor.scheduleRepeating(
+            DRAIN_POLL_INTERVAL,
+            () -> {
+              if (dispatchers.stream().allMatch(DispatcherConnection::isIdle)) {
+                drained.complete(null);
+              }
+            });
+    return drained.thenRun(poll::cancel);
   }
 
   /** Stops serving and applying. The caller then closes the engine. */
@@ -180,7 +200,7 @@ public final class ReplicaAgent {
       queueLength += dispatcher.getQueueLength();
     }
     ReplicaResponse.Heartbeat heartbeat =
-        new ReplicaResponse.Heartbeat(isServing, appliedVersion.get(), queueLength);
+        new ReplicaResponse.Heartbeat(isServing && !isDraining, appliedVersion.get(), queueLength);
     dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
   }
 

@@ -53,7 +53,7 @@ final class Connector<Q, R> implements Cancellable, LinkHandler<R, Q> {
     if (isCancelled || reactor.getEventLoop().isShuttingDown()) {
       return;
     }
-    NodeConfig node = transport.getCluster().getNode(nodeId);
+    NodeConfig node = transport.getNode(nodeId);
     channel =
         new Bootstrap()
             .group(reactor.getEventLoop())
@@ -63,6 +63,7 @@ final class Connector<Q, R> implements Cancellable, LinkHandler<R, Q> {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel created) {
+                    transport.addClientTls(created, node);
                     startHandshake(created);
                   }
                 })

@@ -9,6 +9,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,12 +18,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** TCP connections that are authenticated with the cluster secret. All protocols share one port. */
+/**
+ * TCP connections that are authenticated with the cluster secret, inside TLS if the cluster has
+ * {@link TlsFiles}. All protocols share one port.
+ */
 public final class NettyTransport implements Transport {
   /** The oldest unauthenticated connection is closed to admit one more, so nodes always get in. */
   static final int MAX_PENDING_HANDSHAKES = 1024;
@@ -29,7 +36,12 @@ public final class NettyTransport implements Transport {
   /** After a partition, a new connection recovers sooner than TCP's retransmission backoff. */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 5000;
 
+  /** A paused peer must not delay the closing of its link. */
+  private static final int CLOSE_NOTIFY_TIMEOUT_MS = 10;
+
   private final ClusterConfig cluster;
+  private final @Nullable SslContext clientTls;
+  private final Map<String, NodeConfig> nodes = new ConcurrentHashMap<>();
   private final String localId;
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final List<EventLoopReactor> reactors = new CopyOnWriteArrayList<>();
@@ -38,6 +50,15 @@ public final class NettyTransport implements Transport {
   private NettyTransport(ClusterConfig cluster, String localId) {
     this.cluster = cluster;
     this.localId = localId;
+    clientTls = TlsFiles.find(cluster).map(TlsFiles::createClientContext).orElse(null);
+    addNodes(cluster.nodes());
+  }
+
+  /**
+   * Makes {@code added} reachable. No node is forgotten, because its links may still be draining.
+   */
+  public void addNodes(List<NodeConfig> added) {
+    added.forEach(node -> nodes.put(node.id(), node));
   }
 
   /** Creates the transport of a command, which accepts no connections. */
@@ -49,6 +70,8 @@ public final class NettyTransport implements Transport {
   public static NettyTransport listen(ClusterConfig cluster, String nodeId) {
     NodeConfig node = cluster.getNode(nodeId);
     NettyTransport transport = new NettyTransport(cluster, nodeId);
+    Optional<SslContext> serverTls =
+        TlsFiles.find(cluster).map(files -> files.createServerContext(nodeId));
     NettyReactor acceptor = transport.createReactor("acceptor");
     ChannelFuture bound =
         new ServerBootstrap()
@@ -59,6 +82,7 @@ public final class NettyTransport implements Transport {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    serverTls.ifPresent(tls -> addTls(channel, tls.newHandler(channel.alloc())));
                     transport.startHandshake(acceptor, channel);
                   }
                 })
@@ -92,6 +116,18 @@ public final class NettyTransport implements Transport {
     channel.pipeline().addLast(new ServerHandshake(this, endHandshake));
   }
 
+  /** Does nothing in a cluster without TLS. */
+  void addClientTls(Channel channel, NodeConfig server) {
+    if (clientTls != null) {
+      addTls(channel, clientTls.newHandler(channel.alloc(), server.host(), server.port()));
+    }
+  }
+
+  private static void addTls(Channel channel, SslHandler handler) {
+    handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MS);
+    channel.pipeline().addLast(handler);
+  }
+
   /** A channel ignores the options that its type lacks. */
   static void configureSocket(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
@@ -117,6 +153,10 @@ public final class NettyTransport implements Transport {
 
   ClusterConfig getCluster() {
     return cluster;
+  }
+
+  NodeConfig getNode(String nodeId) {
+    return Objects.requireNonNull(nodes.get(nodeId), () -> "unknown node " + nodeId);
   }
 
   String getLocalId() {

@@ -1,11 +1,19 @@
 package io.lazyrep.transport;
 
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.config.ClusterConfig;
+import java.time.Duration;
 
 /** A started certifier, replica or dispatcher. */
 public interface RunningNode extends AutoCloseable {
   /** May be called from any thread, and does not block. */
   NodeStatus getStatus();
+
+  /** Follows a change of the replicas or dispatchers. Called outside the event loops. */
+  default void updateCluster(ClusterConfig cluster) {}
+
+  /** Takes no new work, and blocks until its work is done or {@code timeout} has passed. */
+  default void drain(Duration timeout) {}
 
   /** Stops the node and its engine, and blocks until its files are closed. */
   @Override

@@ -8,6 +8,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.transport.TlsSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,10 @@ public final class ConfigReader {
   public static ClusterConfig read(Path file) {
     String text = TextFiles.read(file);
     try {
-      return parse(text, Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      ClusterConfig cluster =
+          parse(text, Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      TlsPolicy.requireProtected(cluster);
+      return cluster;
     } catch (CommandException exception) {
       throw new CommandException(file + ": " + exception.getMessage(), exception);
     }
@@ -52,6 +56,9 @@ public final class ConfigReader {
     }
     Map<String, String> settings = root.getTable("settings").flattenValues();
     settings.forEach(KnownSettings::validate);
+    settings.computeIfPresent(
+        TlsSettings.DIRECTORY.key(),
+        (key, path) -> path.isEmpty() ? path : directory.resolve(path).toString());
     return new ClusterConfig(
         cluster.getString("id", "[a-z0-9-]{1,64}"),
         secret,

@@ -4,18 +4,23 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Setting;
+import io.lazyrep.transport.TlsFiles;
+import io.lazyrep.transport.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 
-/** Writes a commented configuration file and the secret files that it names. */
+/** Writes a commented configuration file and the secrets and certificates that it names. */
 public final class ConfigWriter {
   public static final String FILE_NAME = "lazyrep.toml";
 
   private static final String SECRET_FILE_NAME = "secret";
   private static final String VERIFIER_FILE_NAME = "owner-verifier";
+  private static final Pattern COMMENT_LINE = Pattern.compile(".{1,96}(\\s|$)|\\S+");
   private static final String HEADER =
       """
       # A lazyrep cluster. Every node reads an identical copy of this file.
@@ -62,6 +67,11 @@ public final class ConfigWriter {
         "\n# A commented value is the default. A node reads its settings when it starts.\n");
     text.append("[settings]\n");
     KnownSettings.ALL.forEach(setting -> appendSetting(text, setting, cluster.settings()));
+    // Running nodes watch the file, and a node that it adds needs its certificate first.
+    String tlsDirectory = cluster.get(TlsSettings.DIRECTORY);
+    if (!tlsDirectory.isEmpty()) {
+      Certificates.createMissing(cluster, new TlsFiles(directory.resolve(tlsDirectory)), List.of());
+    }
     TextFiles.write(directory.resolve(FILE_NAME), text.toString());
   }
 
@@ -78,7 +88,10 @@ public final class ConfigWriter {
   private static void appendSetting(
       StringBuilder text, Setting<?> setting, Map<String, String> values) {
     text.append('\n');
-    setting.description().lines().forEach(line -> text.append("# ").append(line).append('\n'));
+    COMMENT_LINE
+        .matcher(setting.description())
+        .results()
+        .forEach(line -> text.append("# ").append(line.group().strip()).append('\n'));
     String value = values.get(setting.key());
     if (value == null) {
       text.append("# ");

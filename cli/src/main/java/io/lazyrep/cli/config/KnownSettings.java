@@ -5,6 +5,7 @@ import io.lazyrep.core.config.Setting;
 import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.replica.ReplicaSettings;
+import io.lazyrep.transport.TlsSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -13,7 +14,12 @@ import java.util.stream.Stream;
 /** The settings of all modules. */
 public final class KnownSettings {
   static final List<Setting<?>> ALL =
-      Stream.<List<Setting<?>>>of(DispatcherSettings.ALL, ReplicaSettings.ALL, PostgresSettings.ALL)
+      Stream.of(
+              DispatcherSettings.ALL,
+              NodeSettings.ALL,
+              PostgresSettings.ALL,
+              ReplicaSettings.ALL,
+              TlsSettings.ALL)
           .flatMap(List::stream)
           .sorted(Comparator.comparing(Setting::key))
           .toList();

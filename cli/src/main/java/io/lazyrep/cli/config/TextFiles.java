@@ -40,15 +40,20 @@ public final class TextFiles {
 
   /** Like {@link #read}, but refuses a file that every user can read. */
   public static String readSecret(Path file) {
-    String text = read(file);
+    requirePrivate(file);
+    return read(file);
+  }
+
+  /** Throws if {@code file} exists and every user can read it. */
+  public static void requirePrivate(Path file) {
     try {
-      if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+      if (Files.exists(file)
+          && Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
         throw new CommandException(file + " is readable by all users; run: chmod 600 " + file);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return text;
   }
 
   public static void write(Path file, String text) throws IOException {

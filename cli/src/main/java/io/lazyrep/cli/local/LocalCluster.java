@@ -9,6 +9,7 @@ import io.lazyrep.cli.config.KnownSettings;
 import io.lazyrep.cli.config.NewCluster;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
+import io.lazyrep.cli.config.NodeSettings;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.config.ClusterConfig;
@@ -24,8 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A cluster on loopback whose files are in one directory: the configuration and its secrets, {@code
@@ -34,7 +38,7 @@ import java.util.function.UnaryOperator;
 public final class LocalCluster {
   static final String HOST = "127.0.0.1";
 
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration EARLY_EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
@@ -84,7 +88,8 @@ public final class LocalCluster {
       settings.forEach(KnownSettings::validate);
       Map<String, String> merged = new TreeMap<>(cluster.config.settings());
       merged.putAll(settings);
-      return cluster.rewriteConfig(cluster.config.nodes(), merged);
+      ConfigWriter.write(cluster.config.withSettings(merged), realPath);
+      return new LocalCluster(realPath);
     }
   }
 
@@ -167,6 +172,11 @@ public final class LocalCluster {
     return started.isPresent();
   }
 
+  /** Lets the node's open transactions finish, and stops it. */
+  public void stopNode(String nodeId) {
+    stopNodes(List.of(getNode(nodeId)));
+  }
+
   /** Stops every node and engine, paused ones too. */
   public void stopAll() {
     stopNodes(getNodes());
@@ -181,7 +191,7 @@ public final class LocalCluster {
               .filter(node -> roles.contains(node.getConfig().role()))
               .flatMap(node -> node.findProcess().stream())
               .toList();
-      Processes.stop(processes, STOP_TIMEOUT);
+      Processes.stop(processes, config.get(NodeSettings.DRAIN_TIMEOUT).plus(STOP_TIMEOUT));
     }
   }
 
@@ -212,20 +222,51 @@ public final class LocalCluster {
         local.findPostmaster().map(ProcessHandle::pid).orElse(null));
   }
 
-  private LocalCluster rewriteConfig(List<NodeConfig> nodes, Map<String, String> settings)
-      throws IOException {
-    ConfigWriter.write(
-        new ClusterConfig(
-            config.clusterId(),
-            config.secret(),
-            config.engine(),
-            config.database(),
-            config.owner(),
-            config.ownerVerifier(),
-            nodes,
-            settings),
-        directory);
-    return new LocalCluster(directory);
+  /** Adds a node with the least unused number to the configuration, and returns its id. */
+  public String addNode(Role role) throws IOException {
+    requireChangeable(role);
+    try (FileChannel ignored = lockConfig(directory)) {
+      ClusterConfig latest = new LocalCluster(directory).config;
+      Set<String> ids = latest.nodes().stream().map(NodeConfig::id).collect(Collectors.toSet());
+      int number = 1;
+      while (ids.contains(NodeIds.format(role, number))) {
+        number++;
+      }
+      NodeConfig node =
+          NodePorts.createNode(
+              role, number, HOST, ClusterShape.of(latest).port(), directory.resolve("data"));
+      NodePorts.requireBindable(node);
+      ConfigWriter.write(
+          latest.withNodes(
+              Stream.concat(latest.nodes().stream(), Stream.of(node))
+                  .sorted(NodeIds.ORDER)
+                  .toList()),
+          directory);
+      return node.id();
+    }
+  }
+
+  /** Drains and stops a node, and removes it from the configuration. Its data directory remains. */
+  public void removeNode(String nodeId) throws IOException {
+    try (FileChannel ignored = lockConfig(directory)) {
+      ClusterConfig latest = new LocalCluster(directory).config;
+      NodeConfig node = NodeIds.findNode(latest, nodeId);
+      requireChangeable(node.role());
+      if (latest.getNodes(node.role()).size() == 1) {
+        throw new CommandException(nodeId + " is the only node of its role; add another one first");
+      }
+      stopNode(nodeId);
+      ConfigWriter.write(
+          latest.withNodes(latest.nodes().stream().filter(other -> !other.equals(node)).toList()),
+          directory);
+    }
+  }
+
+  private static void requireChangeable(Role role) {
+    if (role == Role.CERTIFIER) {
+      throw new CommandException(
+          "the number of certifiers is fixed; to replace one, start it with an empty data directory");
+    }
   }
 
   private static FileChannel lockConfig(Path directory) throws IOException {

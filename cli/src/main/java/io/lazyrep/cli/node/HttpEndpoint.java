@@ -7,18 +7,32 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A read-only HTTP server with a fixed set of paths. */
 final class HttpEndpoint implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final int THREAD_COUNT = 4;
 
   /** A complete reply. */
   record Response(int statusCode, String contentType, String body) {
     static Response ofText(int statusCode, String body) {
       return new Response(statusCode, "text/plain", body + "\n");
+    }
+  }
+
+  /** Produces the reply of one path, without blocking a thread of the server. */
+  @FunctionalInterface
+  interface Route {
+    CompletableFuture<Response> respond();
+
+    static Route of(Supplier<Response> supplier) {
+      return () -> CompletableFuture.completedFuture(supplier.get());
     }
   }
 
@@ -31,10 +45,9 @@ final class HttpEndpoint implements AutoCloseable {
 
   private final HttpServer server;
   private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
-  private final Map<String, Supplier<Response>> routes;
+  private final Map<String, Route> routes;
 
-  HttpEndpoint(InetSocketAddress address, Map<String, Supplier<Response>> routes)
-      throws IOException {
+  HttpEndpoint(InetSocketAddress address, Map<String, Route> routes) throws IOException {
     this.routes = routes;
     server = HttpServer.create(address, 0);
     server.createContext("/", this::handleRequest);
@@ -48,9 +61,15 @@ final class HttpEndpoint implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private void handleRequest(HttpExchange exchange) throws IOException {
+  private void handleRequest(HttpExchange exchange) {
+    selectRoute(exchange)
+        .respond()
+        .exceptionally(failure -> Response.ofText(500, failure.toString()))
+        .thenAcceptAsync(response -> sendResponse(exchange, response), executor);
+  }
+
+  private static void sendResponse(HttpExchange exchange, Response response) {
     try (exchange) {
-      Response response = createResponse(exchange);
       byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", response.contentType() + "; charset=utf-8");
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
@@ -61,15 +80,17 @@ final class HttpEndpoint implements AutoCloseable {
         exchange.sendResponseHeaders(response.statusCode(), body.length);
         exchange.getResponseBody().write(body);
       }
+    } catch (IOException exception) {
+      LOG.debug("an HTTP client disconnected", exception);
     }
   }
 
-  private Response createResponse(HttpExchange exchange) {
+  private Route selectRoute(HttpExchange exchange) {
     if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
       exchange.getResponseHeaders().set("Allow", "GET, HEAD");
-      return Response.ofText(405, "method not allowed");
+      return Route.of(() -> Response.ofText(405, "method not allowed"));
     }
-    Supplier<Response> route = routes.get(exchange.getRequestURI().getPath());
-    return route == null ? Response.ofText(404, "not found") : route.get();
+    return routes.getOrDefault(
+        exchange.getRequestURI().getPath(), Route.of(() -> Response.ofText(404, "not found")));
   }
 }

@@ -1,10 +1,14 @@
 package io.lazyrep.cli.node;
 
 import io.lazyrep.cli.admin.NodeReport;
+import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.config.ConfigReader;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
+import io.lazyrep.cli.config.NodeSettings;
+import io.lazyrep.cli.config.TextFiles;
 import io.lazyrep.cli.node.HttpEndpoint.Response;
+import io.lazyrep.cli.node.HttpEndpoint.Route;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -13,16 +17,17 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
-import io.lazyrep.transport.Transport;
+import io.lazyrep.transport.TlsFiles;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,17 +36,21 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final NodeStatus STARTING = new NodeStatus(false, "starting", false, null, null);
+  private static final NodeStatus DRAINING = new NodeStatus(false, "draining", false, null, null);
+  private static final Duration CONFIG_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int EXIT_CODE_BUG = 70;
 
-  private final ClusterConfig cluster;
+  private final Path configFile;
   private final NodeConfig node;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private volatile ClusterConfig cluster;
   private volatile @Nullable RunningNode role;
 
   public NodeServer(Path configFile, String nodeId) {
+    this.configFile = configFile;
     this.cluster = ConfigReader.read(configFile);
     this.node = NodeIds.findNode(cluster, nodeId);
   }
@@ -55,6 +64,7 @@ public final class NodeServer {
       if (node.role() == Role.REPLICA) {
         Roles.checkEngineInstalled(cluster);
       }
+      TlsFiles.find(cluster).ifPresent(files -> TextFiles.requirePrivate(files.getKey(node.id())));
       serve();
       LOG.info("{} stopped", node.id());
     } finally {
@@ -64,10 +74,11 @@ public final class NodeServer {
 
   private void serve() throws IOException {
     NodeMetrics.register(metrics, node, this::getStatus);
-    try (Transport transport = NettyTransport.listen(cluster, node.id())) {
+    try (NettyTransport transport = NettyTransport.listen(cluster, node.id())) {
       serveReports(transport.createReactor("status"));
       try (RunningNode started = Roles.start(new NodeContext(cluster, node, transport, metrics));
-          HttpEndpoint ignored = serveHttp()) {
+          StatusPage page = new StatusPage(() -> cluster);
+          HttpEndpoint ignored = serveHttp(page)) {
         role = started;
         LOG.info(
             "{} of cluster {} runs on {} with ports {}",
@@ -75,9 +86,25 @@ public final class NodeServer {
             cluster.clusterId(),
             node.host(),
             NodePorts.list(node));
-        stopRequested.join();
-        LOG.info("{} is stopping", node.id());
+        followConfigUntilStop(transport, started);
+        LOG.info("{} is draining", node.id());
+        started.drain(cluster.get(NodeSettings.DRAIN_TIMEOUT));
       }
+    }
+  }
+
+  private void followConfigUntilStop(NettyTransport transport, RunningNode started) {
+    ConfigWatcher watcher = new ConfigWatcher(configFile, cluster);
+    while (!stopRequested.isDone()) {
+      watcher
+          .pollChange()
+          .ifPresent(
+              changed -> {
+                cluster = changed;
+                transport.addNodes(changed.nodes());
+                started.updateCluster(changed);
+              });
+      Polling.waitForAll(CONFIG_POLL_INTERVAL, List.of(stopRequested));
     }
   }
 
@@ -85,14 +112,20 @@ public final class NodeServer {
     reactor.serve(NodeReport.PROTOCOL, () -> (link, request) -> link.send(createReport()));
   }
 
-  private HttpEndpoint serveHttp() throws IOException {
-    Map<String, Supplier<Response>> routes = new HashMap<>();
-    routes.put("/metrics", () -> new Response(200, "text/plain; version=0.0.4", metrics.scrape()));
-    routes.put("/health", this::createHealthResponse);
+  private HttpEndpoint serveHttp(StatusPage page) throws IOException {
+    Map<String, Route> routes = new HashMap<>();
+    routes.put(
+        "/metrics",
+        Route.of(() -> new Response(200, "text/plain; version=0.0.4", metrics.scrape())));
+    routes.put("/health", Route.of(this::createHealthResponse));
+    page.addRoutes(routes);
     return new HttpEndpoint(new InetSocketAddress(node.host(), node.httpPort()), routes);
   }
 
   private NodeStatus getStatus() {
+    if (stopRequested.isDone()) {
+      return DRAINING;
+    }
     RunningNode current = role;
     return current == null ? STARTING : current.getStatus();
   }
@@ -106,9 +139,7 @@ public final class NodeServer {
 
   private Response createHealthResponse() {
     NodeStatus status = getStatus();
-    return status.isUp()
-        ? Response.ofText(200, "up")
-        : Response.ofText(503, "recovering: " + status.detail());
+    return status.isUp() ? Response.ofText(200, "up") : Response.ofText(503, status.detail());
   }
 
   private void stop() {

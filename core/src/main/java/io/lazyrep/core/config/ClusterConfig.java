@@ -39,6 +39,16 @@ public record ClusterConfig(
     return text == null ? setting.defaultValue() : setting.parser().apply(text);
   }
 
+  public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+    return new ClusterConfig(
+        clusterId, secret, engine, database, owner, ownerVerifier, newNodes, settings);
+  }
+
+  public ClusterConfig withSettings(Map<String, String> newSettings) {
+    return new ClusterConfig(
+        clusterId, secret, engine, database, owner, ownerVerifier, nodes, newSettings);
+  }
+
   /** Omits the secret and the verifier. */
   @Override
   public String toString() {
