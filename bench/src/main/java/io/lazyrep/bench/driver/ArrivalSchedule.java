@@ -1,29 +1,47 @@
 package io.lazyrep.bench.driver;
 
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToDoubleFunction;
 
 /**
- * A Poisson process that idle workers share. Each claims the next arrival and sleeps until it is
- * due, so there is no generator thread, no queue and no wake-up of one thread by another. Arrivals
- * that are overdue when claimed are the backlog.
+ * A Poisson process whose arrivals are generated as they are claimed, so that a backlog takes no
+ * memory. Times are relative to the start of the measurement. Thread-safe.
  */
 final class ArrivalSchedule {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   private final IntToDoubleFunction rate;
-  private final AtomicLong lastArrivalNanos;
+  private final AtomicLong nextArrivalNanos;
 
-  /** Times are relative to the start of the measurement. {@code rate} must be positive. */
+  /** {@code rate} gives the arrivals of each second, and must be positive. */
   ArrivalSchedule(IntToDoubleFunction rate, long startNanos) {
     this.rate = rate;
-    this.lastArrivalNanos = new AtomicLong(startNanos);
+    this.nextArrivalNanos = new AtomicLong(startNanos + drawInterval(startNanos));
   }
 
-  long claimArrival() {
-    double unitInterval = ThreadLocalRandom.current().nextExponential() * NANOS_PER_SECOND;
-    int second = (int) Math.floorDiv(lastArrivalNanos.get(), NANOS_PER_SECOND);
-    return lastArrivalNanos.addAndGet(Math.round(unitInterval / rate.applyAsDouble(second)));
+  long peekArrival() {
+    return nextArrivalNanos.get();
+  }
+
+  /** Claims the oldest unclaimed arrival, if it is earlier than {@code limitNanos}. */
+  OptionalLong claimArrivalBefore(long limitNanos) {
+    for (long arrival = peekArrival(); arrival < limitNanos; arrival = peekArrival()) {
+      if (nextArrivalNanos.compareAndSet(arrival, arrival + drawInterval(arrival))) {
+        return OptionalLong.of(arrival);
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  double getRate(long timeNanos) {
+    return rate.applyAsDouble((int) Math.floorDiv(timeNanos, NANOS_PER_SECOND));
+  }
+
+  private long drawInterval(long timeNanos) {
+    return 1
+        + (long)
+            (ThreadLocalRandom.current().nextExponential() * NANOS_PER_SECOND / getRate(timeNanos));
   }
 }

@@ -76,41 +76,43 @@ public final class LoadDriver {
             System.nanoTime() + computeStartDelay().toNanos() + warmupNanos,
             Duration.ofSeconds(durationSeconds),
             timeout);
-    Parallel.Task workerLoop;
+    var threads = new ArrayList<Parallel.Task>();
+    threads.add(unused -> step.reportProgress());
     double offeredPerSecond = 0;
     if (profile instanceof LoadProfile.OpenLoop open) {
-      var reads = new ArrivalSchedule(second -> open.readRate(), -warmupNanos);
-      var updates = new ArrivalSchedule(open.updateRate(), -warmupNanos);
       offeredPerSecond =
           open.readRate()
               + IntStream.range(0, durationSeconds)
                   .mapToDouble(open.updateRate())
                   .average()
                   .orElse(0);
-      workerLoop =
-          index -> {
-            if (index < updateWorkerCount) {
-              step.runOpenLoop(workers.get(index).updates(), true, updates);
-            } else {
-              step.runOpenLoop(workers.get(index).reads(), false, reads);
-            }
-          };
-    } else {
-      double updateShare = ((LoadProfile.ClosedLoop) profile).updateShare();
-      workerLoop =
-          index ->
-              step.runClosedLoop(
-                  workers.get(index).reads(), workers.get(index).updates(), updateShare);
+      long endNanos = TimeUnit.SECONDS.toNanos(durationSeconds);
+      var updates =
+          new ArrivalQueue(new ArrivalSchedule(open.updateRate(), -warmupNanos), step, endNanos);
+      threads.add(unused -> updates.runPacer());
+      for (Worker worker : workers.subList(0, updateWorkerCount)) {
+        threads.add(unused -> step.runOpenLoop(worker.updates(), true, updates));
+      }
+      if (open.readRate() > 0) {
+        var reads =
+            new ArrivalQueue(
+                new ArrivalSchedule(second -> open.readRate(), -warmupNanos), step, endNanos);
+        threads.add(unused -> reads.runPacer());
+        for (Worker worker : workers.subList(updateWorkerCount, workers.size())) {
+          threads.add(unused -> step.runOpenLoop(worker.reads(), false, reads));
+        }
+      }
+    } else if (profile instanceof LoadProfile.ClosedLoop closed) {
+      for (Worker worker : workers) {
+        threads.add(
+            unused -> step.runClosedLoop(worker.reads(), worker.updates(), closed.updateShare()));
+      }
     }
     Parallel.runThreads(
-        workers.size() + 1,
+        threads.size(),
         index -> {
           step.sleepUntil(-warmupNanos);
-          if (index < workers.size()) {
-            workerLoop.run(index);
-          } else {
-            step.reportProgress();
-          }
+          threads.get(index).run(index);
         });
     return recorder.finish(offeredPerSecond);
   }

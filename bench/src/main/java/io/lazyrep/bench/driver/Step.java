@@ -55,24 +55,22 @@ final class Step {
     }
   }
 
-  void runOpenLoop(Supplier<Session> sessions, boolean isUpdate, ArrivalSchedule schedule)
+  void runOpenLoop(Supplier<Session> sessions, boolean isUpdate, ArrivalQueue arrivals)
       throws InterruptedException {
-    while (isActive()) {
+    while (isActive() && !arrivals.isDrained()) {
       Session session = sessions.get();
       // A worker without a connection leaves the arrivals to the others.
       if (!session.isConnected() && readClock() < durationNanos && !tryConnect(session)) {
         continue;
       }
-      long intendedNanos = schedule.claimArrival();
-      if (intendedNanos >= durationNanos) {
-        return;
+      Long intendedNanos = arrivals.pollArrival();
+      if (intendedNanos != null) {
+        runTransaction(session, isUpdate, intendedNanos);
       }
-      sleepUntil(intendedNanos);
-      runTransaction(session, isUpdate, intendedNanos);
     }
   }
 
-  private boolean isActive() {
+  boolean isActive() {
     return !workload.isExhausted() && !Thread.currentThread().isInterrupted();
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 
 /** Records one step. Times are nanoseconds since the end of the warm-up. Thread-safe. */
 final class StepRecorder {
@@ -31,7 +32,10 @@ final class StepRecorder {
   private final Map<String, Histogram> readLatencies = new ConcurrentHashMap<>();
   private final Map<String, Histogram> updateLatencies = new ConcurrentHashMap<>();
   private final Map<String, Long> errors = new ConcurrentHashMap<>();
+  private final Recorder recentReads = new Recorder(MAX_LATENCY_MICROS, 2);
+  private final Recorder recentUpdates = new Recorder(MAX_LATENCY_MICROS, 2);
   private final LongAdder changed = new LongAdder();
+  private final LongAdder failedCount = new LongAdder();
   private final LongAdder attempts = new LongAdder();
   private final LongAdder unknownOutcomes = new LongAdder();
   private final AtomicLong lastCommitNanos = new AtomicLong();
@@ -77,9 +81,11 @@ final class StepRecorder {
     (isUpdate ? updateLatencies : readLatencies)
         .computeIfAbsent(name, unused -> new AtomicHistogram(MAX_LATENCY_MICROS, 3))
         .recordValue(micros);
+    (isUpdate ? recentUpdates : recentReads).recordValue(micros);
     attempts.add(attemptCount);
     if (!isCommitted) {
       second.failed.increment();
+      failedCount.increment();
     }
     if (ending == Ending.CHANGED) {
       changed.increment();
@@ -99,17 +105,19 @@ final class StepRecorder {
     }
   }
 
-  /** Describes a second that has just ended; its slowest transactions may still be running. */
+  /**
+   * Describes a second that has just ended, with the latency of the transactions that ended in it.
+   */
   String describeSecond(int index) {
     Second second = seconds[index];
     return String.format(
         Locale.ROOT,
-        "%4d s: %,9d committed, read p99 %6.1f ms, update p99 %6.1f ms, %d failed",
+        "%4d s: %,9d committed, read p99 %6.1f ms, update p99 %6.1f ms, %d failed so far",
         index + 1,
         second.committed.sum(),
-        second.reads.getValueAtPercentile(99) / 1e3,
-        second.updates.getValueAtPercentile(99) / 1e3,
-        second.failed.sum());
+        recentReads.getIntervalHistogram().getValueAtPercentile(99) / 1e3,
+        recentUpdates.getIntervalHistogram().getValueAtPercentile(99) / 1e3,
+        failedCount.sum());
   }
 
   /** Call it once, after all workers have stopped. */

@@ -54,7 +54,10 @@ class MeasurementTest {
   @Test
   void arrivalsArePoisson() {
     var schedule = new ArrivalSchedule(second -> 1000, 0);
-    long[] arrivals = LongStream.generate(schedule::claimArrival).limit(100_000).toArray();
+    long[] arrivals =
+        LongStream.generate(() -> schedule.claimArrivalBefore(Long.MAX_VALUE).orElseThrow())
+            .limit(100_000)
+            .toArray();
     long intervalsAboveMean =
         IntStream.range(1, arrivals.length)
             .filter(index -> arrivals[index] - arrivals[index - 1] > 1_000_000)
