@@ -1,5 +1,6 @@
 package io.lazyrep.core.certification;
 
+import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.List;
@@ -26,10 +27,7 @@ public sealed interface Command {
   /** As in {@link CertifierClient#reserveBlock}. */
   record ReserveBlock(String name, long count) implements Command {}
 
-  /**
-   * A part of an encoded {@link Certify} that is too large for one log entry. Offset 0 starts the
-   * upload again.
-   */
+  /** A part of an encoded {@link Certify} that is too large for one log entry. */
   record Fragment(TransactionId id, int offset, int totalBytes, byte[] bytes) implements Command {}
 
   /** Discards the locks and the incomplete uploads of a silent client. Only leaders issue it. */
@@ -42,5 +40,15 @@ public sealed interface Command {
    * The first command of each leader. It puts the parameters of the conflict window in the log, so
    * that nodes with different settings reach the same verdicts.
    */
-  record BeginTerm(int generationEntries, int generationCount) implements Command {}
+  record BeginTerm(int generationKeys, int generationCount, int certifierCount)
+      implements Command {}
+
+  /** Updates are refused while fewer than a quorum of certifiers have enough free disk space. */
+  record ReportDiskSpace(String nodeId, boolean isLow) implements Command {}
+
+  /**
+   * A certifier has durably stored {@code backup}. The first report makes the others fetch it, and
+   * the report of a quorum lets them truncate the log below it.
+   */
+  record ReportBackup(String nodeId, BackupInfo backup) implements Command {}
 }

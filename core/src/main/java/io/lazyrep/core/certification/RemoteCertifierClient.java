@@ -25,7 +25,7 @@ public final class RemoteCertifierClient implements CertifierClient {
   private final CertifierLinks links;
   private final BarrierReader barriers;
   private final CommandSender commands;
-  private final Set<WritesetStream> streams = new LinkedHashSet<>();
+  private final Set<Cancellable> streams = new LinkedHashSet<>();
 
   public RemoteCertifierClient(Reactor reactor, ClusterConfig cluster) {
     this(
@@ -105,7 +105,12 @@ public final class RemoteCertifierClient implements CertifierClient {
   @Override
   public Cancellable subscribeToNotifications(
       long version, BiConsumer<Long, List<Notification>> listener) {
-    return new NotificationStream(reactor, nodeIds, version, listener);
+    NotificationStream stream = new NotificationStream(reactor, nodeIds, version, listener);
+    streams.add(stream);
+    return () -> {
+      streams.remove(stream);
+      stream.cancel();
+    };
   }
 
   @Override
@@ -133,7 +138,9 @@ public final class RemoteCertifierClient implements CertifierClient {
         barriers.onLeaderBarrier(peer, answer);
       } else if (response instanceof CertifierResponse.FollowerTerm answer) {
         barriers.onTerm(peer, answer.round(), answer.term());
-      } else if (response instanceof CertifierResponse.Applied applied) {
+      } else if (response instanceof CertifierResponse.Applied applied
+          && peer == links.getLeader()) {
+        // A former leader's result could be a lock grant that was since revoked and repeated.
         commands.onApplied(applied);
       }
     }

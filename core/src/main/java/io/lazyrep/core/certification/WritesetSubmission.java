@@ -44,7 +44,7 @@ final class WritesetSubmission implements CertifierClient.Submission {
     this.id = command.id();
     this.callback = callback;
     if (command.writeset().estimateBytes() <= FRAGMENT_BYTES) {
-      decidingRequests.add(sender.submit(command, this::onResult));
+      decidingRequests.add(sender.submit(command, result -> onResult(result, true)));
     } else {
       encoded = CODEC.encode(command);
       sendFragments();
@@ -55,22 +55,26 @@ final class WritesetSubmission implements CertifierClient.Submission {
     while (nextOffset < encoded.length && fragmentsInFlight.size() < MAX_FRAGMENTS_IN_FLIGHT) {
       int endOffset = Math.min(encoded.length, nextOffset + FRAGMENT_BYTES);
       byte[] bytes = Arrays.copyOfRange(encoded, nextOffset, endOffset);
+      boolean isLast = endOffset == encoded.length;
       CommandSender.Request request =
           sender.submit(
-              new Command.Fragment(id, nextOffset, encoded.length, bytes), this::onResult);
+              new Command.Fragment(id, nextOffset, encoded.length, bytes),
+              result -> onResult(result, isLast));
       fragmentsInFlight.add(request);
-      if (endOffset == encoded.length) {
+      if (isLast) {
         decidingRequests.add(request);
       }
       nextOffset = endOffset;
     }
   }
 
-  private void onResult(CommandResult result) {
+  private void onResult(CommandResult result, boolean isDeciding) {
     if (result instanceof CommandResult.Decided decided) {
       cancelRequests();
       // Only an earlier transmission could have committed an id that the window has forgotten.
-      boolean isAbort = decided.verdict() instanceof Verdict.Expired && countTransmissions() <= 1;
+      boolean isAbort =
+          decided.verdict() instanceof Verdict.Expired
+              && countTransmissions() == (isDeciding ? 1 : 0);
       callback.accept(
           isAbort
               ? new Verdict.Aborted(
@@ -80,12 +84,7 @@ final class WritesetSubmission implements CertifierClient.Submission {
       restartUpload();
     } else {
       fragmentsInFlight.removeIf(request -> !request.isPending());
-      if (fragmentsInFlight.isEmpty() && nextOffset == encoded.length) {
-        // A repeated fragment was acknowledged in place of the one that completed the upload.
-        restartUpload();
-      } else {
-        sendFragments();
-      }
+      sendFragments();
     }
   }
 

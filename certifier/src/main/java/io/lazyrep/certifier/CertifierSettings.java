@@ -1,0 +1,107 @@
+package io.lazyrep.certifier;
+
+import io.lazyrep.core.config.Setting;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The settings of certifier nodes. */
+public final class CertifierSettings {
+  /** The window is evicted in this many steps. */
+  public static final int WINDOW_GENERATIONS = 16;
+
+  public static final Setting<Integer> WINDOW_KEYS =
+      Setting.ofInt(
+          "certifier.window_keys",
+          3_145_000,
+          256,
+          "How many conflict keys the certifier remembers, at 27 bytes each, with a quarter as many"
+              + " transaction ids. A transaction with an older snapshot aborts if its tables changed.");
+
+  public static final Setting<Duration> LOCK_LEASE =
+      Setting.ofMillis(
+          "certifier.lock_lease_ms",
+          3000,
+          "How long a dispatcher may be silent before its sessions lose their locks.");
+
+  public static final Setting<Integer> ENTRIES_IN_FLIGHT =
+      Setting.ofInt(
+          "certifier.entries_in_flight",
+          1,
+          1,
+          "How many batches of commands the leader replicates at once. More cost CPU on every node,"
+              + " and shorten commits where the network's round trip exceeds a disk sync.");
+
+  public static final Setting<Integer> SNAPSHOT_INTERVAL_KB =
+      Setting.ofInt(
+          "certifier.snapshot_interval_kb",
+          128 << 10,
+          1,
+          "How much the Raft log grows between snapshots. A restart replays up to this much.");
+
+  public static final Setting<Integer> SEGMENT_KB =
+      Setting.ofInt("certifier.segment_kb", 32 << 10, 1, "The size of a file of the writeset log.");
+
+  public static final Setting<Integer> STREAM_MEMORY_KB =
+      Setting.ofInt(
+          "certifier.stream_memory_kb",
+          16 << 10,
+          0,
+          "How much of the writeset log is streamed from memory instead of from disk.");
+
+  public static final Setting<Integer> LOG_RETENTION_KB =
+      Setting.ofInt(
+          "certifier.log_retention_kb",
+          512 << 10,
+          0,
+          "How much of the writeset log stays although a backup covers it, so that a replica that"
+              + " was down briefly needs no rebuild.");
+
+  public static final Setting<Integer> MIN_FREE_DISK_MB =
+      Setting.ofInt(
+          "certifier.min_free_disk_mb",
+          1024,
+          0,
+          "Updates are refused while fewer than a majority of certifiers have this much free disk"
+              + " space.");
+
+  public static final Setting<Integer> BACKUP_INTERVAL_KB =
+      Setting.ofInt(
+          "backup.interval_kb",
+          1 << 20,
+          1,
+          "A base backup starts when the writeset log has grown by this much since the last one.");
+
+  public static final Setting<Integer> BACKUP_INTERVAL_PERCENT =
+      Setting.ofInt(
+          "backup.interval_percent",
+          50,
+          0,
+          "The log must also have grown by this percentage of the last backup's size.");
+
+  public static final Setting<Integer> BACKUP_RATE_MB =
+      Setting.ofInt(
+          "backup.rate_mb_per_second",
+          100,
+          1,
+          "The fastest rate at which a certifier copies a new backup. Rebuilds are not limited.");
+
+  public static final List<Setting<?>> ALL =
+      Stream.<Setting<?>>concat(
+              Stream.of(
+                  WINDOW_KEYS,
+                  LOCK_LEASE,
+                  ENTRIES_IN_FLIGHT,
+                  SNAPSHOT_INTERVAL_KB,
+                  SEGMENT_KB,
+                  STREAM_MEMORY_KB,
+                  LOG_RETENTION_KB,
+                  MIN_FREE_DISK_MB,
+                  BACKUP_INTERVAL_KB,
+                  BACKUP_INTERVAL_PERCENT,
+                  BACKUP_RATE_MB),
+              Stream.empty())
+          .toList();
+
+  private CertifierSettings() {}
+}

@@ -1,0 +1,196 @@
+package io.lazyrep.certifier.service;
+
+import io.lazyrep.certifier.CertifierSettings;
+import io.lazyrep.certifier.consensus.CommittedEntry;
+import io.lazyrep.certifier.consensus.Consensus;
+import io.lazyrep.certifier.consensus.StateMachine;
+import io.lazyrep.certifier.state.CertifierState;
+import io.lazyrep.certifier.state.StateSnapshot;
+import io.lazyrep.certifier.state.StorageState;
+import io.lazyrep.certifier.stream.StreamService;
+import io.lazyrep.core.certification.CertifierResponse;
+import io.lazyrep.core.certification.LogRecord;
+import io.lazyrep.core.certification.WritesetList;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.Writeset;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Applies the replicated log to the {@link CertifierState}, and passes the results to the clients
+ * and the writesets to the stream. It belongs to one event loop.
+ */
+public final class CertifierService implements StateMachine {
+  /** What other threads may read of the state. */
+  public record View(
+      long committedVersion, long logBytes, StorageState storage, boolean isLeader) {}
+
+  private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
+  private static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final Reactor reactor;
+  private final NodeConfig node;
+  private final StreamService stream;
+  private final DiskQueue snapshotDisk;
+  private final CertifierMetrics metrics;
+  private final Consensus consensus;
+  private final ClientService clients;
+  private final long snapshotIntervalBytes;
+  private CertifierState state = new CertifierState();
+  private long bytesSinceSnapshot;
+  private boolean isSnapshotRequested;
+  private boolean isDeliveryPaused;
+  private volatile View view = new View(0, 0, StorageState.INITIAL, false);
+
+  /** Must be called on {@code reactor}. {@code consensusFactory} calls back in later tasks only. */
+  public CertifierService(
+      Reactor reactor,
+      ClusterConfig cluster,
+      NodeConfig node,
+      Function<StateMachine, Consensus> consensusFactory,
+      StreamService stream,
+      Executor snapshotWorker,
+      MeterRegistry registry) {
+    this.reactor = reactor;
+    this.node = node;
+    this.stream = stream;
+    snapshotDisk = new DiskQueue(snapshotWorker, reactor);
+    metrics = new CertifierMetrics(registry);
+    snapshotIntervalBytes = cluster.get(CertifierSettings.SNAPSHOT_INTERVAL_KB) * 1024L;
+    consensus = consensusFactory.apply(this);
+    clients = new ClientService(reactor, cluster, consensus, () -> state, metrics);
+    clients.start();
+    // The nodes take their snapshots in turn, so that a quorum's disks are never busy with one.
+    List<NodeConfig> certifiers = cluster.getNodes(Role.CERTIFIER);
+    bytesSinceSnapshot = snapshotIntervalBytes * certifiers.indexOf(node) / certifiers.size();
+  }
+
+  /** May be called from any thread. */
+  public View getView() {
+    return view;
+  }
+
+  public Consensus getConsensus() {
+    return consensus;
+  }
+
+  @Override
+  public void applyEntries(List<CommittedEntry> entries) {
+    clients.onEntriesCommitted(entries.size());
+    List<List<LogRecord>> lists = new ArrayList<>();
+    for (CommittedEntry entry : entries) {
+      List<LogEntry.Request> requests = LogEntry.CODEC.decode(entry.data()).requests();
+      for (LogEntry.Request request : requests) {
+        clients.sendResult(
+            request,
+            state.applyCommand(request.clientId(), request.requestId(), request.command()));
+      }
+      List<CommittedWriteset> commits = state.drainCommits();
+      if (!commits.isEmpty()) {
+        lists.add(new WritesetList(commits).encodeRecords());
+      }
+      metrics.recordEntry(requests.size());
+      bytesSinceSnapshot += entry.data().length;
+    }
+    if (!lists.isEmpty()) {
+      stream.appendLists(lists);
+    }
+    publishView(view.isLeader());
+    if (!isDeliveryPaused) {
+      limitUnwrittenBytes();
+    }
+    requestSnapshotIfDue();
+  }
+
+  private void limitUnwrittenBytes() {
+    boolean isOverLimit = stream.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES;
+    if (isOverLimit != isDeliveryPaused) {
+      isDeliveryPaused = isOverLimit;
+      consensus.setDeliveryPaused(isOverLimit);
+    }
+    if (isOverLimit) {
+      reactor.schedule(DISK_POLL_INTERVAL, this::limitUnwrittenBytes);
+    }
+  }
+
+  private void requestSnapshotIfDue() {
+    // An incomplete upload would be copied into the snapshot, so it defers one within a bound.
+    long dueBytes = snapshotIntervalBytes + (state.hasUploads() ? Writeset.MAX_BYTES : 0);
+    if (isSnapshotRequested || bytesSinceSnapshot < dueBytes) {
+      return;
+    }
+    isSnapshotRequested = true;
+    consensus.requestSnapshot(
+        isSaved -> {
+          if (isSaved) {
+            isSnapshotRequested = false;
+          } else {
+            reactor.schedule(SNAPSHOT_RETRY_DELAY, () -> isSnapshotRequested = false);
+          }
+        });
+  }
+
+  private void publishView(boolean isLeader) {
+    StorageState storage = state.getStorage();
+    if (!storage.equals(view.storage())) {
+      stream.setRetention(storage.getRetainedVersion(), storage.lowDiskNodes().contains(node.id()));
+    }
+    view = new View(state.getPosition().version(), state.getLogBytes(), storage, isLeader);
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    clients.onLeaderStart(term);
+    stream.setLeaderTerm(term);
+    publishView(true);
+  }
+
+  @Override
+  public void onLeaderStop() {
+    clients.onLeaderStop();
+    stream.setLeaderTerm(CertifierResponse.Leadership.NO_TERM);
+    publishView(false);
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path directory) {
+    bytesSinceSnapshot = 0;
+    StateSnapshot snapshot = state.captureSnapshot();
+    CompletableFuture<Void> saved = new CompletableFuture<>();
+    // The Raft log is the only durable copy of the writesets until the store is synced.
+    stream.sync(
+        () ->
+            snapshotDisk.run(
+                () -> snapshot.writeFiles(directory),
+                () -> saved.complete(null),
+                saved::completeExceptionally));
+    return saved;
+  }
+
+  @Override
+  public CompletableFuture<Void> loadSnapshot(Path directory) {
+    CompletableFuture<Void> loaded = new CompletableFuture<>();
+    snapshotDisk.submit(
+        () -> StateSnapshot.readState(directory),
+        loadedState -> {
+          state = loadedState;
+          publishView(false);
+          stream.skipTo(state.getPosition().version());
+          loaded.complete(null);
+        },
+        loaded::completeExceptionally);
+    return loaded;
+  }
+}

@@ -1,0 +1,203 @@
+package io.lazyrep.certifier.service;
+
+import io.lazyrep.certifier.CertifierSettings;
+import io.lazyrep.certifier.consensus.Consensus;
+import io.lazyrep.certifier.state.CertifierState;
+import io.lazyrep.core.certification.Barrier;
+import io.lazyrep.core.certification.CertifierRequest;
+import io.lazyrep.core.certification.CertifierResponse;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.runtime.Reactor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the certifier's clients: their commands, their barriers and the leases of their locks. */
+final class ClientService {
+  private static final Duration LEASE_TICK = Duration.ofMillis(100);
+
+  /** What exists only while this node leads. */
+  private static final class Leadership {
+    final long term;
+    final ProposalQueue proposals;
+
+    /** The ticks for which each holder of a lease has sent nothing. */
+    final Map<Long, Integer> silentTicks = new HashMap<>();
+
+    Leadership(long term, ProposalQueue proposals) {
+      this.term = term;
+      this.proposals = proposals;
+    }
+  }
+
+  private final Reactor reactor;
+  private final ClusterConfig cluster;
+  private final Consensus consensus;
+  private final Supplier<CertifierState> state;
+  private final CertifierMetrics metrics;
+  private final long leaseTicks;
+  private final Map<Long, Link<CertifierResponse>> linksByClientId = new LinkedHashMap<>();
+  private @Nullable Leadership leadership;
+
+  ClientService(
+      Reactor reactor,
+      ClusterConfig cluster,
+      Consensus consensus,
+      Supplier<CertifierState> state,
+      CertifierMetrics metrics) {
+    this.reactor = reactor;
+    this.cluster = cluster;
+    this.consensus = consensus;
+    this.state = state;
+    this.metrics = metrics;
+    leaseTicks = cluster.get(CertifierSettings.LOCK_LEASE).dividedBy(LEASE_TICK);
+  }
+
+  void start() {
+    reactor.serve(CertifierRequest.PROTOCOL, ClientSession::new);
+    reactor.scheduleRepeating(LEASE_TICK, this::revokeSilentClients);
+  }
+
+  void onLeaderStart(long term) {
+    int maxEntriesInFlight =
+        Math.min(Consensus.MAX_PENDING_PROPOSALS, cluster.get(CertifierSettings.ENTRIES_IN_FLIGHT));
+    leadership =
+        new Leadership(term, new ProposalQueue(reactor, consensus::propose, maxEntriesInFlight));
+    proposeCommand(
+        new Command.BeginTerm(
+            cluster.get(CertifierSettings.WINDOW_KEYS) / CertifierSettings.WINDOW_GENERATIONS,
+            CertifierSettings.WINDOW_GENERATIONS,
+            cluster.getNodes(Role.CERTIFIER).size()));
+    linksByClientId.values().forEach(this::announceLeadership);
+  }
+
+  void onLeaderStop() {
+    if (leadership != null) {
+      leadership.proposals.clear();
+    }
+    leadership = null;
+    linksByClientId.values().forEach(this::announceLeadership);
+  }
+
+  void onEntriesCommitted(int entryCount) {
+    if (leadership != null) {
+      leadership.proposals.onEntriesCommitted(entryCount);
+    }
+  }
+
+  void sendResult(LogEntry.Request request, CommandResult result) {
+    Link<CertifierResponse> link =
+        leadership == null ? null : linksByClientId.get(request.clientId());
+    if (link != null) {
+      metrics.recordResult(result);
+      link.send(new CertifierResponse.Applied(request.requestId(), result));
+    }
+  }
+
+  private void proposeCommand(Command command) {
+    if (leadership != null) {
+      leadership.proposals.addRequest(new LogEntry.Request(LogEntry.NO_CLIENT, 0, command));
+    }
+  }
+
+  private void announceLeadership(Link<CertifierResponse> link) {
+    link.send(
+        new CertifierResponse.Leadership(
+            leadership == null ? CertifierResponse.Leadership.NO_TERM : leadership.term));
+  }
+
+  private void revokeSilentClients() {
+    if (leadership == null) {
+      return;
+    }
+    Set<Long> holders = state.get().getLeaseHolders();
+    Map<Long, Integer> silentTicks = leadership.silentTicks;
+    silentTicks.keySet().retainAll(holders);
+    for (long clientId : holders) {
+      if (silentTicks.merge(clientId, 1, Integer::sum) > leaseTicks) {
+        silentTicks.remove(clientId);
+        proposeCommand(new Command.RevokeClient(clientId));
+      }
+    }
+  }
+
+  /** Replaces a writeset with its logged refusal when there is no room for it. */
+  private Command admitCommand(Command command, ProposalQueue proposals) {
+    if (proposals.isFull() || state.get().getStorage().isRefusingUpdates()) {
+      if (command instanceof Command.Certify certify) {
+        return new Command.Abort(certify.id(), Verdict.Cause.REFUSED);
+      } else if (command instanceof Command.Fragment fragment) {
+        return new Command.Abort(fragment.id(), Verdict.Cause.REFUSED);
+      }
+    }
+    return command;
+  }
+
+  private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {
+    if (leadership == null) {
+      long term = consensus.getConfirmedTerm();
+      if (term != Consensus.NO_TERM) {
+        link.send(new CertifierResponse.FollowerTerm(request.round(), term));
+      }
+      return;
+    }
+    metrics.recordBarrier();
+    consensus.awaitCommitIndex(
+        term -> {
+          // This answer counts toward the quorum, so the node must not have voted in a later term.
+          if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
+            Barrier barrier = state.get().createBarrier(request.knownVersion());
+            link.send(new CertifierResponse.LeaderBarrier(request.round(), term, barrier));
+          }
+        });
+  }
+
+  private final class ClientSession implements LinkHandler<CertifierRequest, CertifierResponse> {
+    private long clientId = LogEntry.NO_CLIENT;
+
+    @Override
+    public void onMessage(Link<CertifierResponse> link, CertifierRequest request) {
+      if (request instanceof CertifierRequest.ReadBarrier barrier) {
+        answerBarrier(link, barrier);
+      } else if (request instanceof CertifierRequest.Submit submit) {
+        if (leadership != null && leadership.term == submit.term()) {
+          Command command = admitCommand(submit.command(), leadership.proposals);
+          leadership.proposals.addRequest(
+              new LogEntry.Request(clientId, submit.requestId(), command));
+        }
+      } else if (request instanceof CertifierRequest.Heartbeat heartbeat) {
+        onHeartbeat(link, heartbeat.clientId());
+      }
+    }
+
+    private void onHeartbeat(Link<CertifierResponse> link, long senderId) {
+      if (clientId == LogEntry.NO_CLIENT) {
+        clientId = senderId;
+        // If this is the older connection, the client notices the close and repeats its commands.
+        Link<CertifierResponse> replaced = linksByClientId.put(clientId, link);
+        if (replaced != null) {
+          replaced.close();
+        }
+      }
+      if (leadership != null) {
+        leadership.silentTicks.remove(clientId);
+      }
+      announceLeadership(link);
+    }
+
+    @Override
+    public void onClose(Link<CertifierResponse> link) {
+      linksByClientId.remove(clientId, link);
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package io.lazyrep.certifier.state;
+
+import io.lazyrep.core.certification.Barrier;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.Verdict.Aborted;
+import io.lazyrep.core.certification.Verdict.Cause;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of the certifier. Its results depend only on the sequence of commands, so
+ * every node gives the same verdicts and versions. It does no I/O and belongs to one thread.
+ */
+public final class CertifierState {
+  /** The stored form, without the generations of the window. */
+  record Image(
+      LogPosition position,
+      long logBytes,
+      ConflictWindow.Image window,
+      ConflictDetector.Image conflicts,
+      LockTable.Image locks,
+      Map<TransactionId, UploadTable.Upload> uploads,
+      Map<String, Long> counters,
+      StorageState storage) {}
+
+  private static final CommandResult DONE = new CommandResult.Done();
+
+  /** The outcome of an abort is the negative of its cause's index here, counted from 1. */
+  private static final List<Cause> CAUSES = List.of(Cause.values());
+
+  private final ConflictWindow window;
+  private final ConflictDetector conflicts;
+  private final LockTable locks;
+  private final UploadTable uploads;
+  private final Map<String, Long> counters;
+  private List<CommittedWriteset> newCommits = new ArrayList<>();
+  private LogPosition position;
+  private long logBytes;
+  private StorageState storage;
+
+  /** The state of a new cluster. Its first command must be a {@link Command.BeginTerm}. */
+  public CertifierState() {
+    this(
+        new Image(
+            LogPosition.START,
+            0,
+            new ConflictWindow.Image(0, 0, -1),
+            new ConflictDetector.Image(0, 0, Map.of()),
+            new LockTable.Image(Map.of(), Map.of()),
+            Map.of(),
+            Map.of(),
+            StorageState.INITIAL),
+        List.of());
+  }
+
+  CertifierState(Image image, List<Generation> generations) {
+    position = image.position();
+    logBytes = image.logBytes();
+    window = new ConflictWindow(image.window(), generations);
+    conflicts = new ConflictDetector(image.conflicts(), window);
+    locks = new LockTable(image.locks());
+    uploads = new UploadTable(image.uploads());
+    counters = new LinkedHashMap<>(image.counters());
+    storage = image.storage();
+  }
+
+  /** Applies the command that client {@code clientId} sent as {@code requestId}. */
+  public CommandResult applyCommand(long clientId, long requestId, Command command) {
+    if (command instanceof Command.Certify certify) {
+      return createResult(certifyWriteset(certify));
+    } else if (command instanceof Command.Abort abort) {
+      return createResult(abortTransaction(abort));
+    } else if (command instanceof Command.Fragment fragment) {
+      return addFragment(clientId, fragment);
+    } else if (command instanceof Command.Lock lock) {
+      var grant = new LockTable.Grant(lock.name(), lock.session(), lock.shared());
+      return new CommandResult.Value(
+          locks.tryLock(clientId, requestId, grant) ? position.version() : -1);
+    } else if (command instanceof Command.ReserveBlock block) {
+      long first = counters.getOrDefault(block.name(), 0L);
+      counters.put(block.name(), first + Math.min(block.count(), Long.MAX_VALUE - first));
+      return new CommandResult.Value(first);
+    } else if (command instanceof Command.Unlock unlock) {
+      locks.unlock(
+          clientId,
+          requestId,
+          new LockTable.Grant(unlock.name(), unlock.session(), unlock.shared()));
+    } else if (command instanceof Command.CancelUpload cancel) {
+      uploads.removeUpload(cancel.id());
+    } else if (command instanceof Command.RevokeClient revoke) {
+      locks.revokeClient(revoke.clientId());
+      uploads.revokeClient(revoke.clientId());
+    } else if (command instanceof Command.BeginTerm term) {
+      window.resize(term.generationKeys(), term.generationCount());
+      storage = storage.withCertifierCount(term.certifierCount());
+    } else if (command instanceof Command.ReportDiskSpace report) {
+      storage = storage.withDiskSpace(report);
+    } else if (command instanceof Command.ReportBackup report) {
+      storage = storage.withBackup(report);
+    } else {
+      throw new IllegalArgumentException("unknown command " + command.getClass());
+    }
+    return DONE;
+  }
+
+  private CommandResult createResult(Verdict verdict) {
+    return new CommandResult.Decided(verdict, position.version());
+  }
+
+  private Verdict certifyWriteset(Command.Certify command) {
+    Verdict known = findVerdict(command.id());
+    if (known != null) {
+      return known;
+    }
+    Aborted abort = findAbort(command);
+    if (abort != null) {
+      recordOutcome(command.id(), encodeCause(abort.cause()));
+      return abort;
+    }
+    long version = commitWriteset(command.writeset());
+    recordOutcome(command.id(), version);
+    return new Verdict.Committed(version);
+  }
+
+  private @Nullable Aborted findAbort(Command.Certify command) {
+    if (storage.isRefusingUpdates()) {
+      return createAbort(Cause.REFUSED, "");
+    }
+    for (LockName name : command.requiredLocks()) {
+      if (!locks.isHeld(name, command.session())) {
+        return createAbort(Cause.LOCK_LOST, "");
+      }
+    }
+    for (TableAccess access : command.writeset().tables()) {
+      if (locks.isFenced(access.table(), command.session())) {
+        return createAbort(Cause.FENCED, access.table());
+      }
+    }
+    return conflicts.findConflict(command.writeset(), position.version());
+  }
+
+  private Verdict abortTransaction(Command.Abort command) {
+    uploads.removeUpload(command.id());
+    Verdict known = findVerdict(command.id());
+    if (known != null) {
+      return known;
+    }
+    recordOutcome(command.id(), encodeCause(command.cause()));
+    return createAbort(command.cause(), "");
+  }
+
+  private CommandResult addFragment(long clientId, Command.Fragment fragment) {
+    Verdict known = findVerdict(fragment.id());
+    if (known != null) {
+      uploads.removeUpload(fragment.id());
+      return createResult(known);
+    }
+    if (!uploads.addFragment(clientId, fragment)) {
+      return new CommandResult.UploadRejected();
+    }
+    Command.Certify complete = uploads.pollComplete(fragment.id());
+    return complete == null ? DONE : createResult(certifyWriteset(complete));
+  }
+
+  /** Returns null only for an id that is certain to have no verdict yet. */
+  private @Nullable Verdict findVerdict(TransactionId id) {
+    long outcome = window.findOutcome(id);
+    if (outcome > 0) {
+      return new Verdict.Committed(outcome);
+    } else if (outcome < 0) {
+      return createAbort(CAUSES.get((int) -outcome - 1), "");
+    } else if (id.originVersion() > position.version()) {
+      // No dispatcher of this cluster has issued it, because an origin is a committed version.
+      return createAbort(Cause.RESOLVED, "");
+    }
+    return id.originVersion() <= window.getEvictedVersion() ? new Verdict.Expired() : null;
+  }
+
+  private void recordOutcome(TransactionId id, long outcome) {
+    window.putOutcome(id, outcome, position.version());
+    if (window.getEvictedVersion() >= position.version()) {
+      // Aborts alone have filled the window. Without a new version, every new id would be expired.
+      commitWriteset(new Writeset(position.version(), false, List.of(), List.of(), new byte[0]));
+    }
+  }
+
+  private long commitWriteset(Writeset writeset) {
+    CommittedWriteset committed = CommittedWriteset.append(position, writeset);
+    position = committed.getPosition();
+    logBytes += writeset.estimateBytes();
+    conflicts.recordCommit(writeset, committed.version());
+    newCommits.add(committed);
+    return committed.version();
+  }
+
+  private Aborted createAbort(Cause cause, String table) {
+    return new Aborted(cause, position.version(), table, 0);
+  }
+
+  private static long encodeCause(Cause cause) {
+    return -CAUSES.indexOf(cause) - 1L;
+  }
+
+  /** Returns the writesets that were committed since the last call. */
+  public List<CommittedWriteset> drainCommits() {
+    List<CommittedWriteset> commits = newCommits;
+    newCommits = new ArrayList<>();
+    return commits;
+  }
+
+  public Barrier createBarrier(long knownVersion) {
+    return conflicts.createBarrier(knownVersion, position.version());
+  }
+
+  public LogPosition getPosition() {
+    return position;
+  }
+
+  /** The approximate size of all writesets that the cluster has ever committed. */
+  public long getLogBytes() {
+    return logBytes;
+  }
+
+  public boolean hasUploads() {
+    return !uploads.isEmpty();
+  }
+
+  public StorageState getStorage() {
+    return storage;
+  }
+
+  /** The clients for which a {@link Command.RevokeClient} would free something. */
+  public Set<Long> getLeaseHolders() {
+    Set<Long> clientIds = new TreeSet<>(locks.getClientIds());
+    clientIds.addAll(uploads.getClientIds());
+    return clientIds;
+  }
+
+  /** Later commands do not change the result. */
+  public StateSnapshot captureSnapshot() {
+    Image image =
+        new Image(
+            position,
+            logBytes,
+            window.exportImage(),
+            conflicts.exportImage(),
+            locks.exportImage(),
+            uploads.exportImage(),
+            new LinkedHashMap<>(counters),
+            storage);
+    return new StateSnapshot(image, window.captureGenerations());
+  }
+}

@@ -1,0 +1,45 @@
+package io.lazyrep.certifier.state;
+
+import io.lazyrep.core.storage.RecordFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A captured {@link CertifierState} and its files. The methods block and may run on any thread. */
+public final class StateSnapshot {
+  private static final String STATE_FILE = "state";
+  private static final String GENERATION_PREFIX = "generation-";
+
+  private final CertifierState.Image image;
+  private final List<Supplier<Generation.Image>> generations;
+
+  StateSnapshot(CertifierState.Image image, List<Supplier<Generation.Image>> generations) {
+    this.image = image;
+    this.generations = generations;
+  }
+
+  /** Syncs one small file at a time, because one large sync would delay the Raft log's. */
+  public void writeFiles(Path directory) throws IOException {
+    RecordFiles.writeRecord(directory.resolve(STATE_FILE), CertifierState.Image.class, image);
+    for (int index = 0; index < generations.size(); index++) {
+      RecordFiles.writeRecord(
+          directory.resolve(GENERATION_PREFIX + index),
+          Generation.Image.class,
+          generations.get(index).get());
+    }
+  }
+
+  public static CertifierState readState(Path directory) throws IOException {
+    List<Generation> generations = new ArrayList<>();
+    while (Files.exists(directory.resolve(GENERATION_PREFIX + generations.size()))) {
+      Path file = directory.resolve(GENERATION_PREFIX + generations.size());
+      generations.add(new Generation(RecordFiles.readRecord(file, Generation.Image.class)));
+    }
+    return new CertifierState(
+        RecordFiles.readRecord(directory.resolve(STATE_FILE), CertifierState.Image.class),
+        generations);
+  }
+}

@@ -1,0 +1,87 @@
+package io.lazyrep.certifier.stream;
+
+import io.lazyrep.certifier.store.WritesetStore;
+import io.lazyrep.core.certification.LogCursor;
+import io.lazyrep.core.certification.LogRecord;
+import io.lazyrep.core.certification.RecordStream;
+import io.lazyrep.core.runtime.Reactor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Fetches one range of writesets that this node lacks from the other certifiers. */
+final class GapFiller implements RecordStream.Listener {
+  private final WritesetLog log;
+  private final WritesetStore.Gap gap;
+  private final Runnable onEnd;
+  private final RecordStream stream;
+
+  /** The store takes only whole lists of writesets. */
+  private final List<LogRecord> incompleteList = new ArrayList<>();
+
+  private int pendingWrites;
+  private long fetchedVersion;
+  private boolean hasEnded;
+
+  GapFiller(
+      Reactor reactor,
+      List<String> peerIds,
+      WritesetLog log,
+      WritesetStore.Gap gap,
+      Runnable onEnd) {
+    this.log = log;
+    this.gap = gap;
+    this.onEnd = onEnd;
+    fetchedVersion = gap.firstVersion() - 1;
+    stream = new RecordStream(reactor, peerIds, new LogCursor(gap.firstVersion(), 0), false, this);
+  }
+
+  String describeProgress() {
+    return "fetching writesets from the other certifiers: at version %d of %d"
+        .formatted(fetchedVersion, gap.lastVersion());
+  }
+
+  /** Ends the fetch if a newer backup has made its next version unnecessary. */
+  void checkRetention() {
+    if (fetchedVersion + 1 < log.getRetainedVersion()) {
+      end();
+    }
+  }
+
+  @Override
+  public void onRecords(List<LogRecord> records) {
+    List<LogRecord> complete = new ArrayList<>();
+    for (LogRecord record : records) {
+      incompleteList.add(record);
+      if (record.isLastPart() && record.firstVersion() <= gap.lastVersion()) {
+        complete.addAll(incompleteList);
+        incompleteList.clear();
+        fetchedVersion = record.lastVersion();
+      }
+    }
+    pendingWrites++;
+    stream.setPaused(true);
+    log.accessStore(
+        store -> {
+          store.appendRecords(complete);
+          return true;
+        },
+        ignored -> stream.setPaused(--pendingWrites > 0));
+    if (fetchedVersion >= gap.lastVersion()) {
+      end();
+    }
+  }
+
+  /** This node will learn of the newer backup from the log. */
+  @Override
+  public void onTruncated(long retainedVersion) {
+    end();
+  }
+
+  private void end() {
+    if (!hasEnded) {
+      hasEnded = true;
+      stream.cancel();
+      onEnd.run();
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.lazyrep.certifier.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.certification.Barrier;
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Single faults, in virtual time. */
+class CertifierScenarioTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final SessionId SESSION = new SessionId(1, 1);
+  private static final LockName LOCK = new LockName.Advisory(7, false);
+
+  @TempDir Path directory;
+
+  private SimulatedCertifiers certifiers;
+  private SimulatedNetwork network;
+  private RemoteCertifierClient client;
+  private long committedVersion;
+  private long sequence;
+
+  @BeforeEach
+  void startCluster() {
+    Map<String, String> settings =
+        Map.of(
+            "certifier.window_keys", "4096",
+            "certifier.snapshot_interval_kb", "64",
+            "certifier.stream_memory_kb", "0",
+            "certifier.log_retention_kb", "0");
+    certifiers = new SimulatedCertifiers(1, 3, directory, settings);
+    network = certifiers.network;
+    client = certifiers.createClient("client");
+    commit(1, 10);
+  }
+
+  @Test
+  void findsNewLeaderWhileOldOneIsPausedWithItsConnectionOpen() {
+    network.getNode("certifier-1").setPaused(true);
+    List<Object> answers = new ArrayList<>();
+    client.requestBarrier(0, answers::add);
+    submit(10, List.of(), List.of(), answers::add);
+    network.runFor(Duration.ofMillis(300));
+    assertThat(answers).isEmpty();
+    certifiers.consensus.elect("certifier-2", List.of("certifier-2", "certifier-3"));
+    certifiers.waitUntil(() -> answers.size() == 2, Duration.ofMillis(30));
+  }
+
+  @Test
+  void deposedLeaderCannotAnswerBarrierAlone() {
+    network.block("certifier-2", "client");
+    certifiers.consensus.elect("certifier-2", List.of("certifier-2", "certifier-3"));
+    List<Barrier> barriers = new ArrayList<>();
+    client.requestBarrier(0, barriers::add);
+    network.runFor(Duration.ofSeconds(1));
+    assertThat(barriers).isEmpty();
+  }
+
+  @Test
+  void barriersContinueWhenEitherFollowerIsPaused() {
+    for (String followerId : List.of("certifier-2", "certifier-3", "certifier-2")) {
+      network.getNode(followerId).setPaused(true);
+      List<Barrier> barriers = new ArrayList<>();
+      client.requestBarrier(0, barriers::add);
+      certifiers.waitUntil(() -> !barriers.isEmpty(), Duration.ofMillis(20));
+      network.getNode(followerId).setPaused(false);
+    }
+  }
+
+  @Test
+  void streamLeavesSilentSourceWithin100Milliseconds() {
+    RecordingSubscriber subscriber = subscribe("replica", LogPosition.START);
+    network.runFor(Duration.ofSeconds(2));
+    network.block("certifier-1", "replica");
+    commit(1, 10);
+    certifiers.waitUntil(() -> subscriber.position.version() == 2, Duration.ofMillis(100));
+  }
+
+  @Test
+  void pausedSubscriberReceivesBoundedBytes() {
+    RecordingSubscriber subscriber = new RecordingSubscriber(LogPosition.START, writeset -> {});
+    var subscription = client.subscribe(LogPosition.START, subscriber);
+    subscription.setPaused(true);
+    commit(60, 100_000);
+    assertThat(subscriber.position.version()).isLessThan(30);
+    subscription.setPaused(false);
+    certifiers.waitUntil(() -> subscriber.position.version() == committedVersion, TIMEOUT);
+  }
+
+  @Test
+  void refusesSubscribersWithAnotherHistory() {
+    for (LogPosition position : List.of(new LogPosition(1, 42), new LogPosition(9, 42))) {
+      RecordingSubscriber subscriber = subscribe("replica", position);
+      certifiers.waitUntil(() -> subscriber.unavailableReason != null, TIMEOUT);
+      assertThat(subscriber.reportedVersion).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void truncatesOnlyBelowBackupThatQuorumHolds() {
+    List<LogPosition> positions = new ArrayList<>();
+    client.subscribe(
+        LogPosition.START,
+        new RecordingSubscriber(
+            LogPosition.START, writeset -> positions.add(writeset.getPosition())));
+    commit(40, 20_000);
+    BackupInfo backup = new BackupInfo("b", positions.get(30), 1, 1);
+    client.submit(new Command.ReportBackup("certifier-1", backup), result -> {});
+    network.runFor(Duration.ofSeconds(1));
+    assertThat(certifiers.holdVersions(1, committedVersion)).isTrue();
+
+    client.submit(new Command.ReportBackup("certifier-2", backup), result -> {});
+    network.runFor(Duration.ofSeconds(1));
+    RecordingSubscriber empty = subscribe("empty", LogPosition.START);
+    RecordingSubscriber restored = subscribe("restored", backup.position());
+    certifiers.waitUntil(() -> restored.position.version() == committedVersion, TIMEOUT);
+    certifiers.waitUntil(() -> empty.unavailableReason != null, TIMEOUT);
+    assertThat(empty.unavailableReason).contains("starts at version 31");
+  }
+
+  @Test
+  void wipedNodeFetchesWritesetsThatSnapshotOmits() throws IOException {
+    commit(100, 5000);
+    certifiers.wipeDisk("certifier-3");
+    certifiers.startNode("certifier-3");
+    certifiers.waitUntil(() -> certifiers.holdVersions(1, committedVersion), TIMEOUT);
+    assertThat(certifiers.consensus.getInstalledSnapshotCount()).isPositive();
+  }
+
+  @Test
+  void repairsFlippedBitFromOtherNodes() throws IOException {
+    commit(40, 5000);
+    Path segment = certifiers.listSegments("certifier-1", ".log").get(0);
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(segment, bytes);
+    RecordingSubscriber subscriber = subscribe("replica", LogPosition.START);
+    certifiers.waitUntil(() -> subscriber.position.version() == committedVersion, TIMEOUT);
+    certifiers.waitUntil(() -> !Files.exists(segment), TIMEOUT);
+    certifiers.waitUntil(() -> certifiers.holdVersions(1, committedVersion), TIMEOUT);
+  }
+
+  @Test
+  void revokesLocksOfSilentClientOnly() {
+    assertThat(tryLock(client, SESSION)).isEqualTo(1);
+    RemoteCertifierClient rival = certifiers.createClient("rival");
+    network.runFor(Duration.ofSeconds(10));
+    assertThat(tryLock(rival, new SessionId(2, 1))).isEqualTo(-1);
+
+    network.getNode("client").setPaused(true);
+    network.runFor(Duration.ofSeconds(4));
+    assertThat(tryLock(rival, new SessionId(2, 1))).isEqualTo(1);
+    network.getNode("client").setPaused(false);
+    List<Verdict> verdicts = new ArrayList<>();
+    submit(10, List.of(), List.of(LOCK), verdicts::add);
+    certifiers.waitUntil(() -> !verdicts.isEmpty(), TIMEOUT);
+    assertThat(((Verdict.Aborted) verdicts.get(0)).cause()).isEqualTo(Verdict.Cause.LOCK_LOST);
+  }
+
+  @Test
+  void streamsNotificationsOnceAcrossLeaderChange() {
+    List<Long> versions = new ArrayList<>();
+    client.subscribeToNotifications(1, (version, notifications) -> versions.add(version));
+    for (String leaderId : List.of("certifier-2", "certifier-3")) {
+      submit(10, List.of(new Notification("channel", "")), List.of(), verdict -> {});
+      certifiers.consensus.elect(leaderId, certifiers.nodeIds);
+      network.runFor(Duration.ofMillis(100));
+      commit(2, 10);
+    }
+    network.runFor(Duration.ofMillis(100));
+    assertThat(versions).containsExactly(2L, 5L);
+  }
+
+  private long tryLock(CertifierClient source, SessionId session) {
+    List<Long> results = new ArrayList<>();
+    source.tryLock(session, LOCK, false, results::add);
+    certifiers.waitUntil(() -> !results.isEmpty(), TIMEOUT);
+    return results.get(0);
+  }
+
+  private RecordingSubscriber subscribe(String name, LogPosition position) {
+    RecordingSubscriber subscriber = new RecordingSubscriber(position, writeset -> {});
+    certifiers.createClient(name).subscribe(position, subscriber);
+    return subscriber;
+  }
+
+  private void commit(int count, int sizeBytes) {
+    for (int index = 0; index < count; index++) {
+      long previousVersion = committedVersion;
+      submit(
+          sizeBytes,
+          List.of(),
+          List.of(),
+          verdict -> committedVersion = ((Verdict.Committed) verdict).version());
+      certifiers.waitUntil(() -> committedVersion > previousVersion, TIMEOUT);
+    }
+  }
+
+  private void submit(
+      int sizeBytes,
+      List<Notification> notifications,
+      List<LockName> locks,
+      Consumer<Verdict> callback) {
+    Writeset writeset =
+        new Writeset(committedVersion, false, List.of(), notifications, new byte[sizeBytes]);
+    client.certify(
+        new TransactionId(committedVersion, 1, ++sequence), writeset, SESSION, locks, callback);
+  }
+}

@@ -1,0 +1,133 @@
+package io.lazyrep.certifier.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.certifier.service.CertifierService;
+import io.lazyrep.certifier.store.WritesetStore;
+import io.lazyrep.certifier.stream.StreamService;
+import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.simulation.SimulatedReactor;
+import io.lazyrep.core.storage.RecordFiles;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** The production certifier classes on a simulated network, with real files. */
+final class SimulatedCertifiers {
+  private record Node(CertifierService service, StreamService stream, WritesetStore store) {}
+
+  final SimulatedNetwork network;
+  final FakeConsensusGroup consensus;
+  final List<String> nodeIds;
+
+  private final ClusterConfig cluster;
+  private final Map<String, Node> nodes = new TreeMap<>();
+
+  /** The length of each unsealed segment when a snapshot last relied on it. */
+  private final Map<Path, Long> syncedLengths = new HashMap<>();
+
+  SimulatedCertifiers(long seed, int nodeCount, Path directory, Map<String, String> settings) {
+    network = new SimulatedNetwork(seed);
+    consensus = new FakeConsensusGroup(network, directory);
+    nodeIds =
+        IntStream.rangeClosed(1, nodeCount).mapToObj(number -> "certifier-" + number).toList();
+    List<NodeConfig> configs =
+        nodeIds.stream()
+            .map(id -> new NodeConfig(id, Role.CERTIFIER, "", 0, 0, 0, directory.resolve(id)))
+            .toList();
+    cluster = new ClusterConfig("test", "", EngineKind.EMBEDDED, "", "", "", configs, settings);
+    nodeIds.forEach(this::startNode);
+    network.runFor(Duration.ofMillis(1));
+    consensus.elect(nodeIds.get(0), nodeIds);
+  }
+
+  RemoteCertifierClient createClient(String clientName) {
+    return new RemoteCertifierClient(
+        network.startNode(clientName), nodeIds, network.getRandom().nextLong());
+  }
+
+  void startNode(String nodeId) {
+    SimulatedReactor reactor = network.startNode(nodeId);
+    NodeConfig node = cluster.getNode(nodeId);
+    try {
+      WritesetStore store = new WritesetStore(getStoreDirectory(nodeId), 64 << 10);
+      StreamService stream = StreamService.start(reactor, cluster, node, store, reactor);
+      CertifierService service =
+          new CertifierService(
+              reactor,
+              cluster,
+              node,
+              machine -> consensus.join(reactor, machine, () -> recordSyncedLengths(nodeId)),
+              stream,
+              reactor,
+              new SimpleMeterRegistry());
+      nodes.put(nodeId, new Node(service, stream, store));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Crashes a node, and drops a random part of what it wrote after its last snapshot. */
+  void cutPower(String nodeId) throws IOException {
+    network.getNode(nodeId).crash();
+    for (Path file : listSegments(nodeId, ".open")) {
+      long syncedLength = Math.min(Files.size(file), syncedLengths.getOrDefault(file, 0L));
+      try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+        output.setLength(network.getRandom().nextLong(syncedLength, output.length() + 1));
+      }
+    }
+  }
+
+  void wipeDisk(String nodeId) throws IOException {
+    network.getNode(nodeId).crash();
+    RecordFiles.deleteTree(cluster.getNode(nodeId).dataDirectory());
+    consensus.discardSnapshot(nodeId);
+  }
+
+  List<Path> listSegments(String nodeId, String suffix) {
+    try {
+      return RecordFiles.listDirectory(getStoreDirectory(nodeId)).stream()
+          .filter(file -> file.toString().endsWith(suffix))
+          .toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Whether every node's disk holds all versions from {@code firstVersion} to the last. */
+  boolean holdVersions(long firstVersion, long lastVersion) {
+    return nodes.values().stream()
+        .allMatch(
+            node ->
+                node.service().getView().committedVersion() >= lastVersion
+                    && node.stream().getRecoveryDetail() == null
+                    && node.store().findGap(firstVersion, lastVersion).isEmpty());
+  }
+
+  void waitUntil(BooleanSupplier condition, Duration timeout) {
+    assertThat(network.runUntil(condition, timeout)).as("condition within %s", timeout).isTrue();
+  }
+
+  private Path getStoreDirectory(String nodeId) {
+    return cluster.getNode(nodeId).dataDirectory().resolve("writesets");
+  }
+
+  private void recordSyncedLengths(String nodeId) {
+    listSegments(nodeId, ".open").forEach(file -> syncedLengths.put(file, file.toFile().length()));
+  }
+}

@@ -1,0 +1,259 @@
+package io.lazyrep.certifier.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.certification.Barrier;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.Verdict.Cause;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.TableAccess.Mode;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertifierStateTest {
+  private static final SessionId SESSION = new SessionId(1, 1);
+  private static final SessionId OTHER_SESSION = new SessionId(1, 2);
+  private static final long[] NO_KEYS = {};
+  private static final int GENERATION_KEYS = 16;
+
+  private CertifierState state = new CertifierState();
+  private long sequence;
+
+  @BeforeEach
+  void beginTerm() {
+    apply(new Command.BeginTerm(GENERATION_KEYS, 8, 3));
+  }
+
+  @Test
+  void firstCommitterWinsAndAbortsTakeNoVersion() {
+    assertThat(certify(0, writeKeys("s.t", 1))).isEqualTo(new Verdict.Committed(1));
+    assertThat(certify(0, writeKeys("s.t", 2, 1)))
+        .isEqualTo(new Verdict.Aborted(Cause.CONFLICT, 1, "s.t", 1));
+    assertThat(certify(0, writeKeys("s.t", 2))).isEqualTo(new Verdict.Committed(2));
+    assertThat(certify(1, writeKeys("s.t", 1))).isEqualTo(new Verdict.Committed(3));
+  }
+
+  @Test
+  void sharedKeyConflictsOnlyWithExclusiveKeyInEitherOrder() {
+    assertCommitted(certify(0, referenceKey(1)));
+    assertCommitted(certify(0, referenceKey(1)));
+    assertAborted(certify(1, writeKeys("s.t", 1)), Cause.CONFLICT);
+    assertCommitted(certify(2, writeKeys("s.t", 1)));
+    assertAborted(certify(2, referenceKey(1)), Cause.CONFLICT);
+  }
+
+  @Test
+  void exclusiveTableConflictsWithEveryAccessInEitherOrder() {
+    assertCommitted(certify(0, referenceKey(1)));
+    assertAborted(certify(0, lockTable(0)), Cause.CONFLICT);
+    assertCommitted(certify(0, lockTable(1)));
+    assertAborted(certify(1, referenceKey(5)), Cause.CONFLICT);
+    assertCommitted(certify(1, writeKeys("s.other", 5)));
+  }
+
+  @Test
+  void schemaChangeAbortsOlderChangesButNotOlderLocks() {
+    assertCommitted(certify(new Writeset(0, true, List.of(), List.of(), new byte[1])));
+    assertAborted(certify(0, writeKeys("s.t", 1)), Cause.SCHEMA_CHANGED);
+    assertCommitted(
+        certify(new Writeset(0, false, List.of(writeKeys("s.t", 1)), List.of(), new byte[0])));
+  }
+
+  @Test
+  void barrierListsWrittenTablesAfterKnownVersion() {
+    certify(0, writeKeys("s.a", 1));
+    certify(1, writeKeys("s.b", 2));
+    certify(2, writeKeys("s.c", 3));
+    certify(3, writeKeys("s.a", 4));
+    certify(4, referenceKey(5));
+    assertThat(state.createBarrier(2)).isEqualTo(new Barrier(5, 0, Map.of("s.a", 4L, "s.c", 3L)));
+    assertThat(state.createBarrier(0).tableVersions()).containsOnlyKeys("s.a", "s.b", "s.c");
+  }
+
+  @Test
+  void repeatedIdGetsItsOriginalVerdict() {
+    Command.Certify committed = createCommand(createWriteset(0, writeKeys("s.t", 1)));
+    Command.Certify resolved = createCommand(createWriteset(0, writeKeys("s.t", 2)));
+    assertThat(decide(committed)).isEqualTo(decide(committed));
+    assertThat(decide(new Command.Abort(committed.id(), Cause.RESOLVED)))
+        .isEqualTo(new Verdict.Committed(1));
+    assertAborted(decide(new Command.Abort(resolved.id(), Cause.RESOLVED)), Cause.RESOLVED);
+    assertAborted(decide(resolved), Cause.RESOLVED);
+  }
+
+  @Test
+  void snapshotOlderThanWindowAbortsOnlyIfItsTablesChanged() {
+    for (int version = 0; version < 100; version++) {
+      assertCommitted(certify(version, writeKeys("s.t", version)));
+    }
+    assertAborted(certify(0, writeKeys("s.t", 0)), Cause.SNAPSHOT_TOO_OLD);
+    assertCommitted(certify(0, writeKeys("s.idle", 1000)));
+  }
+
+  @Test
+  void abortsAloneExpireOldIdsAndStillAdmitNewOnes() {
+    Command.Certify resolved = createCommand(createWriteset(0, writeKeys("s.t", 1)));
+    decide(new Command.Abort(resolved.id(), Cause.RESOLVED));
+    for (int count = 0; count < 1000; count++) {
+      assertAborted(decide(new Command.Abort(createId(), Cause.RESOLVED)), Cause.RESOLVED);
+    }
+    assertThat(decide(resolved)).isEqualTo(new Verdict.Expired());
+    assertCommitted(certify(0, writeKeys("s.t", 1)));
+  }
+
+  @Test
+  void writesetWithTooManyKeysConflictsByTableAndKeepsWindow() {
+    Command.Certify earlier = createCommand(createWriteset(0, writeKeys("s.other", -1)));
+    decide(earlier);
+    assertCommitted(certify(1, writeKeys("s.t", LongStream.range(0, 100_000).toArray())));
+    assertAborted(certify(1, writeKeys("s.t", 99_999)), Cause.CONFLICT);
+    assertThat(decide(earlier)).isEqualTo(new Verdict.Committed(1));
+  }
+
+  @Test
+  void fenceAbortsOtherSessionsUntilItIsReleased() {
+    LockName fence = new LockName.Fence("t.x");
+    apply(new Command.Lock(OTHER_SESSION, fence, false));
+    assertAborted(certify(0, writeKeys("a.b.t.x", 1)), Cause.FENCED);
+    assertCommitted(certify(0, writeKeys("s.at.x", 2)));
+    apply(new Command.Unlock(OTHER_SESSION, fence, false));
+    apply(new Command.Lock(SESSION, fence, false));
+    assertCommitted(certify(0, writeKeys("a.b.t.x", 1)));
+  }
+
+  @Test
+  void repeatedLockCommandDoesNotUndoLaterUnlock() {
+    LockName name = new LockName.Advisory(1, false);
+    state.applyCommand(5, 1, new Command.Lock(SESSION, name, true));
+    assertThat(apply(new Command.Lock(OTHER_SESSION, name, true)))
+        .isEqualTo(new CommandResult.Value(0));
+    assertThat(apply(new Command.Lock(OTHER_SESSION, name, false)))
+        .isEqualTo(new CommandResult.Value(-1));
+    state.applyCommand(5, 2, new Command.Unlock(SESSION, name, true));
+    state.applyCommand(5, 1, new Command.Lock(SESSION, name, true));
+    assertThat(apply(new Command.Lock(OTHER_SESSION, name, false)))
+        .isEqualTo(new CommandResult.Value(0));
+  }
+
+  @Test
+  void refusesUpdatesOnlyWhileMajorityOfDisksIsLow() {
+    apply(new Command.ReportDiskSpace("a", true));
+    assertCommitted(certify(0, writeKeys("s.t", 1)));
+    apply(new Command.ReportDiskSpace("b", true));
+    assertAborted(certify(1, writeKeys("s.t", 1)), Cause.REFUSED);
+    apply(new Command.ReportDiskSpace("a", false));
+    assertCommitted(certify(1, writeKeys("s.t", 1)));
+  }
+
+  @Test
+  void restoredSnapshotGivesSameResults(@TempDir Path directory) throws IOException {
+    Random random = new Random(1);
+    for (int count = 0; count < 200; count++) {
+      apply(createRandomCommand(random));
+    }
+    StateSnapshot snapshot = state.captureSnapshot();
+    List<Command> commands = new ArrayList<>();
+    List<Object> expected = new ArrayList<>();
+    long firstRequestId = 1_000_000;
+    for (int index = 0; index < 300; index++) {
+      commands.add(createRandomCommand(random));
+      expected.add(
+          List.of(
+              state.createBarrier(0),
+              state.applyCommand(1, firstRequestId + index, commands.get(index))));
+    }
+    LogPosition expectedPosition = state.getPosition();
+    snapshot.writeFiles(directory);
+    state = StateSnapshot.readState(directory);
+    for (int index = 0; index < 300; index++) {
+      assertThat(
+              List.of(
+                  state.createBarrier(0),
+                  state.applyCommand(1, firstRequestId + index, commands.get(index))))
+          .isEqualTo(expected.get(index));
+    }
+    assertThat(state.getPosition()).isEqualTo(expectedPosition);
+  }
+
+  private Command createRandomCommand(Random random) {
+    long snapshotVersion = Math.max(0, state.getPosition().version() - random.nextInt(20));
+    SessionId session = new SessionId(1, random.nextInt(2));
+    LockName name = new LockName.Advisory(random.nextInt(3), false);
+    return switch (random.nextInt(8)) {
+      case 0 -> new Command.ReserveBlock("counter", 10);
+      case 1 -> new Command.Lock(session, name, random.nextBoolean());
+      case 2 -> new Command.Unlock(session, name, random.nextBoolean());
+      case 3 ->
+          new Command.Abort(new TransactionId(snapshotVersion, 1, sequence - 3), Cause.RESOLVED);
+      default ->
+          createCommand(
+              createWriteset(
+                  snapshotVersion, writeKeys("s.t" + random.nextInt(4), random.nextInt(30))));
+    };
+  }
+
+  private static TableAccess writeKeys(String table, long... keys) {
+    return new TableAccess(table, Mode.WRITE, 0, keys, NO_KEYS);
+  }
+
+  private static TableAccess referenceKey(long key) {
+    return new TableAccess("s.t", Mode.REFERENCE, 0, NO_KEYS, new long[] {key});
+  }
+
+  private static TableAccess lockTable(long stableSinceVersion) {
+    return new TableAccess("s.t", Mode.EXCLUSIVE, stableSinceVersion, NO_KEYS, NO_KEYS);
+  }
+
+  private static Writeset createWriteset(long snapshotVersion, TableAccess access) {
+    return new Writeset(snapshotVersion, false, List.of(access), List.of(), new byte[1]);
+  }
+
+  private TransactionId createId() {
+    return new TransactionId(state.getPosition().version(), 1, ++sequence);
+  }
+
+  private Command.Certify createCommand(Writeset writeset) {
+    return new Command.Certify(createId(), writeset, SESSION, List.of());
+  }
+
+  private Verdict certify(long snapshotVersion, TableAccess access) {
+    return certify(createWriteset(snapshotVersion, access));
+  }
+
+  private Verdict certify(Writeset writeset) {
+    return decide(createCommand(writeset));
+  }
+
+  private Verdict decide(Command command) {
+    return ((CommandResult.Decided) apply(command)).verdict();
+  }
+
+  private CommandResult apply(Command command) {
+    return state.applyCommand(1, ++sequence, command);
+  }
+
+  private static void assertCommitted(Verdict verdict) {
+    assertThat(verdict).isInstanceOf(Verdict.Committed.class);
+  }
+
+  private static void assertAborted(Verdict verdict, Cause cause) {
+    assertThat(verdict)
+        .isInstanceOfSatisfying(
+            Verdict.Aborted.class, aborted -> assertThat(aborted.cause()).isEqualTo(cause));
+  }
+}
