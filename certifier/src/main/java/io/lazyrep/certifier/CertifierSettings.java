@@ -1,5 +1,6 @@
 package io.lazyrep.certifier;
 
+import io.lazyrep.certifier.consensus.ConsensusSettings;
 import io.lazyrep.core.config.Setting;
 import java.time.Duration;
 import java.util.List;
@@ -100,7 +101,7 @@ public final class CertifierSettings {
                   BACKUP_INTERVAL_KB,
                   BACKUP_INTERVAL_PERCENT,
                   BACKUP_RATE_MB),
-              Stream.empty())
+              ConsensusSettings.ALL.stream())
           .toList();
 
   private CertifierSettings() {}

@@ -185,11 +185,6 @@ final class FakeConsensusGroup {
     }
 
     @Override
-    public void awaitReadBarrier(LongConsumer onApplied) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
     public void requestSnapshot(Consumer<Boolean> onCompletion) {
       Path directory = snapshotRoot.resolve("snapshot-" + snapshotCount++);
       assertThat(directory.toFile().mkdirs()).isTrue();

@@ -1,4 +1,5 @@
 package io.lazyrep.cli.config;
+import io.lazyrep.certifier.CertifierSettings;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.Setting;
@@ -18,7 +19,7 @@ public final class KnownSettings {
               DispatcherSettings.ALL,
               NodeSettings.ALL,
               PostgresSettings.ALL,
-              ReplicaSettings.ALL,
+              CertifierSettings.ALL, ReplicaSettings.ALL,
               TlsSettings.ALL)
           .flatMap(List::stream)
           .sorted(Comparator.comparing(Setting::key))

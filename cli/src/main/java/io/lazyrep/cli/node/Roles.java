@@ -1,5 +1,6 @@
 package io.lazyrep.cli.node;
 
+import io.lazyrep.certifier.Certifier;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
@@ -19,7 +20,7 @@ public final class Roles {
 
   static RunningNode start(NodeContext context) {
     return switch (context.node().role()) {
-      case CERTIFIER -> throw new CommandException("this build has no certifier");
+      case CERTIFIER -> Certifier.start(context);
       case REPLICA -> Replica.start(context, Roles::createEngine);
       case DISPATCHER -> Dispatcher.start(context);
     };
@@ -49,7 +50,7 @@ public final class Roles {
       if (DataDirectory.hasState(node.dataDirectory())) {
         throw new CommandException("data directory " + node.dataDirectory() + " is not empty");
       }
-      // FORMAT
+      Certifier.format(cluster, node);
     }
   }
 }

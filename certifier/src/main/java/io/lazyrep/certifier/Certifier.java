@@ -1,0 +1,97 @@
+package io.lazyrep.certifier;
+
+import io.lazyrep.certifier.consensus.RaftConsensus;
+import io.lazyrep.certifier.service.CertifierService;
+import io.lazyrep.certifier.store.WritesetStore;
+import io.lazyrep.certifier.stream.StreamService;
+import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.storage.WorkerThread;
+import io.lazyrep.transport.NodeContext;
+import io.lazyrep.transport.RunningNode;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A certifier node: it creates the threads and connects the parts. */
+public final class Certifier implements RunningNode {
+  private final WritesetStore store;
+  private final WorkerThread storeWorker = new WorkerThread("certifier-store");
+  private final WorkerThread snapshotWorker = new WorkerThread("certifier-snapshot");
+  private final StreamService stream;
+  private final CertifierService service;
+
+  private Certifier(NodeContext context) throws IOException {
+    ClusterConfig cluster = context.cluster();
+    NodeConfig node = context.node();
+    store =
+        new WritesetStore(
+            node.dataDirectory().resolve("writesets"),
+            cluster.get(CertifierSettings.SEGMENT_KB) * 1024L);
+    Reactor streamReactor = context.transport().createReactor("certifier-stream");
+    stream = StreamService.start(streamReactor, cluster, node, store, storeWorker);
+    Reactor reactor = context.transport().createReactor("certifier");
+    service =
+        CompletableFuture.supplyAsync(
+                () ->
+                    new CertifierService(
+                        reactor,
+                        cluster,
+                        node,
+                        machine -> RaftConsensus.start(context, reactor, machine),
+                        stream,
+                        snapshotWorker,
+                        context.metrics()),
+                reactor)
+            .join();
+    Gauge.builder("lazyrep.certifier.committed_version", () -> service.getView().committedVersion())
+        .register(context.metrics());
+    Gauge.builder(
+            "lazyrep.certifier.retained_version",
+            () -> service.getView().storage().getRetainedVersion())
+        .register(context.metrics());
+    Gauge.builder("lazyrep.certifier.writeset_log_bytes", stream::getStoredBytes)
+        .register(context.metrics());
+  }
+
+  public static RunningNode start(NodeContext context) {
+    try {
+      return new Certifier(context);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Makes {@code node} a founding member of a new cluster. It is done once, before any start. */
+  public static void format(ClusterConfig cluster, NodeConfig node) {
+    RaftConsensus.format(cluster, node);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    String detail =
+        Stream.of(service.getConsensus().getRecoveryDetail(), stream.getRecoveryDetail())
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("; "));
+    CertifierService.View view = service.getView();
+    return new NodeStatus(detail.isEmpty(), detail, view.isLeader(), view.committedVersion(), null);
+  }
+
+  @Override
+  public void close() {
+    service.getConsensus().close();
+    snapshotWorker.close();
+    storeWorker.close();
+    try {
+      store.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
