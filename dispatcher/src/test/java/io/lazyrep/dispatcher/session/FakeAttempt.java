@@ -1,0 +1,262 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Interprets a tiny language. {@code SELECT t} returns the snapshot version, and {@code UPDATE t}
+ * and {@code TRUNCATE t} write table {@code t}. The other statements are listed in {@link
+ * #execute}.
+ */
+final class FakeAttempt {
+  static final int LARGE_ROW_COUNT = 100;
+  private static final int LARGE_ROW_BYTES = 64 << 10;
+
+  private final FakeReplica replica;
+  private final Link<ReplicaResponse> link;
+  private final long id;
+  private final TransactionStart start;
+  private final Set<String> writtenTables = new TreeSet<>();
+  private final List<Notification> notifications = new ArrayList<>();
+  private final Map<String, String> portals = new HashMap<>();
+  private final Map<String, String> settings = new HashMap<>();
+  private final ByteBuf output = Unpooled.buffer();
+  private ReplicaRequest.Run run;
+  private int operationIndex;
+  private long snapshotVersion = -1;
+  private int unacknowledgedBytes;
+  private int remainingRowCount;
+  private int copiedByteCount;
+  private boolean isCopying;
+  private boolean isBlocked;
+  private boolean createsTemporaryTable;
+
+  FakeAttempt(FakeReplica replica, Link<ReplicaResponse> link, long id, TransactionStart start) {
+    this.replica = replica;
+    this.link = link;
+    this.id = id;
+    this.start = start;
+  }
+
+  void startRun(ReplicaRequest.Run newRun) {
+    run = newRun;
+    operationIndex = 0;
+    proceed();
+  }
+
+  void proceed() {
+    if (run == null
+        || replica.isEngineStalled
+        || replica.getAppliedVersion() < Math.max(start.requiredVersion(), run.requiredVersion())) {
+      return;
+    }
+    snapshotVersion = snapshotVersion < 0 ? replica.getAppliedVersion() : snapshotVersion;
+    try {
+      while (!isBlocked && sendLargeRows() && operationIndex < run.operations().size()) {
+        apply(run.operations().get(operationIndex++));
+      }
+      if (!isBlocked && remainingRowCount == 0) {
+        complete(createOutcome());
+      }
+    } catch (SqlErrorException exception) {
+      fail(exception.getError());
+    }
+  }
+
+  void acknowledge(int byteCount) {
+    unacknowledgedBytes -= byteCount;
+    proceed();
+  }
+
+  void answerLockCall(boolean result) {
+    writeRow(result ? "t" : "f");
+    isBlocked = false;
+    proceed();
+  }
+
+  void fail(SqlError error) {
+    isBlocked = false;
+    isCopying = false;
+    complete(
+        new Outcome.Failed(
+            operationIndex - 1,
+            error.sqlState(),
+            WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error))));
+  }
+
+  void resolve() {
+    complete(new Outcome.Finished(null, null, true, false));
+  }
+
+  private Outcome createOutcome() {
+    boolean hasWriteset = !writtenTables.isEmpty() || !notifications.isEmpty();
+    if (!run.finish()) {
+      return isCopying
+          ? new Outcome.CopyIn()
+          : new Outcome.Open(hasWriteset || !settings.isEmpty() || createsTemporaryTable);
+    }
+    List<TableAccess> tables =
+        writtenTables.stream()
+            .map(
+                table ->
+                    new TableAccess(
+                        "public." + table,
+                        TableAccess.Mode.WRITE,
+                        0,
+                        new long[table.equals("bulk") ? 1000 : 1],
+                        new long[0]))
+            .toList();
+    Writeset writeset =
+        hasWriteset
+            ? new Writeset(snapshotVersion, false, tables, notifications, new byte[1])
+            : null;
+    return new Outcome.Finished(
+        writeset,
+        settings.isEmpty() ? null : settings,
+        start.isPinned() || createsTemporaryTable,
+        hasWriteset && createsTemporaryTable);
+  }
+
+  private void complete(Outcome outcome) {
+    boolean awaitsVerdict =
+        outcome instanceof Outcome.Finished finished && finished.awaitsVerdict();
+    if ((run == null || run.finish()) && !awaitsVerdict) {
+      replica.attempts.remove(id);
+    }
+    run = null;
+    link.send(
+        new ReplicaResponse.Done(
+            id,
+            takeOutput(),
+            new Completion(outcome, snapshotVersion, settings, null),
+            replica.getAppliedVersion()));
+  }
+
+  private void apply(Operation operation) {
+    if (operation instanceof Operation.Query query) {
+      execute(query.statement().text());
+    } else if (operation instanceof Operation.Parse parse) {
+      if (parse.statement().text().equals("SELECT malformed")) {
+        throw new SqlErrorException("42601", "syntax error");
+      }
+      BackendMessages.writeParseComplete(output);
+    } else if (operation instanceof Operation.Bind bind) {
+      portals.put(bind.portal(), bind.statement().text());
+      BackendMessages.writeBindComplete(output);
+    } else if (operation instanceof Operation.Execute execution) {
+      execute(portals.getOrDefault(execution.portal(), "SELECT error"));
+    } else if (operation instanceof Operation.Echo echo) {
+      output.writeBytes(echo.messages());
+    } else if (operation instanceof Operation.ReportParameters) {
+      settings.put("timezone", start.state().startupParameters().getOrDefault("timezone", "UTC"));
+    } else if (operation instanceof Operation.CopyData data) {
+      copiedByteCount += data.data().length;
+    } else if (operation instanceof Operation.CopyDone) {
+      isCopying = false;
+      BackendMessages.writeCommandComplete(output, "COPY " + copiedByteCount);
+    } else if (operation instanceof Operation.CopyFail failure) {
+      throw new SqlErrorException(SqlError.QUERY_CANCELED, failure.message());
+    } else if (operation instanceof Operation.ClosePortal) {
+      BackendMessages.writeCloseComplete(output);
+    } else {
+      BackendMessages.writeNoData(output);
+    }
+  }
+
+  private void execute(String text) {
+    String[] words = text.strip().split(" ", -1);
+    replica.executedStatements.add(text.strip());
+    switch (words[0]) {
+      case "SELECT" -> {
+        select(words);
+        return;
+      }
+      case "COPY" -> {
+        writtenTables.add(words[1]);
+        isCopying = true;
+        WireFormat.writeEmptyMessage(output, 'G');
+        return;
+      }
+      case "UPDATE", "TRUNCATE" -> {
+        if (start.isReadOnly()) {
+          throw new SqlErrorException("25006", "read-only transaction");
+        }
+        writtenTables.add(words[1]);
+      }
+      case "NOTIFY" -> notifications.add(new Notification(words[1], words[2]));
+      case "SET" -> settings.put(words[1], words[3]);
+      case "CREATE" -> createsTemporaryTable = true;
+      default -> {}
+    }
+    BackendMessages.writeCommandComplete(output, words[0]);
+  }
+
+  private void select(String[] words) {
+    switch (words[1]) {
+      case "error" -> throw new SqlErrorException("22012", "division by zero");
+      case "sleep" -> isBlocked = true;
+      case "large" -> remainingRowCount = LARGE_ROW_COUNT;
+      case "lock", "try_lock", "transaction_lock", "unlock" -> {
+        LockName.Advisory name = new LockName.Advisory(Long.parseLong(words[2]), false);
+        isBlocked = true;
+        link.send(
+            new ReplicaResponse.LockCalled(
+                id,
+                words[1].equals("unlock")
+                    ? new LockCall.Release(name, false)
+                    : new LockCall.Acquire(
+                        name,
+                        false,
+                        words[1].equals("transaction_lock"),
+                        !words[1].equals("try_lock"))));
+      }
+      default -> writeRow(Long.toString(snapshotVersion));
+    }
+  }
+
+  /** Returns false if flow control stopped the rows. */
+  private boolean sendLargeRows() {
+    for (;
+        remainingRowCount > 0 && unacknowledgedBytes <= ReplicaRequest.OUTPUT_WINDOW_BYTES;
+        remainingRowCount--) {
+      BackendMessages.writeDataRow(output, List.of(new byte[LARGE_ROW_BYTES]));
+      unacknowledgedBytes += output.readableBytes();
+      link.send(new ReplicaResponse.Output(id, takeOutput()));
+    }
+    return remainingRowCount == 0;
+  }
+
+  private void writeRow(String value) {
+    BackendMessages.writeDataRow(output, List.of(value.getBytes(StandardCharsets.US_ASCII)));
+  }
+
+  private byte[] takeOutput() {
+    byte[] messages = ByteBufUtil.getBytes(output);
+    output.clear();
+    return messages;
+  }
+}

@@ -1,0 +1,203 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.certification.Barrier;
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** A certifier group in which writesets conflict when they share a table. */
+final class FakeCertifier implements CertifierClient {
+  private static final Duration LATENCY = Duration.ofMillis(1);
+
+  private record Owner(SessionId session, LockName name, boolean shared) {}
+
+  private final Scheduler scheduler;
+  private final Map<String, Long> tableVersions = new HashMap<>();
+  private final Map<TransactionId, Verdict> verdicts = new HashMap<>();
+  private final Set<Owner> owners = new HashSet<>();
+  private final List<BiConsumer<Long, List<Notification>>> listeners = new ArrayList<>();
+  private long schemaVersion;
+
+  final List<TransactionId> submittedIds = new ArrayList<>();
+  long committedVersion;
+  int barrierCount;
+  boolean hasQuorum = true;
+  boolean losesVerdicts;
+
+  /** Runs before each certification, as a concurrent writer would. */
+  Runnable beforeCertification = () -> {};
+
+  FakeCertifier(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Commits a write of another dispatcher, unless the table is fenced. */
+  void commitForeignWrite(String table) {
+    if (!isFenced(table, null)) {
+      tableVersions.put("public." + table, ++committedVersion);
+    }
+  }
+
+  void commitForeignSchemaChange() {
+    schemaVersion = ++committedVersion;
+  }
+
+  int getLockCount() {
+    return owners.size();
+  }
+
+  void revokeLocks() {
+    owners.clear();
+  }
+
+  @Override
+  public Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
+    barrierCount++;
+    return answer(
+        () -> new Barrier(committedVersion, schemaVersion, Map.copyOf(tableVersions)), callback);
+  }
+
+  @Override
+  public Submission certify(
+      TransactionId id,
+      Writeset writeset,
+      SessionId session,
+      List<LockName> requiredLocks,
+      Consumer<Verdict> callback) {
+    submittedIds.add(id);
+    boolean isReceived = hasQuorum;
+    Cancellable reply =
+        answer(
+            () -> verdicts.computeIfAbsent(id, key -> decide(writeset, session, requiredLocks)),
+            losesVerdicts ? verdict -> {} : callback);
+    return () -> {
+      reply.cancel();
+      return isReceived;
+    };
+  }
+
+  @Override
+  public Cancellable resolve(TransactionId id, Consumer<Verdict> callback) {
+    return answer(
+        () -> verdicts.computeIfAbsent(id, key -> createAbort(Verdict.Cause.RESOLVED, "")),
+        callback);
+  }
+
+  @Override
+  public void tryLock(SessionId session, LockName name, boolean shared, LongConsumer callback) {
+    answer(
+        () -> {
+          if (owners.stream()
+              .anyMatch(
+                  owner ->
+                      owner.name().equals(name)
+                          && !owner.session().equals(session)
+                          && !(shared && owner.shared()))) {
+            return -1L;
+          }
+          owners.add(new Owner(session, name, shared));
+          return committedVersion;
+        },
+        callback::accept);
+  }
+
+  @Override
+  public void unlock(SessionId session, LockName name, boolean shared, Runnable callback) {
+    answer(() -> owners.remove(new Owner(session, name, shared)), wasHeld -> callback.run());
+  }
+
+  @Override
+  public Cancellable subscribeToNotifications(
+      long version, BiConsumer<Long, List<Notification>> listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  @Override
+  public Cancellable reserveBlock(String name, long count, LongConsumer callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Subscription subscribe(LogPosition position, StreamListener listener) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {}
+
+  private Verdict decide(Writeset writeset, SessionId session, List<LockName> requiredLocks) {
+    beforeCertification.run();
+    if (!requiredLocks.stream()
+        .allMatch(
+            name ->
+                owners.stream()
+                    .anyMatch(
+                        owner -> owner.name().equals(name) && owner.session().equals(session)))) {
+      return createAbort(Verdict.Cause.LOCK_LOST, "");
+    }
+    for (TableAccess access : writeset.tables()) {
+      if (isFenced(access.table().replace("public.", ""), session)) {
+        return createAbort(Verdict.Cause.FENCED, access.table());
+      }
+      if (tableVersions.getOrDefault(access.table(), 0L) > writeset.snapshotVersion()) {
+        return createAbort(Verdict.Cause.CONFLICT, access.table());
+      }
+    }
+    long version = ++committedVersion;
+    writeset.tables().forEach(access -> tableVersions.put(access.table(), version));
+    List.copyOf(listeners).forEach(listener -> listener.accept(version, writeset.notifications()));
+    return new Verdict.Committed(version);
+  }
+
+  private boolean isFenced(String table, SessionId writer) {
+    return owners.stream()
+        .anyMatch(
+            owner ->
+                owner.name().equals(new LockName.Fence(table)) && !owner.session().equals(writer));
+  }
+
+  private Verdict createAbort(Verdict.Cause cause, String table) {
+    return new Verdict.Aborted(cause, committedVersion, table, 0);
+  }
+
+  /** The state is read first and the reply travels afterwards, so a reply can be out of date. */
+  private <T> Cancellable answer(Supplier<T> computation, Consumer<T> callback) {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    if (hasQuorum) {
+      scheduler.schedule(
+          LATENCY,
+          () -> {
+            T result = computation.get();
+            scheduler.schedule(
+                LATENCY,
+                () -> {
+                  if (!isCancelled.get()) {
+                    callback.accept(result);
+                  }
+                });
+          });
+    }
+    return () -> isCancelled.set(true);
+  }
+}

@@ -1,0 +1,103 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.simulation.SimulatedReactor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A replica that has applied every commit, unless a test stops it. */
+final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> {
+  private final FakeCertifier certifier;
+  private long heldVersion = Long.MAX_VALUE;
+  private Link<ReplicaResponse> link;
+
+  final SimulatedReactor reactor;
+  final Map<Long, FakeAttempt> attempts = new HashMap<>();
+  final List<ReplicaRequest> requests = new ArrayList<>();
+  final List<String> executedStatements = new ArrayList<>();
+  boolean isEngineStalled;
+  String verifier = SimulatedCluster.VERIFIER;
+
+  FakeReplica(SimulatedReactor reactor, FakeCertifier certifier) {
+    this.reactor = reactor;
+    this.certifier = certifier;
+    reactor.serve(ReplicaRequest.PROTOCOL, () -> this);
+    reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::sendHeartbeat);
+  }
+
+  long getAppliedVersion() {
+    return Math.min(heldVersion, certifier.committedVersion);
+  }
+
+  void holdApply() {
+    heldVersion = certifier.committedVersion;
+  }
+
+  void resumeApply() {
+    heldVersion = Long.MAX_VALUE;
+  }
+
+  @Override
+  public void onOpen(Link<ReplicaResponse> openedLink) {
+    link = openedLink;
+  }
+
+  @Override
+  public void onClose(Link<ReplicaResponse> closedLink) {
+    attempts.clear();
+  }
+
+  @Override
+  public void onMessage(Link<ReplicaResponse> source, ReplicaRequest request) {
+    requests.add(request);
+    if (request instanceof ReplicaRequest.Run run) {
+      attempts
+          .computeIfAbsent(run.attemptId(), id -> new FakeAttempt(this, source, id, run.start()))
+          .startRun(run);
+    } else if (request instanceof ReplicaRequest.Abort abort) {
+      attempts.remove(abort.attemptId());
+    } else if (request instanceof ReplicaRequest.Cancel cancel) {
+      findAttempt(cancel.attemptId())
+          .ifPresent(attempt -> attempt.fail(SqlError.of(SqlError.QUERY_CANCELED, "canceled")));
+    } else if (request instanceof ReplicaRequest.Acknowledge acknowledge) {
+      findAttempt(acknowledge.attemptId())
+          .ifPresent(attempt -> attempt.acknowledge(acknowledge.byteCount()));
+    } else if (request instanceof ReplicaRequest.LockResult result) {
+      findAttempt(result.attemptId()).ifPresent(attempt -> attempt.answerLockCall(result.result()));
+    } else if (request instanceof ReplicaRequest.Resolve resolve) {
+      attempts.get(resolve.attemptId()).resolve();
+    } else if (request instanceof ReplicaRequest.Analyze analyze) {
+      String table = analyze.statement().text().strip().split(" ", -1)[1];
+      source.send(
+          new ReplicaResponse.Analyzed(
+              analyze.requestId(),
+              table.equals("function")
+                  ? Analysis.UNKNOWN
+                  : new Analysis(List.of("public." + table), false),
+              0));
+    } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {
+      source.send(
+          new ReplicaResponse.Verifier(
+              fetch.requestId(), fetch.user().equals(SimulatedCluster.USER) ? verifier : null));
+    }
+  }
+
+  private Optional<FakeAttempt> findAttempt(long attemptId) {
+    return Optional.ofNullable(attempts.get(attemptId));
+  }
+
+  private void sendHeartbeat() {
+    List.copyOf(attempts.values()).forEach(FakeAttempt::proceed);
+    if (link != null) {
+      link.send(new ReplicaResponse.Heartbeat(true, getAppliedVersion(), attempts.size()));
+    }
+  }
+}

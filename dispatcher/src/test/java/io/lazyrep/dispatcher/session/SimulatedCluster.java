@@ -1,0 +1,95 @@
+package io.lazyrep.dispatcher.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.simulation.SimulatedReactor;
+import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.pgwire.Scram;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** One event loop of a dispatcher with fake replicas and certifiers, in virtual time. */
+final class SimulatedCluster {
+  static final String USER = "lazyrep";
+  static final String PASSWORD = "secret";
+  static final String VERIFIER = Scram.createVerifier(PASSWORD);
+
+  final SimulatedNetwork network = new SimulatedNetwork(1);
+  final MeterRegistry metrics = new SimpleMeterRegistry();
+  final List<FakeReplica> replicas = new ArrayList<>();
+  final FakeCertifier certifier;
+  final SqlServer server;
+
+  SimulatedCluster() {
+    this(Map.of());
+  }
+
+  SimulatedCluster(Map<String, String> settings) {
+    SimulatedReactor dispatcher = network.startNode("dispatcher-1");
+    certifier = new FakeCertifier(dispatcher);
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (String id : List.of("replica-1", "replica-2", "replica-3")) {
+      nodes.add(new NodeConfig(id, Role.REPLICA, "", 0, 0, 0, Path.of(id)));
+      replicas.add(new FakeReplica(network.startNode(id), certifier));
+    }
+    ClusterConfig config =
+        new ClusterConfig(
+            "test", "cluster secret", EngineKind.EMBEDDED, USER, USER, VERIFIER, nodes, settings);
+    ClusterAccess access =
+        ClusterAccess.create(config, dispatcher, certifier, new DispatcherMetrics(metrics), 1);
+    server =
+        new SqlServer(
+            config, access, new SessionRegistry(config.get(DispatcherSettings.MAX_CONNECTIONS)));
+    runForMillis(100);
+  }
+
+  /** Returns a client that has authenticated. */
+  TestClient connect() {
+    TestClient client = new TestClient(this);
+    assertThat(client.logIn(Map.of("user", USER), PASSWORD)).endsWith("Z:I");
+    return client;
+  }
+
+  /** Returns the replica that ran the latest statement of {@code client}. */
+  FakeReplica getLastReplica(TestClient client) {
+    String id = client.queryValue("SHOW lazyrep.last_replica");
+    return replicas.stream()
+        .filter(replica -> replica.reactor.getNodeId().equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  long countRequests(Class<? extends ReplicaRequest> type) {
+    return replicas.stream()
+        .flatMap(replica -> replica.requests.stream())
+        .filter(type::isInstance)
+        .count();
+  }
+
+  /** Counts the attempts that remain once the messages in flight have arrived. */
+  int countOpenAttempts() {
+    runForMillis(10);
+    return replicas.stream().mapToInt(replica -> replica.attempts.size()).sum();
+  }
+
+  double getCount(String name) {
+    return metrics.get("lazyrep.dispatcher." + name).counter().count();
+  }
+
+  void runForMillis(long millis) {
+    network.runFor(Duration.ofMillis(millis));
+  }
+}

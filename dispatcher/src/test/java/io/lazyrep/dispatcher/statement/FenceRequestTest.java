@@ -1,0 +1,44 @@
+package io.lazyrep.dispatcher.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.execution.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class FenceRequestTest {
+  @Test
+  void findsTheTablesThatAStatementNeedsAlone() {
+    Map.of(
+            "ALTER TABLE IF EXISTS ONLY s.\"Orders\" ADD FOREIGN KEY (a) REFERENCES fans (id)",
+                Set.of("Orders", "fans"),
+            "CREATE UNIQUE INDEX CONCURRENTLY i ON ONLY public.Seats (a)", Set.of("seats"),
+            "CREATE OR REPLACE TRIGGER t BEFORE UPDATE ON a EXECUTE FUNCTION f()", Set.of("a"),
+            "CREATE TABLE p1 PARTITION OF p DEFAULT", Set.of("p"),
+            "DROP TABLE IF EXISTS a, b CASCADE", Set.of("a", "b"),
+            "TRUNCATE TABLE a *, ONLY b", Set.of("a", "b"),
+            "LOCK a IN SHARE ROW EXCLUSIVE MODE", Set.of("a"))
+        .forEach(
+            (text, tables) ->
+                assertThat(parse(text)).as(text).isEqualTo(new FenceRequest(tables, true)));
+    assertThat(parse("LOCK TABLE a NOWAIT")).isEqualTo(new FenceRequest(Set.of("a"), false));
+  }
+
+  @Test
+  void fencesNothingForStatementsThatWritersDoNotDisturb() {
+    for (String text :
+        List.of(
+            "LOCK TABLE a IN ACCESS SHARE MODE",
+            "LOCK a IN ROW EXCLUSIVE MODE",
+            "CREATE TABLE a (b int)",
+            "UPDATE a SET b = 1")) {
+      assertThat(parse(text).tables()).as(text).isEmpty();
+    }
+  }
+
+  private static FenceRequest parse(String text) {
+    return ParsedStatement.parse(Statement.of(text)).fences();
+  }
+}
