@@ -83,11 +83,13 @@ public final class Dispatcher implements RunningNode {
   }
 
   /** Follows the replicas of {@code config}. */
+  @Override
   public void updateCluster(ClusterConfig config) {
     loops.forEach(loop -> loop.reactor().execute(() -> loop.cluster().updateReplicas(config)));
   }
 
   /** Accepts no more clients, and waits up to {@code timeout} for the open transactions to end. */
+  @Override
   public void drain(Duration timeout) {
     serverChannel.close().syncUninterruptibly();
     CompletableFuture.allOf(

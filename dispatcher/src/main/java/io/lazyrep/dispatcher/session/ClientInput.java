@@ -15,7 +15,10 @@ final class ClientInput {
   private final InputBudget budget;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int chargedBytes;
-  private boolean isStarved = true;
+
+  /** Whether the session has asked for a message that the buffer does not hold completely. */
+  private boolean isStarved;
+
   private boolean isReading = true;
 
   /** The memory that the large incomplete messages of one event loop may take together. */
@@ -35,6 +38,7 @@ final class ClientInput {
   /** Takes ownership of {@code bytes}. */
   void append(ByteBuf bytes) {
     buffer = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(bytes.alloc(), buffer, bytes);
+    isStarved = false;
   }
 
   boolean hasBytes() {
