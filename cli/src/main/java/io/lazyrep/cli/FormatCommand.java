@@ -5,6 +5,7 @@ import io.lazyrep.cli.admin.ClusterStatus;
 import io.lazyrep.cli.config.ConfigReader;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.cli.node.DataDirectory;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "format",
@@ -26,6 +28,12 @@ final class FormatCommand implements Callable<Integer> {
 
   @Mixin private NodeOptions options = new NodeOptions();
 
+  @Option(
+      names = "--accept-data-loss",
+      description =
+          "After a majority of the certifiers lost their disks: continues with the longest remaining log, which may lack acknowledged commits.")
+  private boolean acceptsDataLoss;
+
   @Override
   public Integer call() throws IOException {
     ClusterConfig cluster = ConfigReader.read(options.configFile);
@@ -34,18 +42,21 @@ final class FormatCommand implements Callable<Integer> {
       throw new CommandException(node.id() + " needs no formatting; only certifiers do");
     }
     refuseExistingHistory(cluster, node);
+    if (!acceptsDataLoss && DataDirectory.hasState(node.dataDirectory())) {
+      throw new CommandException("data directory " + node.dataDirectory() + " is not empty");
+    }
     Roles.formatCertifier(cluster, node);
     System.out.println("Formatted " + node.dataDirectory() + " for cluster " + cluster.clusterId());
     return 0;
   }
 
   /** Catches the likely mistake. A history whose nodes are all unreachable cannot be detected. */
-  private static void refuseExistingHistory(ClusterConfig cluster, NodeConfig node) {
+  private void refuseExistingHistory(ClusterConfig cluster, NodeConfig node) {
     try (ClusterClient client = new ClusterClient(cluster)) {
       for (ClusterStatus.Node other :
           ClusterStatus.collect(client, PROBE_TIMEOUT, any -> true).nodes()) {
         Long version = other.status().appliedVersion();
-        if (other.status().isLeader() || (version != null && version > 0)) {
+        if (other.status().isLeader() || (!acceptsDataLoss && version != null && version > 0)) {
           throw new CommandException(
               "the cluster is already formed (%s is at version %s); start %s without formatting"
                   .formatted(other.config().id(), version, node.id()));

@@ -44,7 +44,8 @@ final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // A failed TLS handshake arrives as the cause of a DecoderException.
+    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
       LOG.warn("closing the connection of client {}", channel.remoteAddress(), cause);
     }
     channel.close();

@@ -11,6 +11,8 @@ import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
+import io.lazyrep.transport.TlsFiles;
+import io.lazyrep.transport.TlsSettings;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,6 +21,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -69,7 +73,15 @@ public final class Dispatcher implements RunningNode {
                   reactor)
               .join());
     }
-    serverChannel = listen(context.node(), loops);
+    SslContext tls =
+        TlsFiles.find(config)
+            .map(files -> files.createServerContext(context.node().id()))
+            .orElse(null);
+    serverChannel =
+        listen(
+            context.node(),
+            loops.get(0).reactor(),
+            new Acceptor(loops, tls, config.get(TlsSettings.REQUIRED)));
   }
 
   public static RunningNode start(NodeContext context) {
@@ -126,12 +138,11 @@ public final class Dispatcher implements RunningNode {
         : Math.max(coreCount >= 4 ? 2 : 1, coreCount / CORES_PER_LOOP);
   }
 
-  private static Channel listen(NodeConfig node, List<Loop> loops) {
-    NettyReactor acceptor = loops.get(0).reactor();
+  private static Channel listen(NodeConfig node, NettyReactor acceptor, Acceptor handler) {
     Channel channel = new ReflectiveChannelFactory<>(acceptor.getServerChannelType()).newChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     channel.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
-    channel.pipeline().addLast(new Acceptor(loops));
+    channel.pipeline().addLast(handler);
     acceptor.getEventLoop().register(channel).syncUninterruptibly();
     return channel
         .bind(new InetSocketAddress(node.host(), node.sqlPort()))
@@ -142,10 +153,14 @@ public final class Dispatcher implements RunningNode {
   /** Gives the event loops new clients in turn. */
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
     private final List<Loop> loops;
+    private final @Nullable SslContext tls;
+    private final boolean isTlsRequired;
     private int nextIndex;
 
-    Acceptor(List<Loop> loops) {
+    Acceptor(List<Loop> loops, @Nullable SslContext tls, boolean isTlsRequired) {
       this.loops = loops;
+      this.tls = tls;
+      this.isTlsRequired = isTlsRequired;
     }
 
     @Override
@@ -159,6 +174,9 @@ public final class Dispatcher implements RunningNode {
               new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
+                  if (tls != null) {
+                    channel.pipeline().addLast(new TlsNegotiator(tls, isTlsRequired));
+                  }
                   channel.pipeline().addLast(new ClientChannelHandler(channel, loop.server()));
                   channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                   channel.config().setWriteBufferWaterMark(CLIENT_WATER_MARK);

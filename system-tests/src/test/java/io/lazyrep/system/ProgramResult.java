@@ -9,4 +9,10 @@ public record ProgramResult(int exitCode, String stdout, String stderr) {
     assertThat(exitCode).as("exit code; stdout:%n%s%nstderr:%n%s", stdout, stderr).isZero();
     return stdout;
   }
+
+  /** Asserts a nonzero exit code, and a message with {@code expectedText} and no stack trace. */
+  public void requireFailure(String expectedText) {
+    assertThat(exitCode).as("exit code; stdout:%n%s", stdout).isNotZero();
+    assertThat(stderr).contains(expectedText).doesNotContain("\tat ");
+  }
 }

@@ -2,6 +2,8 @@ package io.lazyrep.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.bench.client.Target;
+import io.lazyrep.certifier.consensus.RaftConsensus;
 import io.lazyrep.cli.admin.ChecksumComparison;
 import io.lazyrep.cli.admin.ClusterClient;
 import io.lazyrep.cli.admin.ClusterStatus;
@@ -21,6 +23,10 @@ import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,7 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +57,8 @@ public final class TestCluster implements AutoCloseable {
   public static final String PASSWORD = "test-password";
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final HttpClient HTTP_CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
   /** The options of {@code cluster up}. The default is 3 certifiers, 2 replicas, 2 dispatchers. */
@@ -157,6 +167,11 @@ public final class TestCluster implements AutoCloseable {
     return getConfig().getNodes(Role.DISPATCHER).stream().map(NodePorts::formatSqlAddress).toList();
   }
 
+  /** All dispatchers, for the benchmark and the history checker. */
+  public Target getTarget() {
+    return Target.of(getSqlAddresses(), DATABASE, USER, PASSWORD);
+  }
+
   /** The URL has no parameters and no credentials. */
   public String getJdbcUrl(int dispatcherNumber) {
     return "jdbc:postgresql://127.0.0.1:" + getSqlPort(dispatcherNumber) + "/" + DATABASE;
@@ -228,6 +243,17 @@ public final class TestCluster implements AutoCloseable {
   /** Returns once the process runs; it may still be recovering. */
   public void startNode(String nodeId) {
     runOnDirectory("cluster", "start-node", nodeId).requireSuccess();
+  }
+
+  /** Kills the node, and deletes what a certifier keeps in shared memory across restarts. */
+  public void powerOff(String nodeId) {
+    kill(nodeId);
+    ClusterConfig config = getConfig();
+    runProgram(
+            "rm",
+            "-f",
+            RaftConsensus.getSharedMemoryFile(config, config.getNode(nodeId)).toString())
+        .requireSuccess();
   }
 
   /** Kills the node and starts it again. */
@@ -302,6 +328,27 @@ public final class TestCluster implements AutoCloseable {
                 .allMatch(node -> node.state() == ClusterStatus.State.UP));
   }
 
+  /** Waits until {@code count} more versions are committed. */
+  public void waitForCommits(int count) {
+    LongSupplier version =
+        () ->
+            getClient()
+                .requestCommittedVersion()
+                .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    long target = version.getAsLong() + count;
+    waitUntil("version " + target + " is committed", () -> version.getAsLong() >= target);
+  }
+
+  public HttpResponse<String> fetchHttp(String nodeId, String path) {
+    URI uri = URI.create("http://127.0.0.1:" + getConfig().getNode(nodeId).httpPort() + path);
+    return HTTP_CLIENT
+        .sendAsync(
+            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(),
+            HttpResponse.BodyHandlers.ofString())
+        .join();
+  }
+
   /** Fails with the status and the logs if {@code condition} stays false. */
   public void waitUntil(String description, BooleanSupplier condition) {
     if (!Polling.waitUntil(TIMEOUT, condition)) {
@@ -351,7 +398,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private void destroy() {
-    findNodes().forEach(LocalNode::kill);
+    findNodes().forEach(node -> powerOff(node.getConfig().id()));
     if (Files.exists(directory.resolve("logs"))) {
       String target =
           Path.of("target", "node-logs")

@@ -1,6 +1,6 @@
 package io.lazyrep.cli.config;
-import io.lazyrep.certifier.CertifierSettings;
 
+import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.Setting;
 import io.lazyrep.dispatcher.DispatcherSettings;
@@ -19,7 +19,8 @@ public final class KnownSettings {
               DispatcherSettings.ALL,
               NodeSettings.ALL,
               PostgresSettings.ALL,
-              CertifierSettings.ALL, ReplicaSettings.ALL,
+              CertifierSettings.ALL,
+              ReplicaSettings.ALL,
               TlsSettings.ALL)
           .flatMap(List::stream)
           .sorted(Comparator.comparing(Setting::key))

@@ -8,13 +8,14 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a running node follow the replicas and dispatchers of its configuration file. All other
- * changes take effect at the next start. An invalid file is logged and ignored.
+ * Lets a running node follow the nodes of its configuration file. All other changes take effect at
+ * the next start. An invalid file is logged and ignored.
  */
 final class ConfigWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigWatcher.class);
@@ -49,12 +50,16 @@ final class ConfigWatcher {
     }
   }
 
+  private static List<String> listCertifierIds(ClusterConfig cluster) {
+    return cluster.getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList();
+  }
+
   private Optional<ClusterConfig> adoptNodes(ClusterConfig changed) {
     if (!changed.clusterId().equals(current.clusterId())) {
       throw new CommandException("cluster.id: " + file + " describes another cluster");
     }
-    if (!changed.getNodes(Role.CERTIFIER).equals(current.getNodes(Role.CERTIFIER))) {
-      throw new CommandException("nodes: a change of the certifiers needs a restart");
+    if (!listCertifierIds(changed).equals(listCertifierIds(current))) {
+      throw new CommandException("nodes: certifiers can move, but cannot be added or removed");
     }
     if (changed.nodes().equals(current.nodes())) {
       return Optional.empty();

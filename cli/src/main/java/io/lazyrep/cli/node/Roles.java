@@ -44,13 +44,14 @@ public final class Roles {
     }
   }
 
-  /** Makes {@code node} a founding certifier. Only the forming of a cluster may call it. */
+  /**
+   * Makes {@code node} a voting certifier with the log that it has. No start of a node may call it.
+   */
   public static void formatCertifier(ClusterConfig cluster, NodeConfig node) throws IOException {
     try (DataDirectory ignored = DataDirectory.open(cluster, node)) {
-      if (DataDirectory.hasState(node.dataDirectory())) {
-        throw new CommandException("data directory " + node.dataDirectory() + " is not empty");
-      }
       Certifier.format(cluster, node);
+    } catch (IllegalStateException exception) {
+      throw new CommandException(String.valueOf(exception.getMessage()), exception);
     }
   }
 }

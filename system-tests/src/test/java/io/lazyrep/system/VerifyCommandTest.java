@@ -1,0 +1,90 @@
+package io.lazyrep.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.EngineKind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class VerifyCommandTest {
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void failsForAChangedRowAndForAnUnreachableReplica(EngineKind engine) throws Exception {
+    try (TestCluster cluster = TestCluster.builder(engine).certifiers(1).dispatchers(1).start()) {
+      cluster.execute(
+          "CREATE TABLE intact (id integer PRIMARY KEY)",
+          "CREATE TABLE notes (id integer PRIMARY KEY, note text)",
+          "INSERT INTO notes VALUES (1, 'original')");
+      assertThat(cluster.runOnDirectory("verify").requireSuccess())
+          .contains("2 replicas are identical at version 3");
+
+      cluster.pause("replica-1");
+      ProgramResult unreachable = cluster.runOnDirectory("verify");
+      cluster.resume("replica-1");
+      assertThat(unreachable.exitCode()).isOne();
+      assertThat(unreachable.stdout()).contains("replica-1 was not verified");
+
+      if (engine == EngineKind.POSTGRES) {
+        changeRowInServer(cluster);
+      } else {
+        changeRowInCheckpoint(cluster);
+      }
+      ProgramResult changed = cluster.runOnDirectory("verify");
+      assertThat(changed.exitCode()).isOne();
+      assertThat(changed.stdout()).contains("table public.notes differs").doesNotContain("intact");
+    }
+  }
+
+  private static void changeRowInServer(TestCluster cluster) throws IOException {
+    String socketDirectory = Files.readAllLines(findFile(cluster, "postmaster.pid")).get(4);
+    cluster
+        .runProgram(
+            "psql",
+            "-X",
+            "-h",
+            socketDirectory,
+            "-p",
+            "5432",
+            "-U",
+            "lazyrep_agent",
+            "-c",
+            "SET default_transaction_read_only = off",
+            "-c",
+            "SET session_replication_role = replica",
+            "-c",
+            "UPDATE public.notes SET note = 'modified'")
+        .requireSuccess();
+  }
+
+  /** A checkpoint consists of blocks, each after its length and its CRC-32C. */
+  private static void changeRowInCheckpoint(TestCluster cluster) throws IOException {
+    cluster.runOnDirectory("cluster", "stop-node", "replica-2").requireSuccess();
+    Path file = findFile(cluster, "checkpoint");
+    String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+    assertThat(content).containsOnlyOnce("original");
+    ByteBuffer blocks =
+        ByteBuffer.wrap(
+            content.replace("original", "modified").getBytes(StandardCharsets.ISO_8859_1));
+    while (blocks.hasRemaining()) {
+      int length = blocks.getInt();
+      CRC32C checksum = new CRC32C();
+      checksum.update(blocks.array(), blocks.position() + Integer.BYTES, length);
+      blocks.putInt((int) checksum.getValue()).position(blocks.position() + length);
+    }
+    Files.write(file, blocks.array());
+    cluster.startNode("replica-2");
+  }
+
+  private static Path findFile(TestCluster cluster, String name) throws IOException {
+    try (Stream<Path> files = Files.walk(cluster.getDataDirectory("replica-2"), 3)) {
+      return files.filter(file -> file.endsWith(name)).findAny().orElseThrow();
+    }
+  }
+}
