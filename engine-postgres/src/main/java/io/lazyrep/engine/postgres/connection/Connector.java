@@ -99,6 +99,10 @@ public final class Connector {
     return future.thenCompose(connection -> connection.startSession(parameters));
   }
 
+  public EventLoop getEventLoop() {
+    return bootstrap.config().group().next();
+  }
+
   /** Closes every connection, and refuses new ones. */
   public void close() {
     isClosed = true;

@@ -1,0 +1,160 @@
+package io.lazyrep.engine.postgres;
+
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.postgres.apply.Applier;
+import io.lazyrep.engine.postgres.apply.ChecksumSnapshot;
+import io.lazyrep.engine.postgres.capture.CaptureContext;
+import io.lazyrep.engine.postgres.capture.KeyDeriver;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.schema.SchemaInstaller;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated data of one run of the server: its schema, the capture of client transactions and
+ * the applier. It belongs to the connector's event loop.
+ */
+public final class ReplicatedDatabase {
+  private static final int SECRET_BYTES = 16;
+
+  /** Only a local transaction with DDL on a table blocks the computation of its keys. */
+  private static final String KEY_LOCK_TIMEOUT = "250ms";
+
+  private final Connector connector;
+  private final Applier applier;
+  private final CaptureContext captureContext;
+  private final List<BackendConnection> connections;
+
+  private ReplicatedDatabase(
+      Connector connector, CaptureContext captureContext, List<BackendConnection> connections) {
+    this.connector = connector;
+    this.applier = captureContext.applier();
+    this.captureContext = captureContext;
+    this.connections = connections;
+  }
+
+  /** Creates whatever the database lacks, and reads its position and schema. */
+  public static CompletableFuture<ReplicatedDatabase> open(
+      Connector connector, ClusterConfig cluster) {
+    Map<String, String> keySettings = SessionSettings.createAgentSettings();
+    keySettings.put("lock_timeout", KEY_LOCK_TIMEOUT);
+    return SchemaInstaller.createDatabase(connector, cluster)
+        .thenCompose(created -> connector.connectAsSuperuser(keySettings))
+        .thenCompose(
+            keyConnection ->
+                connector
+                    .connectAsSuperuser(SessionSettings.createApplierSettings())
+                    .thenCompose(connection -> install(connector, connection, keyConnection)));
+  }
+
+  private static CompletableFuture<ReplicatedDatabase> install(
+      Connector connector, BackendConnection applierConnection, BackendConnection keyConnection) {
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    Executor eventLoop = connector.getEventLoop();
+    return SchemaInstaller.installObjects(applierConnection, secret)
+        .thenCompose(installed -> Applier.open(applierConnection, eventLoop))
+        .thenApply(
+            applier ->
+                new ReplicatedDatabase(
+                    connector,
+                    new CaptureContext(applier, new KeyDeriver(keyConnection), eventLoop, secret),
+                    List.of(applierConnection, keyConnection)));
+  }
+
+  public LogPosition getPosition() {
+    return applier.getPosition();
+  }
+
+  /** The schema of every snapshot that can still write. A schema change replaces the object. */
+  public Catalog getCatalog() {
+    return applier.getCatalog();
+  }
+
+  /** Implements {@code Engine.apply}, except for aborting the transactions that block it. */
+  public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    return applier.apply(batch);
+  }
+
+  /** Implements {@code Engine.openSnapshot}. */
+  public CompletableFuture<EngineSnapshot> openSnapshot() {
+    return connector
+        .connectAsSuperuser(SessionSettings.createAgentSettings())
+        .thenCompose(connection -> ChecksumSnapshot.open(connection, applier));
+  }
+
+  /**
+   * Commits the extracted transaction on {@code client} instead of applying its {@code writeset},
+   * which must be the next version and must not change the schema.
+   */
+  public CompletableFuture<Void> commitInPlace(BackendConnection client, CommittedWriteset writeset) {
+    return applier.adoptCommit(writeset, () -> sealAndCommit(client, writeset.getPosition()));
+  }
+
+  /** Commits an extracted transaction that has no writeset. */
+  public CompletableFuture<Void> commitLocally(BackendConnection client) {
+    return sealAndCommit(client, null);
+  }
+
+  private CompletableFuture<Void> sealAndCommit(BackendConnection client, @Nullable LogPosition position) {
+    client.enqueue(
+        "SELECT lazyrep_internal.seal_transaction("
+            + "$1::pg_catalog.bytea, $2::pg_catalog.int8, $3::pg_catalog.int8)",
+        captureContext.secret(),
+        position == null ? null : position.version(),
+        position == null ? null : position.hash());
+    client.enqueue("SET TRANSACTION READ ONLY");
+    client.enqueue("COMMIT");
+    return client.sync();
+  }
+
+  public TransactionCapture createCapture() {
+    return new TransactionCapture(captureContext);
+  }
+
+  public int getApplierProcessId() {
+    return applier.getProcessId();
+  }
+
+  /** Whether the applier's backend is applying a batch, or the trial of a schema change. */
+  public boolean isApplierBusy() {
+    return applier.isBusy();
+  }
+
+  /** The listener runs whenever {@link #isApplierBusy} turns true. */
+  public void setApplierBusyListener(Runnable listener) {
+    applier.setBusyListener(listener);
+  }
+
+  /**
+   * Whether a statement that has completed saw the right rows. It did not if one of {@code tables}
+   * was truncated or rewritten after its snapshot.
+   *
+   * @param tables null if they are unknown
+   */
+  public boolean isSnapshotValid(long snapshotVersion, @Nullable List<String> tables) {
+    return applier.getRewrites().isSnapshotValid(snapshotVersion, tables);
+  }
+
+  /** Completes with the cause when one of its permanent connections has ended. */
+  public CompletableFuture<Throwable> getCloseFuture() {
+    CompletableFuture<Throwable> future = new CompletableFuture<>();
+    connections.forEach(connection -> connection.getCloseFuture().thenAccept(future::complete));
+    return future;
+  }
+
+  public void close() {
+    connections.forEach(BackendConnection::close);
+  }
+}

@@ -1,0 +1,366 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.CatalogLoader;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableName;
+import io.lazyrep.engine.postgres.changes.CaptureErrors;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.Futures;
+import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
+import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.Row;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Applies writesets on one superuser connection with {@code session_replication_role = replica}. It
+ * belongs to the event loop, and runs its jobs one after another.
+ */
+public final class Applier {
+  private static final String INSERT_POSITION =
+      "INSERT INTO lazyrep_internal.applied_positions VALUES ($1::int8, $2::int8)";
+  private static final String DELETE_OLD_POSITIONS =
+      "DELETE FROM lazyrep_internal.applied_positions WHERE version < $1::int8";
+  private static final int BATCHES_PER_POSITION_CLEANUP = 1000;
+
+  private final BackendConnection connection;
+  private final Executor eventLoop;
+  private final RewriteHistory rewrites = new RewriteHistory();
+  private RowPlanner planner;
+  private LogPosition position;
+
+  /** At least the version of the last schema change. */
+  private long schemaVersion;
+
+  private CompletableFuture<?> lastJob = CompletableFuture.completedFuture(null);
+  private int jobCount;
+  private long batchCount;
+  private Runnable busyListener = () -> {};
+
+  private Applier(
+      BackendConnection connection, Executor eventLoop, Catalog catalog, LogPosition position) {
+    this.connection = connection;
+    this.eventLoop = eventLoop;
+    this.planner = new RowPlanner(catalog);
+    this.position = position;
+    this.schemaVersion = position.version();
+  }
+
+  /** Reads the applied position and the schema. */
+  public static CompletableFuture<Applier> open(BackendConnection connection, Executor eventLoop) {
+    return connection
+        .query(
+            "SELECT version, hash FROM lazyrep_internal.applied_positions"
+                + " ORDER BY version DESC LIMIT 1")
+        .thenApply(
+            result ->
+                result.rows().stream()
+                    .map(row -> new LogPosition(row.getLong(0), row.getLong(1)))
+                    .findFirst()
+                    .orElse(LogPosition.START))
+        .thenCombine(
+            CatalogLoader.load(connection),
+            (position, catalog) -> new Applier(connection, eventLoop, catalog, position));
+  }
+
+  public LogPosition getPosition() {
+    return position;
+  }
+
+  public Catalog getCatalog() {
+    return planner.getCatalog();
+  }
+
+  public long getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  public RewriteHistory getRewrites() {
+    return rewrites;
+  }
+
+  public int getProcessId() {
+    return connection.getProcessId();
+  }
+
+  public boolean isBusy() {
+    return jobCount > 0;
+  }
+
+  /** The listener runs whenever {@link #isBusy} turns true. */
+  public void setBusyListener(Runnable listener) {
+    busyListener = listener;
+  }
+
+  /** Implements {@code Engine.apply}. After a failure the applier must not be used. */
+  public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    LogPosition target = batch.get(batch.size() - 1).getPosition();
+    long byteCount = 0;
+    for (CommittedWriteset writeset : batch) {
+      byteCount += writeset.changes().length;
+    }
+    long batchBytes = byteCount;
+    boolean changesSchema = batch.get(0).changesSchema();
+    return submitJob(
+        () ->
+            Futures.compute(batchBytes, eventLoop, () -> decodeSteps(batch))
+                .thenCompose(
+                    steps ->
+                        changesSchema
+                                || batchBytes > Changes.MAX_INLINE_BYTES
+                                || steps.stream().anyMatch(Step.Truncate.class::isInstance)
+                            ? applyStepwise(steps, batchBytes, changesSchema, target)
+                            : applyPipelined(steps, target))
+                .thenRun(() -> position = target));
+  }
+
+  /**
+   * Takes the place of {@link #apply} for a writeset without DDL whose own transaction commits.
+   *
+   * @param commit commits that transaction with the writeset's position
+   */
+  public CompletableFuture<Void> adoptCommit(
+      CommittedWriteset writeset, Supplier<CompletableFuture<Void>> commit) {
+    if (writeset.changesSchema() || writeset.version() != position.version() + 1) {
+      throw new IllegalArgumentException(
+          "version " + writeset.version() + " cannot commit in place at " + position.version());
+    }
+    return Futures.compute(writeset.changes().length, eventLoop, () -> decodeSteps(List.of(writeset)))
+        .thenCompose(
+            steps -> {
+              recordRewrites(steps, getCatalog(), writeset.version());
+              return commit.get();
+            })
+        .thenRun(() -> position = writeset.getPosition());
+  }
+
+  /**
+   * Applies a schema change and rolls it back, before it is certified. A change that fails here or
+   * gives another schema would do so on every replica.
+   *
+   * @param schemaHash the origin's hashes of object names and of new expressions, concatenated
+   * @return a future that fails with {@link SqlErrorException} if the change must not be submitted
+   */
+  public CompletableFuture<Void> runTrial(
+      Changes changes, long byteCount, long snapshotVersion, String schemaHash) {
+    return submitJob(
+        () -> {
+          if (snapshotVersion < schemaVersion) {
+            return CompletableFuture.failedFuture(CaptureErrors.createSchemaConflict());
+          }
+          return connection
+              .query("BEGIN")
+              .thenCompose(begun -> runSteps(changes.steps(), byteCount))
+              .thenCompose(
+                  done ->
+                      connection.query(
+                          "SELECT lazyrep_internal.hash_object_names()"
+                              + " || lazyrep_internal.hash_own_expressions()"))
+              .handle(
+                  (result, failure) ->
+                      failure == null
+                          ? compareSchemas(result.getOnlyRow(), schemaHash)
+                          : Optional.of(convertTrialFailure(failure, snapshotVersion)))
+              .thenCompose(
+                  error -> {
+                    connection.clearStatementCache();
+                    return connection
+                        .executeScript("ROLLBACK")
+                        .thenRun(
+                            () -> {
+                              if (error.isPresent()) {
+                                throw new SqlErrorException(error.get());
+                              }
+                            });
+                  });
+        });
+  }
+
+  private static Optional<SqlError> compareSchemas(Row trialHash, String expectedHash) {
+    return trialHash.getString(0).equals(expectedHash)
+        ? Optional.empty()
+        : Optional.of(
+            SqlError.ofUnsupported(
+                "repeating the schema change gives another schema, so it cannot be replicated",
+                "Use plain DDL statements, without constants such as 'now'."));
+  }
+
+  private SqlError convertTrialFailure(Throwable failure, long snapshotVersion) {
+    Throwable cause = Futures.unwrap(failure);
+    String message = String.valueOf(cause.getMessage());
+    if (cause instanceof PostgresException error
+        && (error.isConnectionFailure()
+            || error.getSqlState().startsWith("40")
+            || (error.getSqlState().matches("2[23]...|P0002")
+                && position.version() > snapshotVersion))) {
+      // Rows that were committed after the snapshot can violate the change.
+      return SqlError.of(
+          SqlError.SERIALIZATION_FAILURE,
+          "the schema change conflicts with a concurrent transaction: " + message);
+    }
+    return SqlError.ofUnsupported(
+        "the schema change cannot be repeated on other replicas: " + message,
+        "Use DDL that does not depend on temporary objects or session variables.");
+  }
+
+  private CompletableFuture<Void> submitJob(Supplier<CompletableFuture<Void>> job) {
+    if (jobCount++ == 0) {
+      busyListener.run();
+    }
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CompletableFuture<?> previousJob = lastJob;
+    lastJob = result.exceptionally(failure -> null);
+    previousJob
+        .thenCompose(previous -> job.get())
+        .whenComplete(
+            (done, failure) -> {
+              jobCount--;
+              if (failure == null) {
+                result.complete(null);
+              } else {
+                result.completeExceptionally(Futures.unwrap(failure));
+              }
+            });
+    return result;
+  }
+
+  private static List<Step> decodeSteps(List<CommittedWriteset> batch) {
+    List<Step> steps = new ArrayList<>();
+    for (CommittedWriteset writeset : batch) {
+      steps.addAll(Changes.decode(writeset.changes()).steps());
+    }
+    return steps;
+  }
+
+  /** The hot path: one round trip, whose statements form one implicit transaction. */
+  private CompletableFuture<Void> applyPipelined(List<Step> steps, LogPosition target) {
+    for (Supplier<Call> supplier : planner.planSteps(steps)) {
+      Call call = supplier.get();
+      connection.enqueue(call.sql(), call.parameters());
+    }
+    enqueuePosition(target);
+    return connection.sync();
+  }
+
+  private CompletableFuture<Void> applyStepwise(
+      List<Step> steps, long byteCount, boolean changesSchema, LogPosition target) {
+    return connection
+        .query("BEGIN")
+        .thenCompose(begun -> runSteps(steps, byteCount))
+        .thenCompose(
+            done ->
+                changesSchema ? finishSchemaChange() : CompletableFuture.completedFuture(planner))
+        .thenCompose(
+            newPlanner -> {
+              recordRewrites(steps, newPlanner.getCatalog(), target.version());
+              if (changesSchema) {
+                // Before the commit, so that no snapshot is ever newer than the catalog.
+                planner = newPlanner;
+                schemaVersion = target.version();
+              }
+              enqueuePosition(target);
+              connection.enqueue("COMMIT");
+              return connection.sync();
+            });
+  }
+
+  private CompletableFuture<RowPlanner> finishSchemaChange() {
+    return connection
+        .query("SELECT lazyrep_internal.finish_schema_change()")
+        .thenCompose(finished -> reloadPlanner());
+  }
+
+  private CompletableFuture<RowPlanner> reloadPlanner() {
+    connection.clearStatementCache();
+    return CatalogLoader.load(connection).thenApply(RowPlanner::new);
+  }
+
+  /** Runs the steps inside the open transaction. Row steps after DDL need the new catalog. */
+  private CompletableFuture<Void> runSteps(List<Step> steps, long byteCount) {
+    CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
+    int index = 0;
+    while (index < steps.size()) {
+      Step step = steps.get(index);
+      int start = index++;
+      if (step instanceof Step.Ddl ddl) {
+        previous =
+            previous.thenCompose(
+                done ->
+                    connection.query(
+                        "SELECT lazyrep_internal.apply_ddl($1::jsonb, $2::text)",
+                        ddl.settings(),
+                        ddl.sql()));
+      } else if (step instanceof Step.AgentStatement statement) {
+        previous = previous.thenCompose(done -> connection.executeScript(statement.sql()));
+      } else {
+        while (index < steps.size() && isRowStep(steps.get(index))) {
+          index++;
+        }
+        List<Step> rowSteps = steps.subList(start, index);
+        previous =
+            previous
+                .thenCompose(
+                    done ->
+                        start == 0 ? CompletableFuture.completedFuture(planner) : reloadPlanner())
+                .thenCompose(current -> runRowSteps(current, rowSteps, byteCount));
+      }
+    }
+    return previous.thenAccept(done -> {});
+  }
+
+  private static boolean isRowStep(Step step) {
+    return step instanceof Step.Rows || step instanceof Step.Truncate;
+  }
+
+  private CompletableFuture<Void> runRowSteps(
+      RowPlanner current, List<Step> steps, long byteCount) {
+    return Futures.compute(byteCount, eventLoop, () -> current.planSteps(steps))
+        .thenCompose(
+            calls ->
+                Futures.forEachInOrder(
+                    calls,
+                    supplier -> {
+                      Call call = supplier.get();
+                      return connection.query(call.sql(), call.parameters());
+                    }));
+  }
+
+  private void recordRewrites(List<Step> steps, Catalog newCatalog, long version) {
+    Set<TableName> truncatedNames = new HashSet<>();
+    for (Step step : steps) {
+      if (step instanceof Step.Truncate truncate) {
+        truncatedNames.addAll(truncate.tables());
+      }
+    }
+    for (Table table : newCatalog.getTables()) {
+      Table oldTable = getCatalog().findTable(table.oid());
+      Table namesake = getCatalog().findTable(table.name());
+      boolean isRewritten = oldTable != null && oldTable.fileNode() != table.fileNode();
+      boolean isReplaced = namesake != null && namesake.oid() != table.oid();
+      if (isRewritten || isReplaced || truncatedNames.contains(table.name())) {
+        rewrites.recordRewrite(table.rootName(), version);
+      }
+    }
+  }
+
+  private void enqueuePosition(LogPosition target) {
+    connection.enqueue(INSERT_POSITION, target.version(), target.hash());
+    if (batchCount++ % BATCHES_PER_POSITION_CLEANUP == 0) {
+      connection.enqueue(DELETE_OLD_POSITIONS, target.version());
+connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.lazyrep.engine.postgres.apply;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions at which tables were truncated or rewritten. PostgreSQL shows such a table as empty
+ * to an older snapshot.
+ */
+public final class RewriteHistory {
+  private static final int MAX_TABLES = 10_000;
+
+  private final Map<String, Long> versions = new HashMap<>();
+  private long latestVersion;
+
+  /** Snapshots below this version are invalid for every table. */
+  private long evictedVersion;
+
+  /** Must precede the commit, while the applier's locks keep readers away from the table. */
+  void recordRewrite(String rootName, long version) {
+    if (versions.size() >= MAX_TABLES) {
+      versions.clear();
+      evictedVersion = latestVersion;
+    }
+    versions.put(rootName, version);
+    latestVersion = version;
+  }
+
+  /** Whether a completed statement on {@code tables}, or on unknown ones, saw their right rows. */
+  public boolean isSnapshotValid(long snapshotVersion, @Nullable List<String> tables) {
+    return snapshotVersion >= latestVersion
+        || (tables != null
+            && snapshotVersion >= evictedVersion
+            && tables.stream()
+                .allMatch(name -> versions.getOrDefault(name, 0L) <= snapshotVersion));
+  }
+}

@@ -1,0 +1,97 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.changes.ByteString;
+import io.lazyrep.engine.postgres.changes.ImageMultiset;
+import io.lazyrep.engine.postgres.changes.RowImage;
+import io.lazyrep.engine.postgres.changes.Step;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Merges consecutive changes of one table, so that each row is written at most once. */
+final class RowCoalescer {
+  /** What happens to the row with one identity, or to the copies of one image. */
+  private static final class RowState {
+    byte @Nullable [] deleted;
+    byte @Nullable [] updated;
+    byte @Nullable [] inserted;
+  }
+
+  private final Table table;
+  private final List<Step.Rows> steps = new ArrayList<>();
+
+  RowCoalescer(Table table) {
+    this.table = table;
+  }
+
+  void add(Step.Rows step) {
+    steps.add(step);
+  }
+
+  Step.Rows merge() {
+    if (steps.size() == 1) {
+      return steps.get(0);
+    }
+    Step.Rows merged =
+        new Step.Rows(table.name(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    if (steps.stream().allMatch(step -> step.deleted().isEmpty() && step.updated().isEmpty())) {
+      steps.forEach(step -> merged.inserted().addAll(step.inserted()));
+    } else if (table.identity().isEmpty()) {
+      ImageMultiset images = new ImageMultiset();
+      for (Step.Rows step : steps) {
+        step.deleted().forEach(images::remove);
+        step.inserted().forEach(images::add);
+      }
+      images.drainTo(merged.deleted(), merged.inserted());
+    } else {
+      mergeByIdentity(merged);
+    }
+    return merged;
+  }
+
+  private void mergeByIdentity(Step.Rows merged) {
+    Map<ByteString, RowState> states = new LinkedHashMap<>();
+    for (Step.Rows step : steps) {
+      for (byte[] image : step.deleted()) {
+        RowState state = getState(states, image);
+        if (state.inserted == null) {
+          state.deleted = image;
+        }
+        state.inserted = null;
+        state.updated = null;
+      }
+      for (byte[] image : step.updated()) {
+        RowState state = getState(states, image);
+        if (state.inserted == null) {
+          state.updated = image;
+        } else {
+          state.inserted = image;
+        }
+      }
+      for (byte[] image : step.inserted()) {
+        getState(states, image).inserted = image;
+      }
+    }
+    for (RowState state : states.values()) {
+      addIfPresent(merged.deleted(), state.deleted);
+      addIfPresent(merged.updated(), state.updated);
+      addIfPresent(merged.inserted(), state.inserted);
+    }
+  }
+
+  private RowState getState(Map<ByteString, RowState> states, byte[] image) {
+    ByteString identity =
+        RowImage.parse(image, table.hasTextImages(), table.columns().size())
+            .selectFields(table.identityFields());
+    return states.computeIfAbsent(identity, key -> new RowState());
+  }
+
+  private static void addIfPresent(List<byte[]> images, byte @Nullable [] image) {
+    if (image != null) {
+      images.add(image);
+    }
+  }
+}

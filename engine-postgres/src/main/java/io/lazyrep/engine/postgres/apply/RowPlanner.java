@@ -1,0 +1,85 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableName;
+import io.lazyrep.engine.postgres.changes.ImageArrays;
+import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
+import io.lazyrep.engine.postgres.changes.Step;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the row changes and truncations of consecutive steps into statements, for one schema. */
+final class RowPlanner {
+  private final Catalog catalog;
+  private final Map<Long, RowStatements> statements = new ConcurrentHashMap<>();
+
+  RowPlanner(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  /**
+   * Returns the calls in order. Each is built on demand, which bounds the memory of a large batch.
+   * The applier's session fires no foreign keys, so the order of tables does not matter.
+   */
+  List<Supplier<Call>> planSteps(List<Step> steps) {
+    List<Supplier<Call>> calls = new ArrayList<>();
+    Map<TableName, RowCoalescer> coalescers = new LinkedHashMap<>();
+    for (Step step : steps) {
+      if (step instanceof Step.Rows rows) {
+        coalescers
+            .computeIfAbsent(rows.table(), name -> new RowCoalescer(getTable(name)))
+            .add(rows);
+      } else if (step instanceof Step.Truncate truncate) {
+        truncate.tables().forEach(coalescers::remove);
+        calls.add(() -> new Call(buildTruncate(truncate), new Object[0]));
+      } else {
+        throw new IllegalStateException("a writeset has DDL but is not marked as a schema change");
+      }
+    }
+    for (RowCoalescer coalescer : coalescers.values()) {
+      Step.Rows rows = coalescer.merge();
+      Table table = getTable(rows.table());
+      RowStatements tableStatements =
+          statements.computeIfAbsent(table.oid(), oid -> RowStatements.create(table));
+      addCalls(calls, table, tableStatements.delete(), rows.deleted());
+      addCalls(calls, table, tableStatements.update(), rows.updated());
+      addCalls(calls, table, tableStatements.insert(), rows.inserted());
+    }
+    return calls;
+  }
+
+  private static void addCalls(
+      List<Supplier<Call>> calls, Table table, @Nullable String statement, List<byte[]> images) {
+    if (statement != null) {
+      for (List<byte[]> chunk : ImageArrays.splitIntoChunks(images)) {
+        calls.add(() -> ImageArrays.bindImages(table, statement, chunk, false));
+      }
+    }
+  }
+
+  /** A partitioned table stores no rows and rejects ONLY. All of its partitions are in the list. */
+  private String buildTruncate(Step.Truncate truncate) {
+    return truncate.tables().stream()
+        .map(name -> (catalog.findTable(name) == null ? "" : "ONLY ") + name.toSql())
+        .collect(Collectors.joining(", ", "TRUNCATE ", ""));
+  }
+
+  private Table getTable(TableName name) {
+    Table table = catalog.findTable(name);
+    if (table == null) {
+      throw new IllegalStateException("the log changes table " + name + ", which does not exist");
+    }
+    return table;
+  }
+}

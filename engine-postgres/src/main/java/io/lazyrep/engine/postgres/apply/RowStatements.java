@@ -1,0 +1,125 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.changes.ImageArrays;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The set-based statements that change the rows of one table.
+ *
+ * <p>An update or deletion looks each row up in a subquery and then goes to its ctid. With
+ * sequential scans off, that is the only possible plan, so a plan that was made for an empty table
+ * stays good. A missing row raises an error, so the commit needs no second round trip.
+ *
+ * @param update null if no column can be updated in place
+ */
+record RowStatements(String delete, @Nullable String update, String insert) {
+  static RowStatements create(Table table) {
+    String update = buildUpdate(table);
+    return new RowStatements(
+        ImageArrays.prepareStatement(
+            table, table.identity().isEmpty() ? buildDeleteByImage(table) : buildDelete(table)),
+        update == null ? null : ImageArrays.prepareStatement(table, update),
+        ImageArrays.prepareStatement(table, buildInsert(table)));
+  }
+
+  private static String buildInsert(Table table) {
+    int[] fields = streamStoredFields(table).toArray();
+    String columnList =
+        fields.length == 0
+            ? ""
+            : "(" + joinFields(fields, field -> quoteColumn(table, field)) + ")";
+    return "INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
+        .formatted(
+            table.name().toSql(),
+            columnList,
+            joinFields(fields, field -> "c" + field),
+            buildSource(table));
+  }
+
+  private static @Nullable String buildUpdate(Table table) {
+    int[] fields =
+        streamStoredFields(table)
+            .filter(field -> Arrays.binarySearch(table.fixedFields(), field) < 0)
+            .toArray();
+    if (fields.length == 0 || table.identity().isEmpty()) {
+      return null;
+    }
+    return "UPDATE ONLY %s t SET %s FROM (SELECT %s, %s AS row_id FROM %s OFFSET 0) s WHERE t.ctid = s.row_id"
+        .formatted(
+            table.name().toSql(),
+            joinFields(fields, field -> quoteColumn(table, field) + " = s.c" + field),
+            joinFields(fields, field -> "c" + field),
+            buildLookup(table),
+            buildSource(table));
+  }
+
+  private static String buildDelete(Table table) {
+    return "DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(SELECT %s FROM %s))"
+        .formatted(table.name().toSql(), buildLookup(table), buildSource(table));
+  }
+
+  /** Deletes as many of the rows with each image as the array has, in one scan of the table. */
+  private static String buildDeleteByImage(Table table) {
+    return """
+        WITH expected AS MATERIALIZED (
+          SELECT textin(record_out(image)) AS image FROM (SELECT unnest(%2$s)) u (image)),
+        candidates AS (
+          SELECT t.ctid AS row_id, textin(record_out(t.*)) AS image FROM ONLY %1$s t
+          WHERE (textin(record_out(t.*)) IN (SELECT image FROM expected)) IS TRUE
+          UNION ALL SELECT NULL, image FROM expected)
+        DELETE FROM ONLY %1$s WHERE ctid = ANY (ARRAY(
+          SELECT coalesce(row_id, %3$s) FROM (
+            SELECT row_id, row_number() OVER (PARTITION BY image ORDER BY row_id) AS ordinal,
+              count(*) FILTER (WHERE row_id IS NULL) OVER (PARTITION BY image) AS expected_count
+            FROM candidates) ranked
+          WHERE ordinal <= expected_count))
+        """
+        .formatted(table.name().toSql(), ImageArrays.PLACEHOLDER, buildMissingRowCall(table));
+  }
+
+  private static String buildLookup(Table table) {
+    String condition =
+        table.identity().stream()
+            .map(
+                column ->
+                    "k.%s %s u.c%d"
+                        .formatted(
+                            quoteColumn(table, column.field()),
+                            column.comparison(),
+                            column.field()))
+            .collect(Collectors.joining(" AND "));
+    return "coalesce((SELECT k.ctid FROM ONLY %s k WHERE %s), %s)"
+        .formatted(table.name().toSql(), condition, buildMissingRowCall(table));
+  }
+
+  private static String buildMissingRowCall(Table table) {
+    return "lazyrep_internal.raise_missing_row(%s)"
+        .formatted(SqlText.quoteLiteral(table.name().toString()));
+  }
+
+  private static String buildSource(Table table) {
+    int[] fields = IntStream.range(0, table.columns().size()).toArray();
+    String aliases =
+        fields.length == 0 ? "" : " (" + joinFields(fields, field -> "c" + field) + ")";
+    return "unnest(" + ImageArrays.PLACEHOLDER + ") u" + aliases;
+  }
+
+  private static IntStream streamStoredFields(Table table) {
+    return IntStream.range(0, table.columns().size())
+        .filter(field -> !table.columns().get(field).isGenerated());
+  }
+
+  private static String quoteColumn(Table table, int field) {
+    return SqlText.quoteIdentifier(table.columns().get(field).name());
+  }
+
+  private static String joinFields(int[] fields, Function<Integer, String> formatter) {
+    return IntStream.of(fields).boxed().map(formatter).collect(Collectors.joining(", "));
+  }
+}

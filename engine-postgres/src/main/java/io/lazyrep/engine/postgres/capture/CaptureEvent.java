@@ -1,0 +1,96 @@
+package io.lazyrep.engine.postgres.capture;
+
+import io.lazyrep.engine.postgres.changes.RowImage;
+import io.lazyrep.engine.postgres.connection.Row;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of the extraction functions in {@code extract.sql}.
+ *
+ * @param commandId orders the events that depend on DDL or truncation. Row images of one table
+ *     arrive in no useful order, because triggers nest.
+ */
+record CaptureEvent(
+    char kind, long relationOid, int commandId, byte @Nullable [] first, byte @Nullable [] second) {
+  /** The old and the new image of a row. */
+  static final char BINARY_ROW = 'b';
+
+  static final char TEXT_ROW = 't';
+
+  /** As the second value, a row that DDL has computed. */
+  static final char COPIED_BINARY_ROW = 'B';
+
+  static final char COPIED_TEXT_ROW = 'C';
+
+  /** The hash of the client statement. */
+  static final char TRUNCATE = 'T';
+
+  /** The schema and the name that a table has now. */
+  static final char TABLE_NAME = 'N';
+
+  /** The hash of the client statement whose DDL locked a table, or nothing if it was another. */
+  static final char DDL_LOCK = 'L';
+
+  /** The settings and whether it is nested; then the statement or its context. */
+  static final char DDL_START = '[';
+
+  /** The action and the replacement for {@code DdlResolver}. */
+  static final char DDL_END = ']';
+
+  static final char AGENT_STATEMENT = 'Q';
+
+  /** A table that is locked against writers at the end of the transaction. */
+  static final char TABLE_LOCK = 'X';
+
+  /** The image of a locked row, or nothing if the transaction has since changed that row. */
+  static final char UPDATE_LOCK = 'u';
+
+  static final char SHARE_LOCK = 's';
+
+  /** The hashes of the object names and, after DDL, of the new expressions. */
+  static final char SCHEMA_HASH = 'F';
+
+  static CaptureEvent read(Row row) {
+    CaptureEvent event =
+        new CaptureEvent(
+            (char) row.getBytes(0)[0],
+            row.getLong(1) & 0xffffffffL,
+            row.getInt(2),
+            row.getNullableBytes(3),
+            row.getNullableBytes(4));
+    if (event.kind == BINARY_ROW || event.kind == COPIED_BINARY_ROW) {
+      eraseLocalOids(event.first);
+      eraseLocalOids(event.second);
+    }
+    return event;
+  }
+
+  private static void eraseLocalOids(byte @Nullable [] image) {
+    if (image != null) {
+      RowImage.eraseLocalOids(image);
+    }
+  }
+
+  boolean isRowWrite() {
+    return kind == BINARY_ROW || kind == TEXT_ROW;
+  }
+
+  boolean isRowLock() {
+    return (kind == UPDATE_LOCK || kind == SHARE_LOCK) && first != null;
+  }
+
+  long getByteCount() {
+    return (first == null ? 0L : first.length) + (second == null ? 0L : second.length);
+  }
+
+  /** Returns one of the texts in the first value, which zero bytes separate. */
+  String getText(int index) {
+    return new String(Objects.requireNonNull(first), StandardCharsets.UTF_8).split("\0", -1)[index];
+  }
+
+  String getSecondText() {
+    return new String(Objects.requireNonNull(second), StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,168 @@
+package io.lazyrep.engine.postgres.capture;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.changes.CaptureErrors;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.Futures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a transaction has written and locked. It no longer needs the transaction's connection. */
+public final class CapturedChanges {
+  /** The intermediate state of {@link #buildWriteset}. */
+  private record Draft(
+      Changes changes,
+      boolean changesSchema,
+      ConflictKeyBuilder keys,
+      Map<Long, List<byte[]>> imagesToDerive) {}
+
+  private final CaptureContext context;
+  private final Map<String, Long> statementVersions;
+  private final List<CaptureEvent> events = new ArrayList<>();
+  private @Nullable CaptureEvent schemaHash;
+  private long byteCount;
+
+  CapturedChanges(CaptureContext context, Map<String, Long> statementVersions) {
+    this.context = context;
+    this.statementVersions = statementVersions;
+  }
+
+  void addEvent(CaptureEvent event) {
+    byteCount += event.getByteCount();
+    // An update has two images, of which the writeset keeps one.
+    if (byteCount > 2L * Writeset.MAX_BYTES) {
+      events.clear();
+      throw CaptureErrors.createSizeError();
+    }
+    if (event.kind() == CaptureEvent.SCHEMA_HASH) {
+      schemaHash = event;
+    }
+    events.add(event);
+  }
+
+  /**
+   * Whether there certainly is nothing to certify. Otherwise {@link #buildWriteset} decides, which
+   * returns null if only temporary objects changed.
+   */
+  public boolean isEmpty() {
+    return events.isEmpty();
+  }
+
+  /** Whether the writeset will be a schema change, whose transaction cannot commit in place. */
+  public boolean changesSchema() {
+    return events.stream()
+        .anyMatch(
+            event ->
+                event.kind() == CaptureEvent.AGENT_STATEMENT
+                    || (event.kind() == CaptureEvent.DDL_END && !event.getText(0).equals("skip")));
+  }
+
+  /**
+   * Returns the writeset, or null if the transaction has no replicated effect. The transaction must
+   * end without waiting for the result, because a schema change is first applied as a trial. The
+   * future fails with {@link SqlErrorException} if the transaction cannot commit.
+   */
+  public CompletableFuture<@Nullable Writeset> buildWriteset(
+      long snapshotVersion, List<Notification> notifications) {
+    Catalog catalog = context.applier().getCatalog();
+    boolean isCatalogNewer = context.applier().getSchemaVersion() > snapshotVersion;
+    CompletableFuture<@Nullable Writeset> result = new CompletableFuture<>();
+    Futures.compute(
+            byteCount,
+            context.eventLoop(),
+            () -> createDraft(catalog, isCatalogNewer, snapshotVersion))
+        .thenCompose(
+            draft ->
+                draft
+                    .keys()
+                    .deriveKeyRecords(context.keyDeriver(), draft.imagesToDerive())
+                    .thenCompose(derived -> finishDraft(draft, snapshotVersion, notifications)))
+        .whenComplete(
+            (writeset, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(Futures.unwrap(failure));
+              } else {
+                boolean hasEffect =
+                    writeset.changes().length > 0
+                        || !writeset.tables().isEmpty()
+                        || !notifications.isEmpty();
+                result.complete(hasEffect ? writeset : null);
+              }
+            });
+    return result;
+  }
+
+  private Draft createDraft(Catalog catalog, boolean isCatalogNewer, long snapshotVersion) {
+    events.sort(Comparator.comparingInt(CaptureEvent::commandId));
+    StepBuilder steps = new StepBuilder(catalog, events);
+    boolean changesSchema = steps.changesSchema();
+    boolean hasHiddenDdl =
+        !changesSchema
+            && schemaHash != null
+            && !schemaHash.getText(0).equals(catalog.getObjectNamesHash());
+    if (isCatalogNewer
+        && (changesSchema
+            || events.stream()
+                .anyMatch(
+                    event ->
+                        event.isRowWrite()
+                            || event.isRowLock()
+                            || event.kind() == CaptureEvent.TRUNCATE)
+            || hasHiddenDdl)) {
+      throw CaptureErrors.createSchemaConflict();
+    }
+    if (hasHiddenDdl) {
+      throw new SqlErrorException(
+          SqlError.ofUnsupported(
+              "the transaction changed the schema with a command that fires no event trigger",
+              "Run CREATE TABLE AS without EXPLAIN, and REASSIGN OWNED as a plain statement."));
+    }
+    ConflictKeyBuilder keys =
+        new ConflictKeyBuilder(catalog, events, changesSchema, snapshotVersion, statementVersions);
+    return new Draft(steps.build(), changesSchema, keys, keys.listImagesToDerive());
+  }
+
+  private CompletableFuture<Writeset> finishDraft(
+      Draft draft, long snapshotVersion, List<Notification> notifications) {
+    CompletableFuture<Writeset> writeset =
+        Futures.compute(
+            byteCount,
+            context.eventLoop(),
+            () -> encodeWriteset(draft, snapshotVersion, notifications));
+    if (!draft.changesSchema()) {
+      return writeset;
+    }
+    CaptureEvent hashes = Objects.requireNonNull(schemaHash);
+    String expectedHash = hashes.getText(0) + hashes.getSecondText();
+    return writeset.thenCompose(
+        encoded ->
+            context
+                .applier()
+                .runTrial(draft.changes(), byteCount, snapshotVersion, expectedHash)
+                .thenApply(passed -> encoded));
+  }
+
+  private static Writeset encodeWriteset(
+      Draft draft, long snapshotVersion, List<Notification> notifications) {
+    List<TableAccess> tables = draft.keys().build();
+    byte[] changes = draft.changes().encode();
+    long size = changes.length;
+    for (TableAccess table : tables) {
+      size += (long) Long.BYTES * (table.exclusiveKeys().length + table.sharedKeys().length);
+    }
+    if (size > Writeset.MAX_BYTES) {
+      throw CaptureErrors.createSizeError();
+    }
+    return new Writeset(snapshotVersion, draft.changesSchema(), tables, notifications, changes);
+  }
+}

@@ -1,0 +1,260 @@
+package io.lazyrep.engine.postgres.capture;
+
+import io.lazyrep.core.Hashing;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableKeys.Key;
+import io.lazyrep.engine.postgres.changes.CaptureErrors;
+import io.lazyrep.engine.postgres.changes.Futures;
+import io.lazyrep.engine.postgres.changes.RowImage;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the conflict keys of a transaction from its events, before their images are netted.
+ *
+ * <p>A row key is taken by every update, deletion and lock of a row. A constraint key is taken when
+ * a value enters or leaves a unique index or an exclusion constraint, and is shared by each new
+ * foreign-key reference to that value. An insertion needs no row key, because a transaction that
+ * sees the row is not concurrent with it.
+ */
+final class ConflictKeyBuilder {
+  private static final long NULL_MARKER = 0x6e756c6cL;
+
+  /** The keys of one table. */
+  private static final class Access {
+    TableAccess.Mode mode = TableAccess.Mode.REFERENCE;
+    long stableSinceVersion = Long.MAX_VALUE;
+    final LongOpenHashSet exclusiveKeys = new LongOpenHashSet(4);
+    final LongOpenHashSet sharedKeys = new LongOpenHashSet(0);
+  }
+
+  private final Catalog catalog;
+  private final long snapshotVersion;
+  private final Map<String, Access> accesses = new LinkedHashMap<>();
+  private final List<CaptureEvent> keyedEvents = new ArrayList<>();
+  private final IdentityHashMap<byte[], RowImage> derivedRecords = new IdentityHashMap<>(0);
+
+  /**
+   * @param catalog the schema before the transaction, under whose names earlier writesets were
+   *     certified
+   * @param statementVersions the applied version before each statement that can run DDL, by hash
+   */
+  ConflictKeyBuilder(
+      Catalog catalog,
+      List<CaptureEvent> events,
+      boolean changesSchema,
+      long snapshotVersion,
+      Map<String, Long> statementVersions) {
+    this.catalog = catalog;
+    this.snapshotVersion = snapshotVersion;
+    addTableLocks(events, statementVersions);
+    for (CaptureEvent event : events) {
+      if (!event.isRowWrite() && !event.isRowLock()) {
+        continue;
+      }
+      Table table = catalog.findTable(event.relationOid());
+      if (table == null) {
+        if (!changesSchema) {
+          throw CaptureErrors.createSchemaConflict();
+        }
+      } else if (changesSchema
+          && (isExclusive(table.rootName()) || table.keys().derivation() != null)) {
+        // The image may have columns or enum values that the catalog lacks.
+        lockTableUnlessExclusive(table.rootName());
+        table.keys().referenceKeys().forEach(key -> lockTableUnlessExclusive(key.rootName()));
+      } else {
+        if (event.isRowLock() && !table.hasTextImages()) {
+          RowImage.eraseLocalOids(Objects.requireNonNull(event.first()));
+        }
+        keyedEvents.add(event);
+      }
+    }
+  }
+
+  /** DDL sees the latest rows under its lock, so only writesets after its start conflict. */
+  private void addTableLocks(List<CaptureEvent> events, Map<String, Long> statementVersions) {
+    Set<Long> lockedOids = new HashSet<>();
+    for (CaptureEvent event : events) {
+      char kind = event.kind();
+      boolean hasStatement = kind == CaptureEvent.DDL_LOCK || kind == CaptureEvent.TRUNCATE;
+      if ((hasStatement || kind == CaptureEvent.TABLE_LOCK)
+          && lockedOids.add(event.relationOid())) {
+        String rootName = catalog.findRootName(event.relationOid());
+        if (rootName != null) {
+          long version = hasStatement ? statementVersions.getOrDefault(event.getText(0), 0L) : 0;
+          lockTable(rootName, Math.max(version, snapshotVersion));
+        }
+      }
+    }
+    if (!lockedOids.isEmpty()) {
+      // A lock on one partition does not protect what the transaction did in the others.
+      for (CaptureEvent event : events) {
+        if ((event.isRowWrite() || event.isRowLock())
+            && !lockedOids.contains(event.relationOid())) {
+          String rootName = catalog.findRootName(event.relationOid());
+          if (rootName != null && isExclusive(rootName)) {
+            lockTable(rootName, snapshotVersion);
+          }
+        }
+      }
+    }
+  }
+
+  private void lockTableUnlessExclusive(String rootName) {
+    if (!isExclusive(rootName)) {
+      lockTable(rootName, snapshotVersion);
+    }
+  }
+
+  private void lockTable(String rootName, long stableSinceVersion) {
+    Access access = getAccess(rootName);
+    access.mode = TableAccess.Mode.EXCLUSIVE;
+    access.stableSinceVersion = Math.min(access.stableSinceVersion, stableSinceVersion);
+  }
+
+  private boolean isExclusive(String rootName) {
+    Access access = accesses.get(rootName);
+    return access != null && access.mode == TableAccess.Mode.EXCLUSIVE;
+  }
+
+  private Access getAccess(String rootName) {
+    return accesses.computeIfAbsent(rootName, name -> new Access());
+  }
+
+  /** Returns the images whose key records {@link #deriveKeyRecords} must compute, by table OID. */
+  Map<Long, List<byte[]>> listImagesToDerive() {
+    Map<Long, List<byte[]>> imagesByTable = new HashMap<>();
+    for (CaptureEvent event : keyedEvents) {
+      if (getTable(event.relationOid()).keys().derivation() != null) {
+        List<byte[]> images =
+            imagesByTable.computeIfAbsent(event.relationOid(), oid -> new ArrayList<>());
+        Optional.ofNullable(event.first()).ifPresent(images::add);
+        Optional.ofNullable(event.second()).ifPresent(images::add);
+      }
+    }
+    return imagesByTable;
+  }
+
+  CompletableFuture<Void> deriveKeyRecords(KeyDeriver deriver, Map<Long, List<byte[]>> images) {
+    return Futures.forEachInOrder(
+        images.entrySet(),
+        entry ->
+            deriver.deriveKeyRecords(
+                catalog, getTable(entry.getKey()), entry.getValue(), derivedRecords));
+  }
+
+  List<TableAccess> build() {
+    keyedEvents.forEach(this::addKeys);
+    List<TableAccess> tables = new ArrayList<>(accesses.size());
+    accesses.forEach(
+        (rootName, access) -> {
+          access.sharedKeys.removeAll(access.exclusiveKeys);
+          tables.add(
+              new TableAccess(
+                  rootName,
+                  access.mode,
+                  access.mode == TableAccess.Mode.EXCLUSIVE ? access.stableSinceVersion : 0,
+                  access.exclusiveKeys.toLongArray(),
+                  access.sharedKeys.toLongArray()));
+        });
+    return tables;
+  }
+
+  private void addKeys(CaptureEvent event) {
+    Table table = getTable(event.relationOid());
+    RowImage oldRecord = getKeyRecord(table, event.first());
+    RowImage newRecord = getKeyRecord(table, event.second());
+    for (Key key : table.keys().referenceKeys()) {
+      OptionalLong reference = hashKey(key, newRecord);
+      if (reference.isPresent()
+          && (key.isLossy() || !reference.equals(hashKey(key, oldRecord)))
+          && !isExclusive(key.rootName())) {
+        getAccess(key.rootName()).sharedKeys.add(reference.getAsLong());
+      }
+    }
+    Access access = getAccess(table.rootName());
+    if (access.mode == TableAccess.Mode.EXCLUSIVE) {
+      return;
+    }
+    access.mode = TableAccess.Mode.WRITE;
+    byte[] oldImage = event.first();
+    byte[] newImage = event.second();
+    if (oldImage != null) {
+      Key rowKey = table.keys().rowKey();
+      long hash =
+          rowKey == null
+              ? Hashing.hash(table.keys().rowSeed(), oldImage)
+              : hashKey(rowKey, oldRecord).orElseThrow();
+      (event.kind() == CaptureEvent.SHARE_LOCK ? access.sharedKeys : access.exclusiveKeys)
+          .add(hash);
+    }
+    if (event.isRowLock()
+        || (oldImage != null
+            && newImage != null
+            && StepBuilder.selectFixedFields(table, oldImage)
+                .equals(StepBuilder.selectFixedFields(table, newImage)))) {
+      return;
+    }
+    for (Key key : table.keys().constraintKeys()) {
+      OptionalLong removed = hashKey(key, oldRecord);
+      OptionalLong added = hashKey(key, newRecord);
+      if (key.isLossy() || !removed.equals(added)) {
+        removed.ifPresent(access.exclusiveKeys::add);
+        added.ifPresent(access.exclusiveKeys::add);
+      }
+    }
+  }
+
+  private @Nullable RowImage getKeyRecord(Table table, byte @Nullable [] image) {
+    if (image == null) {
+      return null;
+    }
+    return table.keys().derivation() == null
+        ? RowImage.parseBinary(ByteBuffer.wrap(image))
+        : derivedRecords.get(image);
+  }
+
+  /** Returns nothing if there is no row, or if the row takes no part in the constraint. */
+  private static OptionalLong hashKey(Key key, @Nullable RowImage record) {
+    if (record == null
+        || (key.predicateField() >= 0
+            && record.getBytes()[record.getOffset(key.predicateField())] == 0)) {
+      return OptionalLong.empty();
+    }
+    long hash = key.seed();
+    for (int position = 0; position < key.fields().length; position++) {
+      int field = key.fields()[position];
+      int length = record.getLength(field);
+      if (length >= 0) {
+        hash =
+            key.encodings()
+                .get(position)
+                .hashValue(hash, record.getBytes(), record.getOffset(field), length);
+      } else if (key.areNullsDistinct()) {
+        return OptionalLong.empty();
+      } else {
+        hash = Hashing.combine(hash, NULL_MARKER);
+      }
+    }
+    return OptionalLong.of(hash);
+  }
+
+  private Table getTable(long oid) {
+    return Objects.requireNonNull(catalog.findTable(oid));
+  }
+}

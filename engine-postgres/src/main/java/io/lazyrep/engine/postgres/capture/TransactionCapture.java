@@ -1,0 +1,158 @@
+package io.lazyrep.engine.postgres.capture;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.Token;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the statements of one client transaction and extracts what it did. Triggers record the
+ * changes inside the database, so this class only keeps what they cannot know.
+ */
+public final class TransactionCapture {
+  private static final String EXTRACT_ROWS =
+      "SELECT * FROM lazyrep_internal.extract_rows($1::pg_catalog.bytea)";
+  private static final String EXTRACT_ALL =
+      "SELECT * FROM lazyrep_internal.extract_all($1::pg_catalog.bytea, $2::pg_catalog.bytea,"
+          + " $3::pg_catalog.oid[], $4::pg_catalog.tid[], $5::pg_catalog.\"char\"[])";
+  private static final String RECORD_DDL =
+      "SELECT lazyrep_internal.record_ddl($1::pg_catalog.bytea,"
+          + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
+
+  /** It also matches inside the body of a DO block. Comments may separate the words. */
+  private static final Pattern LOCKING_CLAUSE =
+      Pattern.compile(
+          "\\bfor\\b\\s*(/\\*|--|(no|key|update|share)\\b)|^\\s*execute\\b",
+          Pattern.CASE_INSENSITIVE);
+
+  /** More locking SQL than this is replaced by text that reaches every table. */
+  private static final int MAX_LOCKING_SQL_CHARS = 1 << 16;
+
+  private static final String ANY_LOCKING_SQL = "execute for update";
+
+  private final CaptureContext context;
+  private final Map<String, Long> statementVersions = new HashMap<>(0);
+  private final LockedRows lockedRows = new LockedRows();
+  private String lockingSql = "";
+  private boolean hasOnlyPlainDml = true;
+  private @Nullable String unrecordedDdl;
+
+  public TransactionCapture(CaptureContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Must precede each statement that is not a plain read.
+   *
+   * @param text the statement as the backend gets it, one char for each byte
+   * @param isPlainDml whether it can reach no client code and has no locking clause
+   */
+  public void onStatement(String text, boolean isPlainDml, long appliedVersion) {
+    unrecordedDdl = null;
+    if (isPlainDml) {
+      return;
+    }
+    hasOnlyPlainDml = false;
+    List<Token> tokens = SqlLexer.tokenize(text, 2);
+    StatementKind kind = StatementKind.classify(tokens);
+    if (kind == StatementKind.DDL
+        || kind == StatementKind.TRUNCATE
+        || kind == StatementKind.PROCEDURAL) {
+      statementVersions.putIfAbsent(computeMd5(text), appliedVersion);
+    }
+    if (kind == StatementKind.DDL && tokens.get(0).isWord("reassign")) {
+      unrecordedDdl = text;
+    }
+    if (!LockingSelect.isRewritten(text)
+        && LOCKING_CLAUSE.matcher(text).find()
+        && !lockingSql.contains(text)) {
+      lockingSql += " " + text;
+      if (lockingSql.length() > MAX_LOCKING_SQL_CHARS) {
+        lockingSql = ANY_LOCKING_SQL;
+      }
+    }
+  }
+
+  /** Takes the last column of a row that a {@link LockingSelect} statement returned. */
+  public void onLockedRow(byte[] lockColumn) {
+    lockedRows.add(new String(lockColumn, StandardCharsets.US_ASCII));
+  }
+
+  /** Must follow a DDL statement in its pipeline segment. */
+  public void enqueueAfterStatement(BackendConnection connection) {
+    if (unrecordedDdl != null) {
+      connection.enqueue(
+          RECORD_DDL, context.secret(), unrecordedDdl.getBytes(StandardCharsets.ISO_8859_1));
+      unrecordedDdl = null;
+    }
+  }
+
+  /**
+   * Adds the statements that end the transaction's work to the segment. The future fails with
+   * {@link PostgresException} if a deferred check fails or the segment was skipped, and with {@link
+   * SqlErrorException} if the transaction cannot be replicated.
+   */
+  public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
+    if (!hasOnlyPlainDml || context.applier().getCatalog().hasDeferrableTriggers()) {
+      // If this fails, the extraction is skipped with the same error.
+      connection.enqueue("SET CONSTRAINTS ALL IMMEDIATE");
+    }
+    CapturedChanges changes = new CapturedChanges(context, statementVersions);
+    Consumer<Row> consumer = row -> changes.addEvent(CaptureEvent.read(row));
+    CompletableFuture<QueryResult> extraction =
+        hasOnlyPlainDml
+            ? connection.enqueueStreaming(EXTRACT_ROWS, consumer, context.secret())
+            : connection.enqueueStreaming(
+                EXTRACT_ALL,
+                consumer,
+                context.secret(),
+                lockingSql.getBytes(StandardCharsets.ISO_8859_1),
+                lockedRows.formatTables(),
+                lockedRows.formatRowIds(),
+                lockedRows.formatKinds());
+    CompletableFuture<CapturedChanges> result = new CompletableFuture<>();
+    extraction.whenComplete(
+        (done, failure) -> {
+          if (failure == null) {
+            result.complete(changes);
+          } else {
+            result.completeExceptionally(hideParameters(failure));
+          }
+        });
+    return result;
+  }
+
+  /** With {@code log_parameter_max_length_on_error}, an error's context would show the secret. */
+  private static Throwable hideParameters(Throwable failure) {
+    if (failure instanceof PostgresException error
+        && error.getField('W').contains("lazyrep:internal")) {
+      return new SqlErrorException(error.getSqlState(), error.getField('M'));
+    }
+    return failure;
+  }
+
+  private static String computeMd5(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.ISO_8859_1)));
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException("every Java platform has MD5", exception);
+    }
+  }
+}

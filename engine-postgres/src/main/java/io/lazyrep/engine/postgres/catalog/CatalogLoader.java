@@ -1,0 +1,150 @@
+package io.lazyrep.engine.postgres.catalog;
+
+import io.lazyrep.engine.postgres.catalog.CatalogRows.Attribute;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.ForeignKey;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.Inheritance;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.Relation;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Builds a {@link Catalog} from the system catalogs. */
+public final class CatalogLoader {
+  private final CatalogRows rows;
+  private final Map<Long, Relation> userTables = new HashMap<>();
+  private final Map<Long, String> rootNames = new HashMap<>();
+
+  private CatalogLoader(CatalogRows rows) {
+    this.rows = rows;
+    rows.relations().stream()
+        .filter(Relation::isUserTable)
+        .forEach(relation -> userTables.put(relation.oid(), relation));
+  }
+
+  /** Reads the schema that the superuser's {@code connection} sees. */
+  public static CompletableFuture<Catalog> load(BackendConnection connection) {
+    return CatalogRows.load(connection).thenApply(rows -> new CatalogLoader(rows).build());
+  }
+
+  private Catalog build() {
+    assignRootNames();
+    Set<String> plainTableNames = new HashSet<>();
+    userTables.values().forEach(table -> plainTableNames.add(table.name().name()));
+    for (Relation relation : rows.relations()) {
+      if (!relation.kind().equals("r") && !relation.kind().equals("p")) {
+        plainTableNames.remove(relation.name().name());
+      }
+    }
+    return new Catalog(
+        buildTables(),
+        rootNames,
+        rows.relations().stream().collect(Collectors.toMap(Relation::oid, Relation::name)),
+        buildTrees(),
+        plainTableNames,
+        rows.hasDeferrableTriggers(),
+        rows.objectNamesHash());
+  }
+
+  /** Multiple inheritance can give a tree several roots. The first name then stands for all. */
+  private void assignRootNames() {
+    Map<Long, List<Long>> neighbors = new HashMap<>();
+    Set<Long> children = new HashSet<>();
+    for (Inheritance edge : rows.inheritances()) {
+      if (userTables.containsKey(edge.childOid())) {
+        children.add(edge.childOid());
+        neighbors.computeIfAbsent(edge.childOid(), oid -> new ArrayList<>()).add(edge.parentOid());
+        neighbors.computeIfAbsent(edge.parentOid(), oid -> new ArrayList<>()).add(edge.childOid());
+      }
+    }
+    List<Relation> roots =
+        userTables.values().stream()
+            .filter(table -> !children.contains(table.oid()))
+            .sorted(Comparator.comparing(table -> table.name().toSql()))
+            .toList();
+    for (Relation root : roots) {
+      String rootName = root.name().toString();
+      Deque<Long> members = new ArrayDeque<>(List.of(root.oid()));
+      while (!members.isEmpty()) {
+        Long oid = members.remove();
+        if (rootNames.putIfAbsent(oid, rootName) == null) {
+          members.addAll(neighbors.getOrDefault(oid, List.of()));
+        }
+      }
+    }
+  }
+
+  private List<Table> buildTables() {
+    KeyTypes keyTypes = new KeyTypes(rows.types());
+    Map<Long, List<Attribute>> attributes =
+        rows.attributes().stream().collect(Collectors.groupingBy(Attribute::tableOid));
+    Map<Long, List<IndexColumn>> indexes =
+        rows.indexColumns().stream()
+            .collect(
+                Collectors.groupingBy(
+                    column -> column.index().oid(), LinkedHashMap::new, Collectors.toList()));
+    Map<Long, List<List<IndexColumn>>> indexesByTable =
+        indexes.values().stream()
+            .collect(Collectors.groupingBy(columns -> columns.get(0).index().tableOid()));
+    Map<Long, List<TableBuilder.Reference>> references =
+        rows.foreignKeys().stream()
+            .map(
+                key ->
+                    new TableBuilder.Reference(
+                        key,
+                        Objects.requireNonNull(indexes.get(key.indexOid())),
+                        getRootName(key.parentOid())))
+            .collect(Collectors.groupingBy(reference -> reference.foreignKey().tableOid()));
+    return userTables.values().stream()
+        .filter(relation -> !relation.kind().equals("p"))
+        .map(
+            relation ->
+                new TableBuilder(
+                        keyTypes,
+                        relation,
+                        getRootName(relation.oid()),
+                        attributes.getOrDefault(relation.oid(), List.of()),
+                        indexesByTable.getOrDefault(relation.oid(), List.of()),
+                        references.getOrDefault(relation.oid(), List.of()))
+                    .build())
+        .toList();
+  }
+
+  private Map<String, Catalog.Tree> buildTrees() {
+    Map<String, Catalog.Tree> trees = new HashMap<>();
+    for (Relation table : userTables.values()) {
+      boolean runsUserCode =
+          table.hasUserTriggers() || table.hasUserExpressions() || table.hasTextImages();
+      trees.merge(
+          getRootName(table.oid()),
+          new Catalog.Tree(runsUserCode, new HashSet<>(), new HashSet<>()),
+          (first, second) -> first.runsUserCode() ? first : second);
+    }
+    for (ForeignKey key : rows.foreignKeys()) {
+      String childName = getRootName(key.tableOid());
+      String parentName = getRootName(key.parentOid());
+      Catalog.Tree parent = Objects.requireNonNull(trees.get(parentName));
+      Objects.requireNonNull(trees.get(childName)).linkedRoots().add(parentName);
+      parent.linkedRoots().add(childName);
+      if (key.cascades()) {
+        parent.cascadeRoots().add(childName);
+      }
+    }
+    return trees;
+  }
+
+  private String getRootName(long oid) {
+    return Objects.requireNonNull(rootNames.get(oid));
+  }
+}

@@ -1,0 +1,286 @@
+package io.lazyrep.engine.postgres.catalog;
+
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Row;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of PostgreSQL's system catalogs from which a {@link Catalog} is built. */
+record CatalogRows(
+    List<Relation> relations,
+    List<Attribute> attributes,
+    List<Inheritance> inheritances,
+    List<IndexColumn> indexColumns,
+    List<ForeignKey> foreignKeys,
+    List<Type> types,
+    boolean hasDeferrableTriggers,
+    String objectNamesHash) {
+
+  /**
+   * @param kind the relkind
+   */
+  record Relation(
+      long oid,
+      TableName name,
+      String kind,
+      long fileNode,
+      boolean isUserTable,
+      boolean hasTextImages,
+      boolean hasUserExpressions,
+      boolean hasUserTriggers) {
+    private static final String QUERY =
+        """
+        SELECT c.oid::int8, nspname, relname, relkind, relfilenode::int8, is_user_table,
+          is_user_table AND NOT lazyrep_internal.has_binary_images(c.oid),
+          c.oid IN (
+            SELECT table_id FROM lazyrep_internal.row_expressions
+            WHERE expression::text ~ '\\{COERCE(TODOMAIN|VIAIO) ' OR EXISTS (
+              SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384)
+            UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgenabled IN ('A', 'R')
+            UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')),
+          c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+          LATERAL (SELECT relkind IN ('r', 'p', 'm')
+            AND n.oid IN (SELECT oid FROM lazyrep_internal.user_schemas)) flag (is_user_table)
+        WHERE relpersistence <> 't'
+        """;
+
+    private static Relation read(Row row) {
+      return new Relation(
+          row.getLong(0),
+          new TableName(row.getString(1), row.getString(2)),
+          row.getString(3),
+          row.getLong(4),
+          row.getBoolean(5),
+          row.getBoolean(6),
+          row.getBoolean(7),
+          row.getBoolean(8));
+    }
+  }
+
+  record Attribute(
+      long tableOid,
+      int number,
+      String name,
+      long typeOid,
+      boolean isNotNull,
+      boolean isGenerated,
+      boolean isAlwaysIdentity) {
+    private static final String QUERY =
+        """
+        SELECT attrelid::int8, attnum, attname, atttypid::int8, attnotnull, attgenerated <> '',
+          attidentity = 'a'
+        FROM pg_attribute JOIN lazyrep_internal.user_relations r ON r.oid = attrelid
+        WHERE relkind IN ('r', 'p', 'm') AND attnum > 0 AND NOT attisdropped
+        ORDER BY attrelid, attnum
+        """;
+
+    private static Attribute read(Row row) {
+      return new Attribute(
+          row.getLong(0),
+          row.getInt(1),
+          row.getString(2),
+          row.getLong(3),
+          row.getBoolean(4),
+          row.getBoolean(5),
+          row.getBoolean(6));
+    }
+  }
+
+  record Inheritance(long childOid, long parentOid) {
+    private static final String QUERY = "SELECT inhrelid::int8, inhparent::int8 FROM pg_inherits";
+
+    private static Inheritance read(Row row) {
+      return new Inheritance(row.getLong(0), row.getLong(1));
+    }
+  }
+
+  /**
+   * A unique index or an exclusion constraint.
+   *
+   * @param rootName the name of the partitioned index that it belongs to, or its own
+   * @param expressionNumbers the attributes in its expressions and predicate; 0 is the whole row
+   */
+  record Index(
+      long oid,
+      long tableOid,
+      String rootName,
+      boolean isExclusion,
+      boolean isImmediate,
+      boolean areNullsDistinct,
+      @Nullable String predicate,
+      List<Long> expressionNumbers) {}
+
+  /**
+   * A key column of an index.
+   *
+   * @param number the table's attribute, or 0 for an expression
+   * @param operator the qualified equality operator, or null if the constraint uses another one
+   */
+  record IndexColumn(
+      Index index,
+      int number,
+      @Nullable String expression,
+      long typeOid,
+      @Nullable String collation,
+      boolean isDeterministic,
+      @Nullable String operator,
+      long operandTypeOid) {
+    private static final String QUERY =
+        """
+        SELECT indexrelid::int8, indrelid::int8,
+          coalesce(pg_partition_root(indexrelid), indexrelid::regclass)::text, indisexclusion,
+          indimmediate AND indisvalid, NOT indnullsnotdistinct, pg_get_expr(indpred, indrelid),
+          array_to_string(ARRAY(SELECT match[1]
+            FROM regexp_matches(concat(indexprs, indpred), ':varattno (\\d+)', 'g') match), ' '),
+          indkey[k - 1], CASE indkey[k - 1] WHEN 0 THEN pg_get_indexdef(indexrelid, k, false) END,
+          (SELECT atttypid::int8 FROM pg_attribute
+            WHERE attrelid = CASE indkey[k - 1] WHEN 0 THEN indexrelid ELSE indrelid END
+              AND attnum = CASE indkey[k - 1] WHEN 0 THEN k ELSE indkey[k - 1] END),
+          coll.oid::regcollation::text, collisdeterministic IS NOT FALSE,
+          CASE oprname WHEN '=' THEN format('OPERATOR(%s.=)', oprnamespace::regnamespace) END,
+          coalesce(oprleft, 0)::int8
+        FROM pg_index
+        JOIN lazyrep_internal.user_relations r ON r.oid = indrelid
+        CROSS JOIN generate_series(1, indnkeyatts) k
+        LEFT JOIN pg_collation coll ON coll.oid = indcollation[k - 1]
+        LEFT JOIN pg_operator op ON op.oid = CASE WHEN indisexclusion
+          THEN (SELECT conexclop[k] FROM pg_constraint
+            WHERE conrelid = indrelid AND conindid = indexrelid AND conexclop IS NOT NULL)
+          ELSE (SELECT amopopr FROM pg_opclass class JOIN pg_amop ON amopfamily = opcfamily
+              AND amoplefttype = opcintype AND amoprighttype = opcintype AND amopstrategy = 3
+            WHERE class.oid = indclass[k - 1]) END
+        WHERE indisunique OR indisexclusion
+        ORDER BY indrelid, indisprimary DESC, 3, k
+        """;
+
+    private static IndexColumn read(Row row) {
+      Index index =
+          new Index(
+              row.getLong(0),
+              row.getLong(1),
+              row.getString(2),
+              row.getBoolean(3),
+              row.getBoolean(4),
+              row.getBoolean(5),
+              row.getNullableString(6),
+              parseNumbers(row.getString(7)));
+      return new IndexColumn(
+          index,
+          row.getInt(8),
+          row.getNullableString(9),
+          row.getLong(10),
+          row.getNullableString(11),
+          row.getBoolean(12),
+          row.getNullableString(13),
+          row.getLong(14));
+    }
+  }
+
+  record ForeignKey(
+      long tableOid,
+      long parentOid,
+      long indexOid,
+      List<Long> numbers,
+      List<Long> parentNumbers,
+      boolean cascades) {
+    private static final String QUERY =
+        """
+        SELECT conrelid::int8, confrelid::int8, conindid::int8, array_to_string(conkey, ' '),
+          array_to_string(confkey, ' '), confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r')
+        FROM pg_constraint JOIN lazyrep_internal.user_relations r ON r.oid = conrelid
+        WHERE contype = 'f'
+        """;
+
+    private static ForeignKey read(Row row) {
+      return new ForeignKey(
+          row.getLong(0),
+          row.getLong(1),
+          row.getLong(2),
+          parseNumbers(row.getString(3)),
+          parseNumbers(row.getString(4)),
+          row.getBoolean(5));
+    }
+  }
+
+  /**
+   * A type of a key column, or a part of one.
+   *
+   * @param kind the typtype
+   * @param components the base, element, bound or attribute types
+   */
+  record Type(
+      long oid,
+      String name,
+      String kind,
+      boolean isObjectReference,
+      boolean hasHashFunction,
+      List<Long> components) {
+    private static final String QUERY =
+        """
+        WITH RECURSIVE key_types (type_id) AS (
+          SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND atttypid <> 0
+          UNION SELECT opcintype FROM pg_opclass
+          UNION SELECT unnest(lazyrep_internal.list_component_types(type_id)) FROM key_types)
+        SELECT t.oid::int8, format('%s.%I', typnamespace::regnamespace, typname), typtype,
+          t.oid < 10000 AND typname ~ '^(reg|aclitem)',
+          t.oid IN ('varchar'::regtype, 'cidr'::regtype) OR t.oid IN (
+            SELECT opcintype FROM pg_opclass JOIN pg_am am ON am.oid = opcmethod
+            JOIN pg_amproc ON amprocfamily = opcfamily AND amproclefttype = opcintype
+            WHERE amname = 'hash' AND opcdefault AND amprocnum = 2),
+          array_to_string(lazyrep_internal.list_component_types(t.oid), ' ')
+        FROM key_types JOIN pg_type t ON t.oid = type_id
+        """;
+
+    private static Type read(Row row) {
+      return new Type(
+          row.getLong(0),
+          row.getString(1),
+          row.getString(2),
+          row.getBoolean(3),
+          row.getBoolean(4),
+          parseNumbers(row.getString(5)));
+    }
+  }
+
+  /** Reads the catalogs in one round trip. Inside a transaction, it sees that transaction's DDL. */
+  static CompletableFuture<CatalogRows> load(BackendConnection connection) {
+    connection.enqueue("SET enable_seqscan = on");
+    var relations = enqueueQuery(connection, Relation.QUERY, Relation::read);
+    var attributes = enqueueQuery(connection, Attribute.QUERY, Attribute::read);
+    var inheritances = enqueueQuery(connection, Inheritance.QUERY, Inheritance::read);
+    var indexColumns = enqueueQuery(connection, IndexColumn.QUERY, IndexColumn::read);
+    var foreignKeys = enqueueQuery(connection, ForeignKey.QUERY, ForeignKey::read);
+    var types = enqueueQuery(connection, Type.QUERY, Type::read);
+    var summary =
+        connection.enqueue(
+            "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable),"
+                + " lazyrep_internal.hash_object_names()");
+    connection.enqueue("RESET enable_seqscan");
+    return connection
+        .sync()
+        .thenApply(
+            synced ->
+                new CatalogRows(
+                    relations.join(),
+                    attributes.join(),
+                    inheritances.join(),
+                    indexColumns.join(),
+                    foreignKeys.join(),
+                    types.join(),
+                    summary.join().getOnlyRow().getBoolean(0),
+                    summary.join().getOnlyRow().getString(1)));
+  }
+
+  private static <T> CompletableFuture<List<T>> enqueueQuery(
+      BackendConnection connection, String sql, Function<Row, T> reader) {
+    return connection.enqueue(sql).thenApply(result -> result.rows().stream().map(reader).toList());
+  }
+
+  private static List<Long> parseNumbers(String text) {
+    return text.isEmpty() ? List.of() : Stream.of(text.split(" ", -1)).map(Long::valueOf).toList();
+  }
+}

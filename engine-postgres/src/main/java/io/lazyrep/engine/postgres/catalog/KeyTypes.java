@@ -1,0 +1,132 @@
+package io.lazyrep.engine.postgres.catalog;
+
+import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.Type;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Chooses a form of each key column that is equal whenever its index calls two values equal. */
+final class KeyTypes {
+  /**
+   * The form of one key column.
+   *
+   * @param sqlPrefix with {@code sqlSuffix}, surrounds the SQL of a value to give the form
+   * @param directTypeNames the types whose own binary form needs no such conversion
+   */
+  record KeyForm(
+      KeyEncoding encoding, String sqlPrefix, String sqlSuffix, Set<String> directTypeNames) {}
+
+  private static final Set<String> INTEGERS = qualifyNames("int2 int4 int8");
+  private static final Set<String> TEXTS = qualifyNames("text \"varchar\" name");
+  private static final String BPCHAR = "pg_catalog.bpchar";
+  private static final String NUMERIC = "pg_catalog.\"numeric\"";
+
+  /** The types whose values are equal exactly if their binary forms are. */
+  private static final Set<String> BYTEWISE =
+      qualifyNames(
+          "bool bytea \"char\" oid macaddr macaddr8 money date \"time\" \"timestamp\" timestamptz"
+              + " \"bit\" varbit uuid pg_lsn");
+
+  private final Map<Long, Type> types = new HashMap<>();
+
+  KeyTypes(List<Type> types) {
+    types.forEach(type -> this.types.put(type.oid(), type));
+  }
+
+  KeyForm chooseForm(IndexColumn column) {
+    Type columnType = getBaseType(column.typeOid());
+    if (column.operator() == null) {
+      return createIgnoredForm();
+    }
+    if (holdsObjectIds(columnType)) {
+      // The engine would hash the OIDs, which differ between replicas. Their names do not.
+      if (columnType.kind().equals("e")) {
+        return createCastForm(KeyEncoding.BYTES, columnType, Set.of(columnType.name()));
+      }
+      return hasUniqueText(columnType)
+          ? new KeyForm(KeyEncoding.BYTES, "nullif(format('%s', ", "), '')", Set.of())
+          : createIgnoredForm();
+    }
+    // The operator class decides the equality. A text column can have that of bpchar or citext.
+    Type operandType = types.get(column.operandTypeOid());
+    Type type = operandType == null || operandType.kind().equals("p") ? columnType : operandType;
+    if (INTEGERS.contains(type.name())) {
+      return new KeyForm(KeyEncoding.INTEGER, "(", ")::int8", INTEGERS);
+    }
+    if (TEXTS.contains(type.name()) && column.isDeterministic()) {
+      return createCastForm(KeyEncoding.BYTES, type, TEXTS);
+    }
+    if (type.name().equals(BPCHAR) && column.isDeterministic()) {
+      return createCastForm(KeyEncoding.PADDED_TEXT, type, Set.of(BPCHAR));
+    }
+    if (type.name().equals(NUMERIC)) {
+      return createCastForm(KeyEncoding.NUMERIC, type, Set.of(NUMERIC));
+    }
+    if (BYTEWISE.contains(type.name())) {
+      return createCastForm(KeyEncoding.BYTES, type, Set.of(type.name()));
+    }
+    if (!isHashable(type)) {
+      return createIgnoredForm();
+    }
+    String collation = column.collation() == null ? "" : " COLLATE " + column.collation();
+    return new KeyForm(
+        KeyEncoding.INTEGER,
+        "lazyrep_internal.hash_value((",
+        ")::" + type.name() + collation + ")",
+        Set.of());
+  }
+
+  /** Whether the binary form of a column of {@code typeOid} is already {@code form}. */
+  boolean isDirect(KeyForm form, long typeOid) {
+    return form.encoding() == KeyEncoding.IGNORED
+        || form.directTypeNames().contains(getBaseType(typeOid).name());
+  }
+
+  private static KeyForm createCastForm(KeyEncoding encoding, Type type, Set<String> directNames) {
+    return new KeyForm(encoding, "(", ")::" + type.name(), directNames);
+  }
+
+  private static KeyForm createIgnoredForm() {
+    return new KeyForm(KeyEncoding.IGNORED, "nullif(num_nonnulls(", "), 0)", Set.of());
+  }
+
+  private Type getBaseType(long oid) {
+    Type type = Objects.requireNonNull(types.get(oid));
+    return type.kind().equals("d") ? getBaseType(type.components().get(0)) : type;
+  }
+
+  private Stream<Type> streamComponents(Type type) {
+    return type.components().stream().map(this::getBaseType);
+  }
+
+  private boolean holdsObjectIds(Type type) {
+    return type.kind().equals("e")
+        || type.isObjectReference()
+        || streamComponents(type).anyMatch(this::holdsObjectIds);
+  }
+
+  /** Whether equal values have the same text, under any collation. */
+  private boolean hasUniqueText(Type type) {
+    if (!type.components().isEmpty()) {
+      return streamComponents(type).allMatch(this::hasUniqueText);
+    }
+    return holdsObjectIds(type) || INTEGERS.contains(type.name()) || BYTEWISE.contains(type.name());
+  }
+
+  private boolean isHashable(Type type) {
+    return type.components().isEmpty()
+        ? type.hasHashFunction()
+        : streamComponents(type).allMatch(this::isHashable);
+  }
+
+  private static Set<String> qualifyNames(String names) {
+    return Stream.of(names.split(" ", -1))
+        .map(name -> "pg_catalog." + name)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+}

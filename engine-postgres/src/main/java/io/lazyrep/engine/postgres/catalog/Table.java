@@ -1,0 +1,38 @@
+package io.lazyrep.engine.postgres.catalog;
+
+import java.util.List;
+
+/**
+ * A table or materialized view that stores rows. A field is the index of a column in a row image,
+ * which omits dropped columns.
+ *
+ * @param rootName the name that stands for its partition or inheritance tree
+ * @param fileNode changes when the table is rewritten
+ * @param needsOwnerRights whether reading or storing a row image can run a client's code
+ * @param identity the columns that identify a row; empty if only the whole image does
+ * @param fixedFields the fields that an in-place update must not change, because they are part of a
+ *     unique or exclusion constraint or are an identity column
+ */
+public record Table(
+    long oid,
+    TableName name,
+    String rootName,
+    long fileNode,
+    boolean hasTextImages,
+    boolean needsOwnerRights,
+    List<Column> columns,
+    List<IdentityColumn> identity,
+    int[] identityFields,
+    int[] fixedFields,
+    TableKeys keys) {
+
+  /** A column that has not been dropped. */
+  public record Column(String name, boolean isGenerated) {}
+
+  /**
+   * A column of the identifying index.
+   *
+   * @param comparison the SQL between the column and a value, with the index's equality operator
+   */
+  public record IdentityColumn(int field, String comparison) {}
+}

@@ -1,0 +1,208 @@
+package io.lazyrep.engine.postgres.catalog;
+
+import io.lazyrep.core.Hashing;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.Attribute;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.ForeignKey;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.Index;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.Relation;
+import io.lazyrep.engine.postgres.catalog.KeyTypes.KeyForm;
+import io.lazyrep.engine.postgres.catalog.TableKeys.Key;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Derives the row identity and the conflict keys of one table from its indexes. */
+final class TableBuilder {
+  /** A foreign key with the key columns and the table name of its parent. */
+  record Reference(ForeignKey foreignKey, List<IndexColumn> parentColumns, String parentRootName) {}
+
+  private final KeyTypes keyTypes;
+  private final Relation relation;
+  private final String rootName;
+  private final List<Attribute> attributes;
+  private final Collection<List<IndexColumn>> indexes;
+  private final List<Reference> references;
+
+  /** The select list of the derived key record. */
+  private final List<String> derivedFields = new ArrayList<>();
+
+  private boolean needsDerivation;
+
+  /** The primary key is the first of {@code indexes}. */
+  TableBuilder(
+      KeyTypes keyTypes,
+      Relation relation,
+      String rootName,
+      List<Attribute> attributes,
+      Collection<List<IndexColumn>> indexes,
+      List<Reference> references) {
+    this.keyTypes = keyTypes;
+    this.relation = relation;
+    this.rootName = rootName;
+    this.attributes = attributes;
+    this.indexes = indexes;
+    this.references = references;
+  }
+
+  Table build() {
+    List<IndexColumn> identityIndex =
+        indexes.stream().filter(this::identifiesRows).findFirst().orElse(List.of());
+    needsDerivation = relation.hasTextImages();
+    TableKeys keys = buildKeys(identityIndex, false);
+    if (needsDerivation) {
+      keys = buildKeys(identityIndex, true);
+    }
+    List<Table.IdentityColumn> identity = new ArrayList<>();
+    for (IndexColumn column : identityIndex) {
+      String collation = column.collation() == null ? "" : "COLLATE " + column.collation() + " ";
+      identity.add(
+          new Table.IdentityColumn(getField(column.number()), collation + column.operator()));
+    }
+    return new Table(
+        relation.oid(),
+        relation.name(),
+        rootName,
+        relation.fileNode(),
+        relation.hasTextImages(),
+        relation.hasTextImages() || relation.hasUserExpressions(),
+        attributes.stream()
+            .map(attribute -> new Table.Column(attribute.name(), attribute.isGenerated()))
+            .toList(),
+        identity,
+        identity.stream().mapToInt(Table.IdentityColumn::field).toArray(),
+        listFixedFields(),
+        keys);
+  }
+
+  private boolean identifiesRows(List<IndexColumn> columns) {
+    Index index = columns.get(0).index();
+    return !index.isExclusion()
+        && index.predicate() == null
+        && index.isImmediate()
+        && columns.stream()
+            .allMatch(
+                column ->
+                    column.number() > 0
+                        && column.operator() != null
+                        && attributes.get(getField(column.number())).isNotNull());
+  }
+
+  private int[] listFixedFields() {
+    Set<Long> numbers = new HashSet<>();
+    for (List<IndexColumn> columns : indexes) {
+      numbers.addAll(columns.get(0).index().expressionNumbers());
+      columns.stream()
+          .filter(column -> column.number() > 0)
+          .forEach(column -> numbers.add((long) column.number()));
+    }
+    return IntStream.range(0, attributes.size())
+        .filter(
+            field ->
+                numbers.contains(0L)
+                    || numbers.contains((long) attributes.get(field).number())
+                    || attributes.get(field).isAlwaysIdentity())
+        .toArray();
+  }
+
+  /**
+   * Without {@code isDerived}, the result is valid only if {@link #needsDerivation} stays false.
+   */
+  private TableKeys buildKeys(List<IndexColumn> identityIndex, boolean isDerived) {
+    long rowSeed = Hashing.hash(0, relation.name().toSql());
+    Key rowKey = null;
+    List<Key> constraintKeys = new ArrayList<>();
+    for (List<IndexColumn> columns : indexes) {
+      Index index = columns.get(0).index();
+      List<Integer> numbers = columns.stream().map(IndexColumn::number).toList();
+      Key key = buildKey(rootName, columns, numbers, index.areNullsDistinct(), isDerived);
+      constraintKeys.add(key);
+      if (columns.equals(identityIndex)) {
+        rowKey = new Key(rootName, rowSeed, -1, key.fields(), key.encodings(), true, key.isLossy());
+      }
+    }
+    // A foreign key to a partitioned table has one catalog row for each partition.
+    Map<String, Key> referenceKeys = new LinkedHashMap<>();
+    for (Reference reference : references) {
+      ForeignKey foreignKey = reference.foreignKey();
+      List<IndexColumn> columns = reference.parentColumns();
+      List<Integer> numbers =
+          columns.stream()
+              .map(column -> foreignKey.parentNumbers().indexOf((long) column.number()))
+              .map(position -> foreignKey.numbers().get(position).intValue())
+              .toList();
+      referenceKeys.computeIfAbsent(
+          columns.get(0).index().rootName() + numbers,
+          name -> buildKey(reference.parentRootName(), columns, numbers, true, isDerived));
+    }
+    return new TableKeys(
+        isDerived ? String.join(", ", derivedFields) : null,
+        rowSeed,
+        rowKey,
+        constraintKeys,
+        List.copyOf(referenceKeys.values()));
+  }
+
+  /** Builds the key of the index {@code columns} from this table's attributes {@code numbers}. */
+  private Key buildKey(
+      String keyRootName,
+      List<IndexColumn> columns,
+      List<Integer> numbers,
+      boolean areNullsDistinct,
+      boolean isDerived) {
+    Index index = columns.get(0).index();
+    String predicate = index.predicate();
+    needsDerivation |= predicate != null;
+    int predicateField =
+        isDerived && predicate != null ? addDerivedField("(" + predicate + ") IS TRUE") : -1;
+    int[] fields = new int[columns.size()];
+    List<KeyEncoding> encodings = new ArrayList<>();
+    for (int position = 0; position < fields.length; position++) {
+      KeyForm form = keyTypes.chooseForm(columns.get(position));
+      encodings.add(form.encoding());
+      String value = columns.get(position).expression();
+      if (value == null) {
+        fields[position] = getField(numbers.get(position));
+        Attribute attribute = attributes.get(fields[position]);
+        value = SqlText.quoteIdentifier(attribute.name());
+        needsDerivation |= !keyTypes.isDirect(form, attribute.typeOid());
+      } else {
+        needsDerivation = true;
+      }
+      if (isDerived) {
+        String sql = form.sqlPrefix() + value + form.sqlSuffix();
+        // An expression may fail for the rows that the predicate excludes.
+        fields[position] =
+            addDerivedField(
+                predicate == null ? sql : "CASE WHEN " + predicate + " THEN " + sql + " END");
+      }
+    }
+    return new Key(
+        keyRootName,
+        Hashing.hash(1, index.rootName()),
+        predicateField,
+        fields,
+        encodings,
+        areNullsDistinct,
+        encodings.contains(KeyEncoding.IGNORED));
+  }
+
+  private int addDerivedField(String sql) {
+    derivedFields.add(sql);
+    return derivedFields.size() - 1;
+  }
+
+  private int getField(int attributeNumber) {
+    for (int field = 0; field < attributes.size(); field++) {
+      if (attributes.get(field).number() == attributeNumber) {
+        return field;
+      }
+    }
+    throw new IllegalStateException(relation.name() + " has no attribute " + attributeNumber);
+  }
+}

@@ -1,0 +1,38 @@
+package io.lazyrep.engine.postgres.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to compute the conflict keys of a table's rows. Keys are read from a key record: the binary
+ * row image itself, or the result of {@code derivation} for it.
+ *
+ * @param derivation the SQL select list of the key record, or null if the image serves
+ * @param rowSeed the seed of the key that identifies a row
+ * @param rowKey the key that identifies a row, or null if the whole image does
+ * @param constraintKeys one key for each unique index and exclusion constraint
+ * @param referenceKeys one key for each foreign key, equal to a constraint key of its parent
+ */
+public record TableKeys(
+    @Nullable String derivation,
+    long rowSeed,
+    @Nullable Key rowKey,
+    List<Key> constraintKeys,
+    List<Key> referenceKeys) {
+
+  /**
+   * One key of a row.
+   *
+   * @param rootName the table that the key belongs to
+   * @param predicateField a boolean that says whether a partial index has the row, or -1
+   * @param isLossy whether different values can have the same key
+   */
+  public record Key(
+      String rootName,
+      long seed,
+      int predicateField,
+      int[] fields,
+      List<KeyEncoding> encodings,
+      boolean areNullsDistinct,
+      boolean isLossy) {}
+}

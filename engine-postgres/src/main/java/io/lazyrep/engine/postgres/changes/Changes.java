@@ -1,0 +1,46 @@
+package io.lazyrep.engine.postgres.changes;
+
+import io.lazyrep.core.codec.Codec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+
+/** The content of {@code Writeset.changes}. */
+public record Changes(List<Step> steps) {
+  /** More bytes than this are processed outside the event loop. */
+  public static final int MAX_INLINE_BYTES = 1 << 20;
+
+  private static final Codec<Changes> CODEC = Codec.of(Changes.class);
+  private static final int STEP_OVERHEAD_BYTES = 256;
+
+  public static Changes decode(byte[] bytes) {
+    return bytes.length == 0 ? new Changes(List.of()) : CODEC.decode(bytes);
+  }
+
+  /** Returns no bytes if there are no steps. */
+  public byte[] encode() {
+    if (steps.isEmpty()) {
+      return new byte[0];
+    }
+    // A large buffer grows in constant increments, which would take quadratic time.
+    int capacity = 0;
+    for (Step step : steps) {
+      capacity += STEP_OVERHEAD_BYTES;
+      if (step instanceof Step.Rows rows) {
+        capacity += sumSizes(rows.deleted()) + sumSizes(rows.updated()) + sumSizes(rows.inserted());
+      }
+    }
+    ByteBuf output = Unpooled.buffer(capacity);
+    CODEC.write(output, this);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  private static int sumSizes(List<byte[]> images) {
+    int size = 0;
+    for (byte[] image : images) {
+      size += Integer.BYTES + image.length;
+    }
+    return size;
+  }
+}

@@ -1,0 +1,29 @@
+package io.lazyrep.engine.postgres.changes;
+
+import io.lazyrep.engine.postgres.catalog.TableName;
+import java.util.List;
+
+/** A part of the changes of a writeset. Replicas apply the steps in order. */
+public sealed interface Step {
+  /**
+   * The net row changes of one table, as images that {@link RowImage} reads. The deletions precede
+   * the insertions, so a unique value can move between rows.
+   *
+   * @param updated the new images of rows whose {@code Table.fixedFields} are unchanged
+   */
+  record Rows(TableName table, List<byte[]> deleted, List<byte[]> updated, List<byte[]> inserted)
+      implements Step {}
+
+  /** Empties tables. It lists every partition and every referencing table. */
+  record Truncate(List<TableName> tables) implements Step {}
+
+  /**
+   * A client's DDL.
+   *
+   * @param settings a JSON object with its role and the settings that it depends on
+   */
+  record Ddl(String settings, String sql) implements Step {}
+
+  /** SQL that the capture functions generated, which runs as the superuser. */
+  record AgentStatement(String sql) implements Step {}
+}

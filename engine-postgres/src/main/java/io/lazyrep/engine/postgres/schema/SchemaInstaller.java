@@ -1,0 +1,99 @@
+package io.lazyrep.engine.postgres.schema;
+
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.engine.postgres.changes.Futures;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Creates the replicated database with its owner, and installs the agent's SQL objects in it. */
+public final class SchemaInstaller {
+  private static final List<String> SCRIPTS =
+      List.of(
+          "base.sql",
+          "capture.sql",
+          "roles.sql",
+          "ddl-checks.sql",
+          "ddl-capture.sql",
+          "extract.sql",
+          "apply.sql",
+          "activate.sql");
+
+  /** The events table is mostly dead rows, so its statistics would suggest a sequential scan. */
+  private static final String EVENT_PLANNER_SETTINGS = "SET enable_seqscan = off SET jit = off";
+
+  private SchemaInstaller() {}
+
+  /** Creates the database and its owner unless they exist. An interrupted call can be repeated. */
+  public static CompletableFuture<Void> createDatabase(Connector connector, ClusterConfig cluster) {
+    return connector
+        .connectAsSuperuser(Map.of("database", "postgres"))
+        .thenCompose(
+            connection ->
+                connection
+                    .query("SELECT FROM pg_database WHERE datname = $1::name", cluster.database())
+                    .thenCompose(
+                        existing ->
+                            Futures.forEachInOrder(
+                                existing.rows().isEmpty()
+                                    ? listCreateStatements(cluster)
+                                    : List.of(),
+                                connection::executeScript))
+                    .whenComplete((done, failure) -> connection.close()));
+  }
+
+  private static List<String> listCreateStatements(ClusterConfig cluster) {
+    String owner = SqlText.quoteIdentifier(cluster.owner());
+    return List.of(
+        "DROP ROLE IF EXISTS " + owner,
+        "CREATE ROLE %s LOGIN CREATEROLE PASSWORD %s"
+            .formatted(owner, SqlText.quoteLiteral(cluster.ownerVerifier())),
+        "CREATE DATABASE %s OWNER %s"
+            .formatted(SqlText.quoteIdentifier(cluster.database()), owner));
+  }
+
+  /** Runs the scripts in one transaction. The extraction functions then require {@code secret}. */
+  public static CompletableFuture<Void> installObjects(
+      BackendConnection connection, byte[] secret) {
+    String outputSettings =
+        SessionSettings.OUTPUT.entrySet().stream()
+            .map(entry -> "SET " + entry.getKey() + " = " + SqlText.quoteLiteral(entry.getValue()))
+            .collect(Collectors.joining(" ", "SET search_path = pg_catalog, pg_temp ", ""));
+    String script =
+        SCRIPTS.stream()
+            .map(SchemaInstaller::readScript)
+            .collect(Collectors.joining("\n"))
+            .replace("@OUTPUT_SETTINGS@", outputSettings)
+            .replace("@EVENT_PLANNER_SETTINGS@", EVENT_PLANNER_SETTINGS)
+            .replace("'@SECRET_HASH@'", "pg_catalog.decode('" + hashSecret(secret) + "', 'hex')");
+    return connection.executeScript(script).thenAccept(result -> {});
+  }
+
+  private static String hashSecret(byte[] secret) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(secret));
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException("every Java platform has SHA-256", exception);
+    }
+  }
+
+  private static String readScript(String name) {
+    try (InputStream input = SchemaInstaller.class.getResourceAsStream(name)) {
+      return new String(Objects.requireNonNull(input, name).readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

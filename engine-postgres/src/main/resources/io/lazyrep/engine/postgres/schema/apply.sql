@@ -1,0 +1,193 @@
+-- The functions of the applier's session. It is a superuser's, so whatever can reach a client's
+-- code runs through run_as.
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.raise_missing_row(table_name text) RETURNS tid
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE no_data_found USING MESSAGE = format('table %s lacks a row that the log changes', table_name);
+END $$;
+
+-- Returns the name of a SECURITY DEFINER function that runs a statement as role_id. Unlike after
+-- SET ROLE, the code inside cannot return to the superuser. The owner is set in pg_proc alone, so
+-- that the function does not prevent DROP ROLE.
+CREATE OR REPLACE FUNCTION lazyrep_internal.prepare_runner(role_id oid) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+    runner text := 'lazyrep_private.run_as_' || role_id;
+BEGIN
+    IF to_regproc(runner) IS NULL THEN
+        EXECUTE format($definition$
+            CREATE FUNCTION %s(statement text, argument anyelement, is_query boolean, login text)
+            RETURNS bytea LANGUAGE plpgsql SECURITY DEFINER AS $body$
+            DECLARE
+                result pg_catalog.bytea;
+            BEGIN
+                IF is_query THEN
+                    EXECUTE statement INTO result USING argument;
+                ELSE
+                    EXECUTE statement USING argument;
+                END IF;
+                RETURN result;
+            END $body$
+        $definition$, runner);
+        PERFORM lazyrep_internal.hide_objects();
+        UPDATE pg_proc SET proowner = role_id WHERE oid = runner::regproc;
+    END IF;
+    RETURN runner;
+END $$;
+
+-- Runs a statement under the given settings, and removes what it left in the session.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_as(
+    role_id oid, settings jsonb, statement text, argument anyelement, is_query boolean)
+RETURNS bytea LANGUAGE plpgsql AS $$
+DECLARE
+    -- The last argument changes the session user after the function's name has been resolved.
+    runner_call text := format(
+        'SELECT %s($1, $2, $3, pg_catalog.set_config(''session_authorization'', $4, true))',
+        lazyrep_internal.prepare_runner(role_id));
+    login text := coalesce(settings ->> 'session_authorization', pg_get_userbyid(role_id));
+    result bytea;
+BEGIN
+    PERFORM set_config(key, value, true) FROM jsonb_each_text(settings)
+    WHERE key NOT IN ('role', 'session_authorization');
+    EXECUTE runner_call INTO result USING statement, argument, is_query, login;
+    RESET ALL;
+    RESET SESSION AUTHORIZATION;
+    EXECUTE 'CLOSE ALL';
+    DISCARD TEMP;
+    RETURN result;
+END $$;
+
+-- Runs a statement on a table as its owner. The rows are already authorized, so for its duration
+-- the owner has the default privileges and is exempt from policies.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_as_owner(
+    table_id oid, statement text, argument anyelement, is_query boolean)
+RETURNS bytea LANGUAGE plpgsql AS $$
+DECLARE
+    saved record;
+    is_table_restricted boolean;
+    is_schema_restricted boolean;
+    result bytea;
+BEGIN
+    SELECT relowner, relacl, relforcerowsecurity, relnamespace, nspacl INTO STRICT saved
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = table_id;
+    is_table_restricted := saved.relforcerowsecurity
+        OR NOT coalesce(saved.relacl @> acldefault('r', saved.relowner), true)
+        AND NOT (has_table_privilege(saved.relowner, table_id, 'SELECT')
+            AND has_table_privilege(saved.relowner, table_id, 'INSERT')
+            AND has_table_privilege(saved.relowner, table_id, 'UPDATE')
+            AND has_table_privilege(saved.relowner, table_id, 'DELETE'));
+    is_table_restricted := is_table_restricted AND NOT is_query;
+    is_schema_restricted := NOT has_schema_privilege(saved.relowner, saved.relnamespace, 'USAGE');
+    IF is_table_restricted THEN
+        UPDATE pg_class SET relacl = NULL, relforcerowsecurity = false WHERE oid = table_id;
+    END IF;
+    IF is_schema_restricted THEN
+        UPDATE pg_namespace SET nspacl = ARRAY[makeaclitem(saved.relowner, nspowner, 'USAGE', false)]
+        WHERE oid = saved.relnamespace;
+    END IF;
+    result := lazyrep_internal.run_as(saved.relowner, '{}', statement, argument, is_query);
+    IF is_table_restricted THEN
+        UPDATE pg_class SET relacl = saved.relacl, relforcerowsecurity = saved.relforcerowsecurity
+        WHERE oid = table_id;
+    END IF;
+    IF is_schema_restricted THEN
+        UPDATE pg_namespace SET nspacl = saved.nspacl WHERE oid = saved.relnamespace;
+    END IF;
+    RETURN result;
+END $$;
+
+-- A function that is wrongly declared immutable must not change the schema of a replica.
+CREATE OR REPLACE FUNCTION lazyrep_internal.refuse_ddl_in_row_expression() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    context text;
+BEGIN
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    IF context ~ 'run_as_owner\([^\n]*$' THEN
+        PERFORM lazyrep_internal.refuse('a constraint or index expression ran DDL',
+            'Use only immutable functions there.');
+    END IF;
+END $$;
+
+-- Repeats a client's DDL. New tables without a fillfactor get one that leaves room for HOT
+-- updates, which make apply cheaper and keep reads of busy rows fast.
+CREATE OR REPLACE FUNCTION lazyrep_internal.apply_ddl(settings jsonb, statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    old_tables oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r');
+    table_id regclass;
+BEGIN
+    PERFORM lazyrep_internal.run_as(quote_ident(settings ->> 'role')::regrole,
+        settings || '{"enable_seqscan": "on"}', statement, 0, false);
+    FOR table_id IN
+        SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'
+            AND coalesce(reloptions::text, '') !~ 'fillfactor='
+        EXCEPT SELECT unnest(old_tables)
+    LOOP
+        EXECUTE format('ALTER TABLE %s SET (fillfactor = 80)', table_id);
+    END LOOP;
+END $$;
+
+-- Empties a table before DDL whose rows the log carries. The foreign keys to it become NOT VALID,
+-- because a change of their column type would validate them against the empty table.
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_table_copy(table_id regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('LOCK TABLE ONLY %1$s; DELETE FROM ONLY %1$s', table_id);
+    UPDATE pg_constraint SET convalidated = false WHERE confrelid = table_id;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.mark_foreign_key_valid(table_id regclass, key_name name)
+RETURNS void LANGUAGE sql AS $$
+    UPDATE pg_constraint SET convalidated = true WHERE conrelid = table_id AND conname = key_name
+$$;
+
+-- A materialized view accepts no rows, so it is a table between these two calls.
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_view_copy(view_id regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true
+    WHERE oid = view_id;
+    EXECUTE format('DELETE FROM ONLY %s', view_id);
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.end_view_copy(view_id regclass) RETURNS void
+LANGUAGE sql AS $$
+    UPDATE pg_class SET relkind = 'm', relhasrules = true WHERE oid = view_id
+$$;
+
+-- Replaces the value that ADD COLUMN computed here for the existing rows with the origin's.
+CREATE OR REPLACE FUNCTION lazyrep_internal.set_missing_value(
+    table_id regclass, column_name name, missing_value text)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE pg_attribute
+    SET attmissingval = array_in(textout(missing_value), atttypid, atttypmod), atthasmissing = true
+    WHERE attrelid = table_id AND attname = column_name
+        AND attmissingval::text IS DISTINCT FROM missing_value;
+    IF FOUND AND EXISTS (
+        SELECT FROM pg_index WHERE indrelid = table_id AND lazyrep_internal.is_own_row(xmin))
+    THEN
+        EXECUTE format('REINDEX TABLE %s', table_id);
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.finish_schema_change() RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+    runner regprocedure;
+BEGIN
+    PERFORM lazyrep_internal.install_capture_triggers();
+    FOR runner IN
+        SELECT oid FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'lazyrep_private'::regnamespace
+            AND proowner NOT IN (SELECT oid FROM pg_authid)
+    LOOP
+        EXECUTE format('ALTER EXTENSION plpgsql DROP FUNCTION %1$s; DROP FUNCTION %1$s', runner);
+    END LOOP;
+    PERFORM lazyrep_internal.prepare_runner(relowner)
+    FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations) owners;
+    DELETE FROM lazyrep_internal.applied_shared_objects;
+    INSERT INTO lazyrep_internal.applied_shared_objects
+    VALUES (lazyrep_internal.read_shared_objects());
+END $$;

@@ -1,0 +1,143 @@
+-- The agent's tables and the helpers that the other scripts share. Every script runs at each
+-- engine start, so each statement is repeatable.
+--
+-- The schema is not called "lazyrep", because the default search_path would resolve "$user" to it
+-- for a user of that name.
+
+CREATE SCHEMA IF NOT EXISTS lazyrep_internal;
+GRANT USAGE ON SCHEMA lazyrep_internal TO PUBLIC;
+
+-- No role has USAGE on this schema, so a function's owner cannot name the function to alter it.
+CREATE SCHEMA IF NOT EXISTS lazyrep_private;
+
+-- Append-only, because a long snapshot makes repeated updates of one row slow.
+CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_positions (
+    version bigint NOT NULL,
+    hash    bigint NOT NULL
+);
+
+-- What open client transactions have done. A savepoint rollback removes its events, and the cmin
+-- column orders them. CaptureEvent.java lists the kinds.
+CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.events (
+    transaction_id xid8 NOT NULL DEFAULT pg_current_xact_id(),
+    kind           "char" NOT NULL,
+    relation_id    oid NOT NULL DEFAULT 0,
+    first_value    bytea,
+    second_value   bytea
+) WITH (autovacuum_vacuum_threshold = 10000, autovacuum_analyze_threshold = 2000000000,
+        vacuum_truncate = off);
+ALTER TABLE lazyrep_internal.events
+    ALTER first_value SET STORAGE EXTERNAL, ALTER second_value SET STORAGE EXTERNAL;
+CREATE INDEX IF NOT EXISTS events_index ON lazyrep_internal.events (transaction_id, kind);
+
+-- The client transactions that commit on this replica, and so must write nothing more.
+CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.sealed_transactions (transaction_id xid8);
+
+CREATE OR REPLACE VIEW lazyrep_internal.own_events AS
+    SELECT kind, relation_id, cmin::text::bigint AS command_id, first_value, second_value
+    FROM lazyrep_internal.events
+    WHERE transaction_id = pg_current_xact_id_if_assigned();
+
+CREATE OR REPLACE VIEW lazyrep_internal.user_schemas AS
+    SELECT oid, nspname, nspowner FROM pg_namespace
+    WHERE nspname !~ '^pg_'
+        AND nspname NOT IN ('information_schema', 'lazyrep_internal', 'lazyrep_private');
+
+CREATE OR REPLACE VIEW lazyrep_internal.user_relations AS
+    SELECT c.oid, n.nspname, c.relname, c.relkind, c.relowner, c.relpersistence
+    FROM pg_class c JOIN lazyrep_internal.user_schemas n ON n.oid = c.relnamespace
+    WHERE c.oid >= 16384;
+
+-- Dropped relations remain in this view until the transaction ends.
+CREATE OR REPLACE VIEW lazyrep_internal.own_locks AS
+    SELECT relation AS relation_id,
+        bool_or(mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock',
+                         'AccessExclusiveLock')) AS blocks_writers,
+        bool_or(mode = 'RowShareLock') AS may_lock_rows
+    FROM pg_lock_status()
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
+    GROUP BY relation;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.refuse(cause text, alternative text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE feature_not_supported USING MESSAGE = cause, HINT = alternative;
+END $$;
+
+-- Joins texts with zero bytes, as UTF-8 whatever the client_encoding is. NULL becomes ''.
+CREATE OR REPLACE FUNCTION lazyrep_internal.encode_fields(VARIADIC fields text[]) RETURNS bytea
+LANGUAGE sql AS $$
+    SELECT string_agg(convert_to(coalesce(field, ''), 'UTF8'), decode('00', 'hex'))
+    FROM unnest(fields) field
+$$;
+
+-- Whether the binary form of a type is the same on every replica, and is read without user code.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_portable_binary_form(type_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT t.typtype = 'e' OR (t.oid < 10000 AND element.typtype IN ('b', 'r', 'm')
+            AND element.typname !~ '^(reg|aclitem|xml|tsquery|gtsvector|pg_(?!lsn))')
+        FROM pg_type t
+        JOIN pg_type element ON element.oid = CASE t.typelem WHEN 0 THEN t.oid ELSE t.typelem END
+        WHERE t.oid = type_id);
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_binary_images(table_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN NOT EXISTS (
+        SELECT FROM pg_attribute
+        WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped
+            AND NOT lazyrep_internal.has_portable_binary_form(atttypid));
+END $$;
+
+-- The settings are those of SessionSettings.java, under which the applier reads the text.
+CREATE OR REPLACE FUNCTION lazyrep_internal.encode_text_image(image record) RETURNS bytea
+LANGUAGE plpgsql STRICT @OUTPUT_SETTINGS@ AS $$
+BEGIN
+    RETURN convert_to(textin(record_out(image)), 'UTF8');
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.encode_binary_image(image record) RETURNS bytea
+LANGUAGE plpgsql STRICT SET client_encoding = 'UTF8' AS $$
+BEGIN
+    RETURN pg_catalog.record_send(image);
+END $$;
+
+-- The SQL expression for the image of the row with the alias "t".
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_image_expression(table_id oid) RETURNS text
+LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN lazyrep_internal.has_binary_images(table_id)
+        THEN 'lazyrep_internal.encode_binary_image(t.*)'
+        ELSE 'lazyrep_internal.encode_text_image(t.*)' END
+$$;
+
+-- Makes the agent's objects members of the built-in extension plpgsql, which pg_dump omits.
+CREATE OR REPLACE FUNCTION lazyrep_internal.hide_objects() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    schemas oid[] := ARRAY['lazyrep_internal'::regnamespace, 'lazyrep_private'::regnamespace];
+    object record;
+BEGIN
+    FOR object IN
+        SELECT identified.type, identified.identity
+        FROM (
+            SELECT tableoid, oid FROM pg_namespace WHERE oid = ANY (schemas)
+            UNION ALL SELECT tableoid, oid FROM pg_proc
+                WHERE oid >= 16384 AND pronamespace = ANY (schemas)
+            UNION ALL SELECT tableoid, oid FROM pg_class
+                WHERE oid >= 16384 AND relnamespace = ANY (schemas) AND relkind IN ('r', 'v', 'S')
+            UNION ALL SELECT tableoid, oid FROM pg_event_trigger WHERE evtname ~ '^lazyrep_'
+        ) candidate (class_id, object_id),
+            pg_identify_object(class_id, object_id, 0) identified
+        WHERE NOT EXISTS (
+            SELECT FROM pg_depend WHERE classid = class_id AND objid = object_id AND deptype = 'e')
+    LOOP
+        EXECUTE format('ALTER EXTENSION plpgsql ADD %s %s', object.type, object.identity);
+    END LOOP;
+END $$;
+
+-- The hash by the type's own equality and the argument's collation.
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_value(value anyelement) RETURNS bigint
+LANGUAGE sql STRICT IMMUTABLE AS 'SELECT pg_catalog.hash_record_extended(ROW(value), 0)';

@@ -1,0 +1,107 @@
+-- The triggers that record row images and truncations. They do not fire in the applier's session.
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.require_agent_session() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('lazyrep_internal.is_agent', true) IS DISTINCT FROM 'on' THEN
+        PERFORM lazyrep_internal.refuse('a direct write to a replica would not be replicated',
+            'Connect to a dispatcher.');
+    END IF;
+    IF EXISTS (SELECT FROM lazyrep_internal.sealed_transactions
+        WHERE transaction_id = pg_current_xact_id_if_assigned())
+    THEN
+        PERFORM lazyrep_internal.refuse('a write during COMMIT would not be replicated',
+            'Do not call functions that write in the query of a WITH HOLD cursor.');
+    END IF;
+END $$;
+
+-- This is the hot path. It runs under the client's search_path, because a SET clause costs as
+-- much as the insert, so every name and operator is qualified.
+CREATE OR REPLACE FUNCTION lazyrep_internal.capture_binary_row() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    IF pg_catalog.current_setting('lazyrep_internal.is_agent', true) OPERATOR(pg_catalog.=) 'on'
+        AND pg_catalog.pg_client_encoding() OPERATOR(pg_catalog.=) 'UTF8'
+        AND pg_catalog.pg_stat_get_xact_tuples_inserted(
+            'lazyrep_internal.sealed_transactions'::pg_catalog.regclass) OPERATOR(pg_catalog.=) 0
+    THEN
+        INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
+        VALUES ('b', TG_RELID, pg_catalog.record_send(OLD), pg_catalog.record_send(NEW));
+    ELSE
+        PERFORM lazyrep_internal.require_agent_session();
+        INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
+        VALUES ('b', TG_RELID, lazyrep_internal.encode_binary_image(OLD),
+            lazyrep_internal.encode_binary_image(NEW));
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.capture_text_row() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM lazyrep_internal.require_agent_session();
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
+    VALUES ('t', TG_RELID, lazyrep_internal.encode_text_image(OLD),
+        lazyrep_internal.encode_text_image(NEW));
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.capture_truncate() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM lazyrep_internal.require_agent_session();
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
+    VALUES ('T', TG_RELID, lazyrep_internal.encode_fields(md5(current_query())));
+    RETURN NULL;
+END $$;
+
+-- Creates a system trigger, like those of foreign keys: the table's owner cannot drop, replace or
+-- disable it, and pg_dump and psql omit it.
+CREATE OR REPLACE FUNCTION lazyrep_internal.install_trigger(
+    table_id oid, trigger_name text, firing_clause text, level text, trigger_function regproc)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    trigger_id oid;
+BEGIN
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgname = trigger_name
+        AND tgfoid = trigger_function AND tgisinternal AND tgenabled = 'O')
+    THEN
+        RETURN;
+    END IF;
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgisinternal
+        AND tgname <> trigger_name AND tgfoid = trigger_function)
+    THEN
+        PERFORM lazyrep_internal.refuse(format('trigger %I cannot be renamed', trigger_name),
+            'Replication depends on it. Leave it unchanged.');
+    END IF;
+    UPDATE pg_trigger SET tgisinternal = false WHERE tgrelid = table_id AND tgname = trigger_name;
+    EXECUTE format('CREATE OR REPLACE TRIGGER %I %s ON %s FOR EACH %s EXECUTE FUNCTION %s()',
+        trigger_name, firing_clause, table_id::regclass, level, trigger_function);
+    UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = table_id AND tgname = trigger_name
+    RETURNING oid INTO STRICT trigger_id;
+    UPDATE pg_depend SET deptype = 'i'
+    WHERE classid = 'pg_trigger'::regclass AND objid = trigger_id
+        AND refclassid = 'pg_class'::regclass;
+END $$;
+
+-- Gives the right triggers to each table that this transaction has created or altered.
+CREATE OR REPLACE FUNCTION lazyrep_internal.install_capture_triggers() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    relation record;
+BEGIN
+    FOR relation IN
+        SELECT r.oid, r.relkind
+        FROM lazyrep_internal.own_locks JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+        WHERE blocks_writers AND r.relkind IN ('r', 'p')
+    LOOP
+        PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_truncate',
+            'AFTER TRUNCATE', 'STATEMENT', 'lazyrep_internal.capture_truncate');
+        CONTINUE WHEN relation.relkind = 'p';
+        PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_row',
+            'AFTER INSERT OR UPDATE OR DELETE', 'ROW',
+            CASE WHEN lazyrep_internal.has_binary_images(relation.oid)
+                THEN 'lazyrep_internal.capture_binary_row'::regproc
+                ELSE 'lazyrep_internal.capture_text_row'::regproc END);
+    END LOOP;
+END $$;

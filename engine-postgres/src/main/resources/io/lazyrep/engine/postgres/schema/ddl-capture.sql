@@ -1,0 +1,278 @@
+-- The event triggers that record DDL, also inside DO blocks and functions. Replicas repeat the
+-- statement. Where that could give other rows, the events carry the rows too.
+
+-- Records the current name of each locked table, under which its earlier events are replicated.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_table_names() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
+    SELECT 'N'::"char", * FROM (
+        SELECT r.oid, convert_to(nspname, 'UTF8') || decode('00', 'hex') || convert_to(relname, 'UTF8')
+        FROM lazyrep_internal.own_locks JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+        WHERE relkind IN ('r', 'p', 'm')
+        EXCEPT
+        (SELECT DISTINCT ON (relation_id) relation_id, first_value FROM lazyrep_internal.own_events
+        WHERE kind = 'N' ORDER BY relation_id, command_id DESC)
+    ) changed_names;
+END $$;
+
+-- Records which client statement first blocked the writers of each table.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_table_locks(statement_hash text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
+    SELECT 'L', relation_id, convert_to(statement_hash, 'UTF8') FROM (
+        SELECT relation_id FROM lazyrep_internal.own_locks WHERE blocks_writers
+        EXCEPT SELECT relation_id FROM lazyrep_internal.own_events WHERE kind = 'L'
+    ) new_locks;
+END $$;
+
+-- Records a statement that the applier runs as the superuser. It must quote every client text.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_agent_statement(statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO lazyrep_internal.events (kind, first_value)
+    VALUES ('Q', convert_to(statement, 'UTF8'));
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_all_rows(table_id oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format(
+        'INSERT INTO lazyrep_internal.events (kind, relation_id, second_value) '
+            'SELECT %L, %s, %s FROM ONLY %s t',
+        CASE WHEN lazyrep_internal.has_binary_images(table_id) THEN 'B' ELSE 'C' END, table_id,
+        lazyrep_internal.get_image_expression(table_id), table_id::regclass);
+END $$;
+
+-- The number of DDL commands that have started and not ended. A failed one leaves no event.
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_ddl_depth() RETURNS bigint
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT coalesce(sum(CASE WHEN kind IN ('[', '(') THEN 1 ELSE -1 END), 0)
+        FROM lazyrep_internal.own_events WHERE kind IN ('[', ']', '(', ')'));
+END $$;
+
+-- The caller's role and the settings that affect the meaning of DDL, as a JSON object. It runs
+-- with the client's rights and search_path.
+CREATE OR REPLACE FUNCTION lazyrep_internal.read_ddl_settings() RETURNS text
+LANGUAGE sql AS $$
+    SELECT pg_catalog.jsonb_object_agg(name, CASE WHEN name OPERATOR(pg_catalog.=) 'role'
+        THEN current_user::pg_catalog.text ELSE pg_catalog.current_setting(name) END)::pg_catalog.text
+    FROM pg_catalog.unnest(ARRAY['role', 'session_authorization', 'search_path', 'TimeZone',
+        'DateStyle', 'IntervalStyle', 'timezone_abbreviations', 'standard_conforming_strings',
+        'backslash_quote', 'array_nulls', 'transform_null_equals', 'check_function_bodies',
+        'default_toast_compression', 'default_text_search_config', 'xmloption', 'xmlbinary',
+        'bytea_output', 'extra_float_digits', 'lc_monetary', 'lc_numeric', 'lc_time']) name
+$$;
+
+-- Passes the settings to on_ddl_start, which fires next and cannot see them as a definer.
+CREATE OR REPLACE FUNCTION lazyrep_internal.publish_ddl_settings() RETURNS event_trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_catalog.set_config(
+        'lazyrep_internal.ddl_settings', lazyrep_internal.read_ddl_settings(), true);
+END $$;
+
+-- The source is the statement itself, or the error context of a nested one, which quotes it.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_ddl_start(
+    settings text, is_nested boolean, source text)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.capture_shared_objects();
+    PERFORM lazyrep_internal.record_table_names();
+    PERFORM lazyrep_internal.record_table_locks('');
+    INSERT INTO lazyrep_internal.events (kind, first_value, second_value)
+    VALUES ('[', lazyrep_internal.encode_fields(settings, is_nested::text),
+        convert_to(source, 'UTF8'));
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.on_ddl_start() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ SET lc_messages = 'C'
+AS $$
+DECLARE
+    context text;
+BEGIN
+    PERFORM lazyrep_internal.require_agent_session();
+    IF lazyrep_internal.get_ddl_depth() > 0 THEN
+        INSERT INTO lazyrep_internal.events (kind) VALUES ('(');
+        RETURN;
+    END IF;
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    -- The first line of the context is this function.
+    context := substr(context, nullif(strpos(context, E'\n'), 0) + 1);
+    PERFORM lazyrep_internal.record_ddl_start(current_setting('lazyrep_internal.ddl_settings'),
+        context IS NOT NULL, coalesce(context, current_query()));
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.on_drop() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ AS $$
+BEGIN
+    IF lazyrep_internal.get_ddl_depth() = 1 THEN
+        INSERT INTO lazyrep_internal.events (kind, first_value)
+        SELECT DISTINCT 'D'::"char", convert_to(
+            (is_temporary OR address_names[1] ~ '^pg_temp(_\d+)?$' IS TRUE)::text, 'UTF8')
+        FROM pg_event_trigger_dropped_objects() WHERE original;
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.on_table_rewrite() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO lazyrep_internal.events (kind, relation_id)
+    VALUES ('W', pg_event_trigger_table_rewrite_oid());
+END $$;
+
+-- The plain CREATE TABLE for a table that CREATE TABLE AS or SELECT INTO has made.
+CREATE OR REPLACE FUNCTION lazyrep_internal.describe_table(table_id oid) RETURNS text
+LANGUAGE sql AS $$
+    SELECT format('CREATE TABLE %s (%s)%s', table_id::regclass,
+        (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod))
+                || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation::text, ''),
+                ', ' ORDER BY attnum)
+            FROM pg_attribute WHERE attrelid = table_id AND attnum > 0),
+        (SELECT ' WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')'
+            FROM pg_class, pg_options_to_table(reloptions) WHERE oid = table_id))
+$$;
+
+-- The tables that the command rewrote with values that a replica might compute differently: those
+-- of a new column, or of a USING clause that is more than a cast of a column.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_unrepeatable_rewrites(start_id bigint, source text)
+RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT DISTINCT r.oid
+        FROM lazyrep_internal.own_events JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+        WHERE kind = 'W' AND command_id > start_id AND relkind = 'r' AND (
+            source ~* '\musing\M(?!\s+"?\w+"?\s*::\s*[\w ]+(\([\d, ]*\))?\s*(,|;|"\n|$))'
+            OR EXISTS (SELECT FROM pg_cast c JOIN pg_proc p ON p.oid = castfunc
+                WHERE c.oid >= 16384 AND provolatile <> 'i')
+            OR (source ~* '\madd\M' AND EXISTS (
+                SELECT FROM pg_attribute a
+                WHERE attrelid = r.oid AND attnum > 0 AND attgenerated = ''
+                    AND lazyrep_internal.is_own_row(a.xmin) AND a.cmin::text::bigint > start_id))));
+END $$;
+
+-- ADD COLUMN stores the value of a stable default, such as now(), once for all existing rows.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_missing_values(start_id bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    added record;
+BEGIN
+    FOR added IN
+        SELECT attrelid, attname, atttypid, attmissingval::text AS missing_value, adbin
+        FROM lazyrep_internal.own_locks
+        JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+        JOIN pg_attribute a ON attrelid = r.oid
+        LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+        WHERE blocks_writers AND atthasmissing
+            AND lazyrep_internal.is_own_row(a.xmin) AND a.cmin::text::bigint > start_id
+    LOOP
+        IF lazyrep_internal.has_portable_binary_form(added.atttypid) THEN
+            PERFORM lazyrep_internal.record_agent_statement(
+                format('SELECT lazyrep_internal.set_missing_value(%L, %L, %L)',
+                    added.attrelid::regclass, added.attname, added.missing_value));
+        ELSIF NOT lazyrep_internal.is_immutable(coalesce(added.adbin,
+            (SELECT typdefaultbin FROM pg_type WHERE oid = added.atttypid)))
+        THEN
+            PERFORM lazyrep_internal.refuse(
+                format('the default of the new column %I cannot be replicated for type %s',
+                    added.attname, added.atttypid::regtype),
+                'Add the column without a default, then use UPDATE and SET DEFAULT.');
+        END IF;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.on_ddl_end() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ AS $$
+DECLARE
+    start_id bigint;
+    source text;
+    has_temporary boolean;
+    has_permanent boolean;
+    target_id oid;
+    is_populated_view boolean;
+    replacement text;
+    copied_tables oid[] := '{}';
+    table_id oid;
+BEGIN
+    IF lazyrep_internal.get_ddl_depth() > 1 THEN
+        INSERT INTO lazyrep_internal.events (kind) VALUES (')');
+        RETURN;
+    END IF;
+    SELECT command_id, convert_from(second_value, 'UTF8') INTO STRICT start_id, source
+    FROM lazyrep_internal.own_events WHERE kind = '[' ORDER BY command_id DESC LIMIT 1;
+    SELECT bool_or(is_temporary) IS TRUE, bool_or(NOT is_temporary) IS TRUE OR TG_TAG = 'DROP OWNED'
+    INTO has_temporary, has_permanent
+    FROM (
+        SELECT coalesce(schema_name = 'pg_temp', object_identity ~ ' on pg_temp(_\d+)?\.', false)
+        FROM pg_event_trigger_ddl_commands()
+        UNION ALL SELECT convert_from(first_value, 'UTF8')::boolean
+        FROM lazyrep_internal.own_events WHERE kind = 'D' AND command_id > start_id
+    ) objects (is_temporary);
+    IF NOT has_permanent THEN
+        INSERT INTO lazyrep_internal.events (kind, first_value)
+        VALUES (']', lazyrep_internal.encode_fields('skip', ''));
+        RETURN;
+    ELSIF has_temporary THEN
+        PERFORM lazyrep_internal.refuse('the statement changes temporary and permanent objects',
+            'Use one statement for each.');
+    END IF;
+
+    PERFORM lazyrep_internal.check_definitions(TG_TAG);
+    PERFORM lazyrep_internal.check_time_constants(TG_TAG, source);
+    PERFORM lazyrep_internal.install_capture_triggers();
+    PERFORM lazyrep_internal.record_table_names();
+    PERFORM lazyrep_internal.record_table_locks(md5(current_query()));
+
+    SELECT c.oid, relkind = 'm' AND relispopulated AND TG_TAG ~ '^(CREATE|REFRESH) MAT'
+    INTO target_id, is_populated_view
+    FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON c.oid = objid
+    WHERE classid = 'pg_class'::regclass AND command_tag = TG_TAG;
+    IF TG_TAG IN ('CREATE TABLE AS', 'SELECT INTO') THEN
+        replacement := lazyrep_internal.describe_table(target_id);
+    ELSE
+        copied_tables := lazyrep_internal.list_unrepeatable_rewrites(start_id, source);
+    END IF;
+    FOREACH table_id IN ARRAY copied_tables LOOP
+        PERFORM lazyrep_internal.record_agent_statement(
+            format('SELECT lazyrep_internal.begin_table_copy(%L)', table_id::regclass));
+    END LOOP;
+    INSERT INTO lazyrep_internal.events (kind, first_value)
+    VALUES (']', lazyrep_internal.encode_fields(
+        CASE WHEN replacement IS NOT NULL THEN 'replace'
+            WHEN is_populated_view AND TG_TAG ~ '^REFRESH' THEN 'skip'
+            WHEN is_populated_view THEN 'omit_data'
+            ELSE 'repeat' END,
+        replacement));
+
+    IF replacement IS NOT NULL THEN
+        PERFORM lazyrep_internal.record_all_rows(target_id);
+    ELSIF is_populated_view THEN
+        PERFORM lazyrep_internal.record_agent_statement(
+            format('SELECT lazyrep_internal.begin_view_copy(%L)', target_id::regclass));
+        PERFORM lazyrep_internal.record_all_rows(target_id);
+        PERFORM lazyrep_internal.record_agent_statement(
+            format('SELECT lazyrep_internal.end_view_copy(%L)', target_id::regclass));
+    ELSIF source ~* '\madd\M' THEN
+        PERFORM lazyrep_internal.record_missing_values(start_id);
+    END IF;
+    FOREACH table_id IN ARRAY copied_tables LOOP
+        PERFORM lazyrep_internal.record_all_rows(table_id);
+    END LOOP;
+    PERFORM lazyrep_internal.record_agent_statement(
+        format('SELECT lazyrep_internal.mark_foreign_key_valid(%L, %L)', conrelid::regclass, conname))
+    FROM pg_constraint WHERE confrelid = ANY (copied_tables) AND convalidated;
+END $$;
+
+-- The agent calls this after REASSIGN OWNED, which fires no event trigger.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_ddl(secret bytea, settings text, statement text)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ AS $$
+BEGIN
+    IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can record a statement';
+    END IF;
+    PERFORM lazyrep_internal.record_ddl_start(settings, false, statement);
+    INSERT INTO lazyrep_internal.events (kind, first_value)
+    VALUES (']', lazyrep_internal.encode_fields('repeat', ''));
+END $$;

@@ -1,0 +1,183 @@
+-- Refusals of definitions that could make replicas differ, or make every applier fail.
+
+-- Whether this transaction wrote a catalog row. It can be true for others' rows too.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(row_xmin xid) RETURNS boolean
+LANGUAGE sql STABLE AS 'SELECT pg_catalog.age(row_xmin) OPERATOR(pg_catalog.<=) 0';
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_called_functions(expression pg_node_tree)
+RETURNS SETOF oid LANGUAGE sql IMMUTABLE AS $$
+    SELECT match[1]::oid FROM regexp_matches(expression::text, ':(?:op)?funcid (\d+)', 'g') match
+$$;
+
+-- A cast through text counts as immutable, unless the expression has a type whose text form
+-- depends on settings: bytea, money, date, timestamp, timestamptz or interval.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_immutable(expression pg_node_tree) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+    SELECT expression::text !~ '\{(SQLVALUEFUNCTION|NEXTVALUEEXPR) '
+        AND NOT (expression::text ~ '\{COERCEVIAIO '
+            AND expression::text ~ ':(var|result|funcresult|)type(Id)? (17|790|1082|1114|1184|1186) ')
+        AND NOT EXISTS (
+            SELECT FROM lazyrep_internal.list_called_functions(expression) function_id
+            JOIN pg_proc ON oid = function_id WHERE provolatile <> 'i')
+$$;
+
+-- The expressions that PostgreSQL evaluates when the applier writes a row.
+CREATE OR REPLACE VIEW lazyrep_internal.row_expressions (table_id, expression) AS
+    SELECT conrelid, conbin FROM pg_constraint WHERE contype = 'c' AND conrelid >= 16384
+    UNION ALL SELECT indrelid, indexprs FROM pg_index WHERE indexprs IS NOT NULL
+    UNION ALL SELECT indrelid, indpred FROM pg_index WHERE indpred IS NOT NULL
+    UNION ALL SELECT adrelid, adbin FROM pg_attrdef
+        JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> ''
+    UNION ALL SELECT relid::oid, partexprs FROM pg_partitioned_table, pg_partition_tree(partrelid)
+        WHERE partexprs IS NOT NULL;
+
+-- Whether values of a type hold object ids, which differ between replicas.
+CREATE OR REPLACE FUNCTION lazyrep_internal.holds_object_ids(type_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT typtype = 'e' OR (oid < 10000 AND typname ~ '^(reg|aclitem)') OR EXISTS (
+            SELECT FROM unnest(lazyrep_internal.list_component_types(type_id)) component_id
+            WHERE lazyrep_internal.holds_object_ids(component_id))
+        FROM pg_type WHERE oid = type_id);
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_component_types(type_id oid) RETURNS oid[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT typbasetype FROM pg_type WHERE oid = type_id AND typtype = 'd'
+        UNION SELECT typelem FROM pg_type WHERE oid = type_id AND typlen = -1 AND typelem <> 0
+        UNION SELECT rngsubtype FROM pg_range WHERE type_id IN (rngtypid, rngmultitypid)
+        UNION SELECT atttypid FROM pg_type JOIN pg_attribute ON attrelid = typrelid
+            WHERE oid = type_id AND attnum > 0 AND NOT attisdropped);
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_definitions(command_tag text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.refuse(
+        format('%s relation %s cannot be replicated',
+            CASE relkind WHEN 'f' THEN 'foreign' ELSE 'unlogged' END, r.oid::regclass),
+        'Use an ordinary or a temporary table.')
+    FROM lazyrep_internal.own_locks JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+    WHERE relkind = 'f' OR (relpersistence = 'u' AND relkind <> 'i');
+
+    PERFORM lazyrep_internal.refuse(
+        format('check constraint %I is not immutable, so a replica could reject a committed row',
+            conname),
+        'Use only immutable functions in CHECK, or test the condition in a trigger.')
+    FROM pg_constraint c
+    WHERE c.oid >= 16384 AND contype = 'c' AND connamespace <> pg_my_temp_schema()
+        AND CASE WHEN lazyrep_internal.is_own_row(c.xmin) OR command_tag ~ 'FUNCTION|ROUTINE'
+            THEN NOT lazyrep_internal.is_immutable(conbin) END;
+
+    PERFORM lazyrep_internal.refuse(
+        format('%s would also fire when a replica applies committed rows', object_name),
+        'Use ENABLE without ALWAYS or REPLICA.')
+    FROM (
+        SELECT tgrelid, format('trigger %I', tgname) FROM pg_trigger WHERE tgenabled IN ('A', 'R')
+        UNION ALL
+        SELECT ev_class, format('rule %I', rulename) FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')
+    ) enabled (table_id, object_name)
+    JOIN lazyrep_internal.user_relations r ON r.oid = table_id;
+
+    PERFORM lazyrep_internal.refuse(
+        format('the hash partition key of %s depends on object ids, which differ between replicas',
+            partrelid::regclass),
+        'Use LIST partitioning for an enum or reg* type.')
+    FROM pg_partitioned_table p
+    WHERE partstrat = 'h' AND lazyrep_internal.is_own_row(p.xmin) AND EXISTS (
+        SELECT FROM (
+            SELECT atttypid FROM pg_attribute WHERE attrelid = partrelid AND attnum = ANY (partattrs)
+            UNION ALL SELECT match[1]::oid
+                FROM regexp_matches(partexprs::text, ':\w*type (\d+)', 'g') match
+        ) key_types (type_id)
+        WHERE lazyrep_internal.holds_object_ids(type_id));
+
+    PERFORM lazyrep_internal.refuse('logical replication from a replica is not supported',
+        'Read the tables through a dispatcher.')
+    WHERE command_tag ~ 'PUBLICATION|SUBSCRIPTION';
+END $$;
+
+-- The checks that a later statement of the same transaction may still satisfy.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_final_definitions() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.refuse(
+        format('domain constraint %I is NOT VALID, so a replica could reject a stored value',
+            conname),
+        'Correct the stored values, and add the constraint without NOT VALID.')
+    FROM pg_constraint WHERE oid >= 16384 AND contypid <> 0 AND NOT convalidated;
+
+    PERFORM lazyrep_internal.refuse(
+        format('the owner of table %s cannot execute %s, which its constraints or indexes call',
+            table_id::regclass, function_id::regprocedure),
+        'Replicas apply rows as the owner. Grant EXECUTE to that role.')
+    FROM lazyrep_internal.row_expressions
+    JOIN lazyrep_internal.user_relations r ON r.oid = table_id,
+        lazyrep_internal.list_called_functions(expression) function_id
+    WHERE NOT has_function_privilege(relowner, function_id, 'EXECUTE');
+END $$;
+
+-- The names and owners of the schema's objects.
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_object_names() RETURNS text
+LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$
+BEGIN
+    RETURN (SELECT md5(coalesce(string_agg(line, ' ' ORDER BY line COLLATE "C"), '')) FROM (
+        SELECT (nspname, nspowner::regrole)::text FROM lazyrep_internal.user_schemas
+        UNION ALL SELECT (nspname, relname, relkind, relowner::regrole)::text
+            FROM lazyrep_internal.user_relations
+        UNION ALL SELECT (p.oid::regprocedure, proowner::regrole)::text
+            FROM pg_proc p JOIN lazyrep_internal.user_schemas n ON n.oid = pronamespace
+        UNION ALL SELECT (nspname, typname, typowner::regrole)::text
+            FROM pg_type JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
+    ) lines (line));
+END $$;
+
+-- The expressions that this transaction has stored, with their constants evaluated.
+CREATE OR REPLACE FUNCTION lazyrep_internal.describe_own_expressions() RETURNS text
+LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$
+BEGIN
+    RETURN (SELECT coalesce(string_agg(line, ' ' ORDER BY line COLLATE "C"), '') FROM (
+        SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef
+            WHERE lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT conrelid, pg_get_constraintdef(oid) FROM pg_constraint
+            WHERE contype = 'c' AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT indrelid, pg_get_indexdef(indexrelid) FROM pg_index
+            WHERE lazyrep_internal.is_own_row(xmin) AND coalesce(indexprs, indpred) IS NOT NULL
+        UNION ALL SELECT ev_class, pg_get_ruledef(oid) FROM pg_rewrite
+            WHERE lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT polrelid,
+                concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
+            FROM pg_policy WHERE lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT 0, typdefault FROM pg_type
+            WHERE typdefault IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT oid, pg_get_expr(relpartbound, 0) FROM pg_class
+            WHERE relpartbound IS NOT NULL
+    ) lines (table_id, line)
+    WHERE table_id = 0 OR table_id IN (SELECT oid FROM lazyrep_internal.user_relations));
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_own_expressions() RETURNS text
+LANGUAGE sql AS 'SELECT pg_catalog.md5(lazyrep_internal.describe_own_expressions())';
+
+-- PostgreSQL turns 'today' and a partition bound into a constant. The trial apply finds constants
+-- that change at once, such as 'now'. This finds those that would change only on another day.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_time_constants(command_tag text, statement text)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    literal text := (regexp_match(statement, '''\s*(?:today|tomorrow|yesterday)\M[^'']*''', 'i'))[1];
+BEGIN
+    IF command_tag !~ '(TABLE|INDEX|VIEW|DOMAIN|POLICY|RULE)$' THEN
+        RETURN;
+    END IF;
+    IF statement ~* '\mfor\s+values\M[^;]*\m(current_date|current_timestamp|localtimestamp|now|\w+_timestamp\s*\()'
+        OR (literal IS NOT NULL
+            AND strpos(lazyrep_internal.describe_own_expressions(), literal) = 0)
+    THEN
+        PERFORM lazyrep_internal.refuse(
+            'the definition would store the current date as a constant, which replicas cannot repeat',
+            'Write the date as a literal, such as ''2030-01-31''.');
+    END IF;
+END $$;

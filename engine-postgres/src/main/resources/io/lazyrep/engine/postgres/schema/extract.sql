@@ -1,0 +1,185 @@
+-- The end of a client transaction: its events, and the locks that no trigger reports.
+
+-- Whether the xmax of a row can be a lock of this transaction. It holds a transaction id or a
+-- multixact id, and SQL cannot tell which. KEY SHARE locks in a multixact come from foreign keys.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row_lock(
+    locker xid, oldest_multixact xid, other_transactions xid[])
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    own_id bigint := pg_current_xact_id()::text::bigint;
+    candidates xid[] := ARRAY[locker];
+    candidate xid;
+    distance bigint;
+BEGIN
+    IF mxid_age(locker) BETWEEN 1 AND mxid_age(oldest_multixact) THEN
+        candidates := candidates
+            || ARRAY(SELECT xid FROM pg_get_multixact_members(locker) WHERE mode <> 'keysh');
+    END IF;
+    FOREACH candidate IN ARRAY candidates LOOP
+        distance := (candidate::text::bigint - own_id) & 4294967295;
+        IF distance = 0 THEN
+            RETURN true;
+        END IF;
+        -- A subtransaction has a higher id than its parent.
+        CONTINUE WHEN distance > 2147483647 OR candidate = ANY (other_transactions);
+        BEGIN
+            IF pg_xact_status((own_id + distance)::text::xid8) = 'in progress' THEN
+                RETURN true;
+            END IF;
+        EXCEPTION WHEN invalid_parameter_value THEN
+            NULL; -- The id is in the future, so it is a multixact id.
+        END;
+    END LOOP;
+    RETURN false;
+END $$;
+
+-- The SQL with a locking clause that this transaction can have run: the client's statements, and
+-- the functions and views of the schema.
+CREATE OR REPLACE FUNCTION lazyrep_internal.collect_locking_sql(client_sql text) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN lower(concat_ws(' ', client_sql,
+        (SELECT string_agg(source, ' ')
+            FROM (SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc
+                WHERE oid >= 16384 AND pronamespace <> 'lazyrep_internal'::regnamespace
+                OFFSET 0) functions (source)
+            WHERE source ~* '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M'),
+        (SELECT string_agg(pg_get_ruledef(oid), ' ') FROM pg_rewrite
+            WHERE oid >= 16384 AND strpos(ev_action::text, ':hasForUpdate true') > 0)));
+END $$;
+
+-- Whether locking_sql can reach a table: by its name or an ancestor's, through a view, or through
+-- dynamic SQL.
+CREATE OR REPLACE FUNCTION lazyrep_internal.can_reach_table(locking_sql text, table_id oid)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN locking_sql ~ '\mexecute\M' OR (locking_sql <> '' AND EXISTS (
+        WITH RECURSIVE reaching (relation_id) AS (
+            SELECT table_id
+            UNION
+            SELECT next_id FROM reaching, LATERAL (
+                SELECT inhparent FROM pg_inherits WHERE inhrelid = relation_id
+                UNION ALL
+                SELECT ev_class FROM pg_depend JOIN pg_rewrite rule ON rule.oid = objid
+                WHERE refclassid = 'pg_class'::regclass AND refobjid = relation_id
+                    AND classid = 'pg_rewrite'::regclass
+            ) step (next_id))
+        SELECT FROM reaching JOIN pg_class ON oid = relation_id
+        WHERE strpos(locking_sql, replace(lower(relname), '"', '""')) > 0));
+END $$;
+
+-- Returns the locks of this transaction as events. The rows that simple locking queries returned
+-- are known. Other locked rows are found by a scan, and a larger table counts as locked whole.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_locks(
+    client_sql text, known_tables oid[], known_rows tid[], known_kinds "char"[])
+RETURNS TABLE (kind "char", relation_id oid, image bytea) LANGUAGE plpgsql AS $$
+DECLARE
+    max_scanned_bytes CONSTANT bigint := 16 * 1024 * 1024;
+    locked record;
+    locking_sql text;
+BEGIN
+    FOR locked IN
+        SELECT l.*, c.relminmxid, c.relkind = 'r' AND c.relpersistence = 'p' AS is_table
+        FROM lazyrep_internal.own_locks l LEFT JOIN pg_class c ON c.oid = l.relation_id
+        WHERE blocks_writers OR may_lock_rows
+    LOOP
+        relation_id := locked.relation_id;
+        kind := 'X';
+        IF locked.blocks_writers THEN
+            RETURN NEXT;
+            CONTINUE;
+        END IF;
+        CONTINUE WHEN locked.is_table IS NOT TRUE OR pg_current_xact_id_if_assigned() IS NULL;
+        IF relation_id = ANY (known_tables) THEN
+            RETURN QUERY EXECUTE format(
+                'SELECT known.kind, known.table_id, (SELECT %s FROM ONLY %s t WHERE t.ctid = row_id) '
+                    'FROM unnest($1, $2, $3) known (table_id, row_id, kind) WHERE table_id = $4',
+                lazyrep_internal.get_image_expression(relation_id), relation_id::regclass)
+            USING known_tables, known_rows, known_kinds, relation_id;
+        END IF;
+        locking_sql := coalesce(locking_sql, lazyrep_internal.collect_locking_sql(client_sql));
+        -- Foreign-key checks take the same table lock, and the row images cover them.
+        CONTINUE WHEN NOT lazyrep_internal.can_reach_table(locking_sql, relation_id)
+            AND (relation_id = ANY (known_tables) OR EXISTS (
+                SELECT FROM pg_trigger WHERE tgrelid = locked.relation_id AND tgconstrrelid <> 0));
+        IF pg_relation_size(relation_id) > max_scanned_bytes THEN
+            RETURN NEXT;
+            CONTINUE;
+        END IF;
+        RETURN QUERY EXECUTE format(
+            'SELECT $1, $2, %s FROM ONLY %s t WHERE t.xmax <> 0 '
+                'AND (age(t.xmax) <= 0 OR mxid_age(t.xmax) BETWEEN 1 AND mxid_age($3)) '
+                'AND lazyrep_internal.is_own_row_lock(t.xmax, $3, $4)',
+            lazyrep_internal.get_image_expression(relation_id), relation_id::regclass)
+        USING CASE WHEN locking_sql ~ '\mshare\M' AND locking_sql !~ '\m(for|key)\s+update\M'
+                THEN 's' ELSE 'u' END::"char",
+            relation_id, locked.relminmxid,
+            ARRAY(SELECT transactionid FROM pg_lock_status()
+                WHERE locktype = 'transactionid' AND granted AND pid <> pg_backend_pid());
+    END LOOP;
+END $$;
+
+-- Returns the events of a transaction that ran only plain DML. Only the agent knows the secret,
+-- which keeps a client from reading row images that its privileges or policies hide.
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_rows(secret bytea)
+RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
+LANGUAGE plpgsql SECURITY DEFINER SET enable_seqscan = off AS $$
+BEGIN
+    IF (pg_catalog.sha256(secret) OPERATOR(pg_catalog.=) '@SECRET_HASH@') IS NOT TRUE THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can extract a writeset';
+    END IF;
+    RETURN QUERY SELECT e.kind, e.relation_id, e.cmin, e.first_value, e.second_value
+    FROM lazyrep_internal.events e
+    WHERE e.transaction_id OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id_if_assigned();
+END $$;
+
+-- Returns the events of any transaction. Those that it computes have the highest command id.
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_all(
+    secret bytea, client_sql bytea, known_tables oid[], known_rows tid[], known_kinds "char"[])
+RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+    SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@ AS $$
+DECLARE
+    last_command CONSTANT cid := '2147483647';
+    has_ddl boolean := false;
+    is_writer boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
+BEGIN
+    IF is_writer THEN
+        PERFORM lazyrep_internal.capture_shared_objects();
+        has_ddl := EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('[', 'Q'));
+    END IF;
+    IF has_ddl THEN
+        PERFORM lazyrep_internal.check_final_definitions();
+        IF NOT current_setting('transaction_read_only')::boolean THEN
+            PERFORM lazyrep_internal.record_table_names();
+        END IF;
+    END IF;
+    RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
+    RETURN QUERY SELECT l.kind, l.relation_id, last_command, l.image, NULL::bytea
+    FROM lazyrep_internal.list_locks(
+        convert_from(client_sql, pg_client_encoding()), known_tables, known_rows, known_kinds) l;
+    IF has_ddl OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')) THEN
+        RETURN QUERY SELECT 'F'::"char", 0::oid, last_command,
+            convert_to(lazyrep_internal.hash_object_names(), 'UTF8'),
+            CASE WHEN has_ddl THEN convert_to(lazyrep_internal.hash_own_expressions(), 'UTF8') END;
+    END IF;
+END $$;
+
+-- Prepares a client transaction for a local commit, which a session with temporary tables or held
+-- cursors needs. If it has replicated writes, they are certified as the given version. A held
+-- cursor runs its query during the commit, so later writes are refused.
+CREATE OR REPLACE FUNCTION lazyrep_internal.seal_transaction(secret bytea, version bigint, hash bigint)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+    SET enable_seqscan = off AS $$
+BEGIN
+    IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can commit a transaction';
+    END IF;
+    IF version IS NOT NULL THEN
+        INSERT INTO lazyrep_internal.applied_positions VALUES (version, hash);
+    END IF;
+    IF NOT current_setting('transaction_read_only')::boolean THEN
+        DELETE FROM lazyrep_internal.events WHERE transaction_id = pg_current_xact_id();
+        INSERT INTO lazyrep_internal.sealed_transactions VALUES (pg_current_xact_id());
+    END IF;
+END $$;

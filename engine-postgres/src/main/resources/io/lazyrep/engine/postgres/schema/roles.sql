@@ -1,0 +1,150 @@
+-- Replication of roles and of the database's own settings and privileges. Their commands fire no
+-- event trigger, so the state is compared instead. The log then holds password verifiers, which
+-- are the same on every replica, and never a password.
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.store_role_settings(
+    role_id oid, is_for_database boolean, settings text[])
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    database_id oid := coalesce(
+        (SELECT oid FROM pg_database WHERE is_for_database AND datname = current_database()), 0);
+BEGIN
+    DELETE FROM pg_db_role_setting WHERE setdatabase = database_id AND setrole = role_id;
+    INSERT INTO pg_db_role_setting (setdatabase, setrole, setconfig)
+    SELECT database_id, role_id, settings WHERE settings IS NOT NULL;
+END $$;
+
+-- One row for each object, with the statements that establish and remove it. An object without
+-- apply_sql must not change.
+CREATE OR REPLACE VIEW lazyrep_internal.shared_objects
+    (rank, identity, role_name, apply_sql, drop_sql) AS
+WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database())
+SELECT 1, oid::text, rolname::text,
+    format('ALTER ROLE %I %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN CONNECTION LIMIT %s PASSWORD %L',
+        rolname, CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
+        CASE WHEN NOT rolcreatedb THEN 'NO' END, CASE WHEN NOT rolcanlogin THEN 'NO' END,
+        rolconnlimit, rolpassword) || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), ''),
+    format('DROP ROLE %I', rolname)
+FROM pg_authid WHERE oid >= 16384
+UNION ALL
+SELECT 2, concat_ws(' ', lpad(options ->> 'oid', 10, '0'), roleid, member), NULL,
+    CASE WHEN options ? 'set_option'
+        THEN format('GRANT %s TO %s WITH ADMIN %s, INHERIT %s, SET %s%s', roleid::regrole,
+            member::regrole, admin_option::text, options ->> 'inherit_option',
+            options ->> 'set_option', granted_by)
+        ELSE format('REVOKE %1$s FROM %2$s; GRANT %1$s TO %2$s%3$s', roleid::regrole,
+            member::regrole, CASE WHEN admin_option THEN ' WITH ADMIN OPTION' END) END,
+    format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, granted_by)
+FROM pg_auth_members membership, to_jsonb(membership) options,
+    -- Since PostgreSQL 16, a membership has an id, more options and a grantor that matters.
+    LATERAL (SELECT ' GRANTED BY ' || grantor::regrole::text WHERE options ? 'set_option'
+        UNION ALL SELECT '' WHERE NOT options ? 'set_option') clause (granted_by)
+WHERE member >= 16384
+UNION ALL
+SELECT 3, concat_ws(' ', setdatabase, setrole), NULL,
+    CASE WHEN setdatabase IN (0, (SELECT oid FROM this_database))
+        THEN format('%s%L)', call_prefix, setconfig) END,
+    call_prefix || 'NULL)'
+FROM pg_db_role_setting,
+    format('SELECT lazyrep_internal.store_role_settings(%L::regrole, %L, ', setrole::regrole,
+        setdatabase <> 0) call_prefix
+UNION ALL
+SELECT 4, concat_ws(' ', grantee, privilege_type, bool_or(is_grantable)), NULL,
+    format('GRANT %s ON DATABASE %I TO %s%s', privilege_type, datname, grantee_name,
+        CASE WHEN bool_or(is_grantable) THEN ' WITH GRANT OPTION' END),
+    format('REVOKE %s ON DATABASE %I FROM %s', privilege_type, datname, grantee_name)
+FROM this_database, aclexplode(coalesce(datacl, acldefault('d', datdba))),
+    coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') grantee_name
+GROUP BY datname, grantee, grantee_name, privilege_type
+UNION ALL
+SELECT 5, concat_ws(' ', classoid, objoid), NULL,
+    format('COMMENT ON %s %s IS %L', object.type, object.identity, description),
+    format('COMMENT ON %s %s IS NULL', object.type, object.identity)
+FROM pg_shdescription, pg_identify_object(classoid, objoid, 0) object
+WHERE objoid >= 16384
+UNION ALL
+SELECT 6, concat_ws(' ', datname, datdba, datconnlimit, datistemplate, datallowconn), NULL, NULL,
+    NULL
+FROM this_database;
+
+-- The state at the applied version. The applier maintains it.
+CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_shared_objects (objects jsonb NOT NULL);
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.read_shared_objects() RETURNS jsonb
+LANGUAGE plpgsql @OUTPUT_SETTINGS@ AS $$
+BEGIN
+    RETURN (SELECT jsonb_agg(object ORDER BY rank, identity)
+        FROM lazyrep_internal.shared_objects object);
+END $$;
+
+-- Whether this transaction may have written one of the catalogs. The counters include recent
+-- transactions of the same backend.
+CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_written(VARIADIC catalogs regclass[])
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    catalog_id oid;
+BEGIN
+    FOREACH catalog_id IN ARRAY catalogs LOOP
+        IF pg_stat_get_xact_tuples_inserted(catalog_id) + pg_stat_get_xact_tuples_updated(catalog_id)
+            + pg_stat_get_xact_tuples_deleted(catalog_id) > 0
+        THEN
+            RETURN true;
+        END IF;
+    END LOOP;
+    RETURN false;
+END $$;
+
+-- Records the statements that repeat what changed since the last call in this transaction.
+CREATE OR REPLACE FUNCTION lazyrep_internal.capture_shared_objects() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    old_state jsonb;
+    new_state jsonb;
+    statement text;
+BEGIN
+    IF NOT lazyrep_internal.may_have_written(
+        'pg_authid', 'pg_auth_members', 'pg_db_role_setting', 'pg_database', 'pg_shdescription')
+    THEN
+        RETURN;
+    END IF;
+    new_state := lazyrep_internal.read_shared_objects();
+    old_state := coalesce(
+        (SELECT convert_from(first_value, 'UTF8')::jsonb FROM lazyrep_internal.own_events
+            WHERE kind = 'S' ORDER BY command_id DESC LIMIT 1),
+        (SELECT objects FROM lazyrep_internal.applied_shared_objects));
+    IF new_state = old_state THEN
+        RETURN;
+    END IF;
+    PERFORM lazyrep_internal.record_table_names();
+    FOR statement IN
+        SELECT CASE
+            WHEN later.rank IS NULL THEN earlier.drop_sql
+            WHEN later.rank = 1 AND earlier.rank IS NULL
+                THEN format('CREATE ROLE %I; ', later.role_name) || later.apply_sql
+            WHEN later.role_name <> earlier.role_name
+                THEN format('ALTER ROLE %I RENAME TO %I; ', earlier.role_name, later.role_name)
+                    || later.apply_sql
+            ELSE later.apply_sql END
+        FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state) earlier
+        FULL JOIN jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, new_state) later
+            ON later.rank = earlier.rank AND later.identity = earlier.identity
+        WHERE later.rank IS NULL OR earlier.rank IS NULL
+            OR later.apply_sql IS DISTINCT FROM earlier.apply_sql
+        ORDER BY later.rank NULLS FIRST, later.identity, earlier.rank DESC, earlier.identity DESC
+    LOOP
+        IF statement IS NULL THEN
+            PERFORM lazyrep_internal.refuse(
+                'only the settings, privileges and comment of this database can be changed',
+                'The cluster configuration determines its name and owner.');
+        END IF;
+        PERFORM lazyrep_internal.record_agent_statement(statement);
+    END LOOP;
+    INSERT INTO lazyrep_internal.events (kind, first_value)
+    VALUES ('S', convert_to(new_state::text, 'UTF8'));
+END $$;
+
+-- Before PostgreSQL 16, CREATEROLE can grant any role that is not a superuser, such as
+-- pg_execute_server_program. These roles have no members and cannot log in.
+UPDATE pg_authid SET rolsuper = true
+WHERE current_setting('server_version_num')::integer < 160000
+    AND rolname ~ '^pg_' AND rolname <> 'pg_database_owner' AND NOT rolsuper;
