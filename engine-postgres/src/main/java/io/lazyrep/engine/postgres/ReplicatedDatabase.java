@@ -98,7 +98,8 @@ public final class ReplicatedDatabase {
    * Commits the extracted transaction on {@code client} instead of applying its {@code writeset},
    * which must be the next version and must not change the schema.
    */
-  public CompletableFuture<Void> commitInPlace(BackendConnection client, CommittedWriteset writeset) {
+  public CompletableFuture<Void> commitInPlace(
+      BackendConnection client, CommittedWriteset writeset) {
     return applier.adoptCommit(writeset, () -> sealAndCommit(client, writeset.getPosition()));
   }
 
@@ -107,7 +108,8 @@ public final class ReplicatedDatabase {
     return sealAndCommit(client, null);
   }
 
-  private CompletableFuture<Void> sealAndCommit(BackendConnection client, @Nullable LogPosition position) {
+  private CompletableFuture<Void> sealAndCommit(
+      BackendConnection client, @Nullable LogPosition position) {
     client.enqueue(
         "SELECT lazyrep_internal.seal_transaction("
             + "$1::pg_catalog.bytea, $2::pg_catalog.int8, $3::pg_catalog.int8)",

@@ -138,7 +138,8 @@ public final class Applier {
       throw new IllegalArgumentException(
           "version " + writeset.version() + " cannot commit in place at " + position.version());
     }
-    return Futures.compute(writeset.changes().length, eventLoop, () -> decodeSteps(List.of(writeset)))
+    return Futures.compute(
+            writeset.changes().length, eventLoop, () -> decodeSteps(List.of(writeset)))
         .thenCompose(
             steps -> {
               recordRewrites(steps, getCatalog(), writeset.version());
@@ -360,7 +361,7 @@ public final class Applier {
     connection.enqueue(INSERT_POSITION, target.version(), target.hash());
     if (batchCount++ % BATCHES_PER_POSITION_CLEANUP == 0) {
       connection.enqueue(DELETE_OLD_POSITIONS, target.version());
-connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
+      connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
     }
   }
 }

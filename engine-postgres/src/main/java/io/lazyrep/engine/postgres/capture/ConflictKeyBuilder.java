@@ -4,7 +4,7 @@ import io.lazyrep.core.Hashing;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
-import io.lazyrep.engine.postgres.catalog.TableKeys.Key;
+import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.changes.RowImage;
@@ -179,7 +179,7 @@ final class ConflictKeyBuilder {
     Table table = getTable(event.relationOid());
     RowImage oldRecord = getKeyRecord(table, event.first());
     RowImage newRecord = getKeyRecord(table, event.second());
-    for (Key key : table.keys().referenceKeys()) {
+    for (KeyDefinition key : table.keys().referenceKeys()) {
       OptionalLong reference = hashKey(key, newRecord);
       if (reference.isPresent()
           && (key.isLossy() || !reference.equals(hashKey(key, oldRecord)))
@@ -195,7 +195,7 @@ final class ConflictKeyBuilder {
     byte[] oldImage = event.first();
     byte[] newImage = event.second();
     if (oldImage != null) {
-      Key rowKey = table.keys().rowKey();
+      KeyDefinition rowKey = table.keys().rowKey();
       long hash =
           rowKey == null
               ? Hashing.hash(table.keys().rowSeed(), oldImage)
@@ -210,7 +210,7 @@ final class ConflictKeyBuilder {
                 .equals(StepBuilder.selectFixedFields(table, newImage)))) {
       return;
     }
-    for (Key key : table.keys().constraintKeys()) {
+    for (KeyDefinition key : table.keys().constraintKeys()) {
       OptionalLong removed = hashKey(key, oldRecord);
       OptionalLong added = hashKey(key, newRecord);
       if (key.isLossy() || !removed.equals(added)) {
@@ -230,7 +230,7 @@ final class ConflictKeyBuilder {
   }
 
   /** Returns nothing if there is no row, or if the row takes no part in the constraint. */
-  private static OptionalLong hashKey(Key key, @Nullable RowImage record) {
+  private static OptionalLong hashKey(KeyDefinition key, @Nullable RowImage record) {
     if (record == null
         || (key.predicateField() >= 0
             && record.getBytes()[record.getOffset(key.predicateField())] == 0)) {

@@ -15,7 +15,7 @@ record CatalogRows(
     List<Inheritance> inheritances,
     List<IndexColumn> indexColumns,
     List<ForeignKey> foreignKeys,
-    List<Type> types,
+    List<DataType> types,
     boolean hasDeferrableTriggers,
     String objectNamesHash) {
 
@@ -212,7 +212,7 @@ record CatalogRows(
    * @param kind the typtype
    * @param components the base, element, bound or attribute types
    */
-  record Type(
+  record DataType(
       long oid,
       String name,
       String kind,
@@ -235,8 +235,8 @@ record CatalogRows(
         FROM key_types JOIN pg_type t ON t.oid = type_id
         """;
 
-    private static Type read(Row row) {
-      return new Type(
+    private static DataType read(Row row) {
+      return new DataType(
           row.getLong(0),
           row.getString(1),
           row.getString(2),
@@ -254,7 +254,7 @@ record CatalogRows(
     var inheritances = enqueueQuery(connection, Inheritance.QUERY, Inheritance::read);
     var indexColumns = enqueueQuery(connection, IndexColumn.QUERY, IndexColumn::read);
     var foreignKeys = enqueueQuery(connection, ForeignKey.QUERY, ForeignKey::read);
-    var types = enqueueQuery(connection, Type.QUERY, Type::read);
+    var types = enqueueQuery(connection, DataType.QUERY, DataType::read);
     var summary =
         connection.enqueue(
             "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable),"

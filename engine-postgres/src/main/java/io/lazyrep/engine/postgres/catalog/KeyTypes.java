@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.catalog;
 
+import io.lazyrep.engine.postgres.catalog.CatalogRows.DataType;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
-import io.lazyrep.engine.postgres.catalog.CatalogRows.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,14 +32,14 @@ final class KeyTypes {
           "bool bytea \"char\" oid macaddr macaddr8 money date \"time\" \"timestamp\" timestamptz"
               + " \"bit\" varbit uuid pg_lsn");
 
-  private final Map<Long, Type> types = new HashMap<>();
+  private final Map<Long, DataType> types = new HashMap<>();
 
-  KeyTypes(List<Type> types) {
+  KeyTypes(List<DataType> types) {
     types.forEach(type -> this.types.put(type.oid(), type));
   }
 
   KeyForm chooseForm(IndexColumn column) {
-    Type columnType = getBaseType(column.typeOid());
+    DataType columnType = getBaseType(column.typeOid());
     if (column.operator() == null) {
       return createIgnoredForm();
     }
@@ -53,8 +53,9 @@ final class KeyTypes {
           : createIgnoredForm();
     }
     // The operator class decides the equality. A text column can have that of bpchar or citext.
-    Type operandType = types.get(column.operandTypeOid());
-    Type type = operandType == null || operandType.kind().equals("p") ? columnType : operandType;
+    DataType operandType = types.get(column.operandTypeOid());
+    DataType type =
+        operandType == null || operandType.kind().equals("p") ? columnType : operandType;
     if (INTEGERS.contains(type.name())) {
       return new KeyForm(KeyEncoding.INTEGER, "(", ")::int8", INTEGERS);
     }
@@ -87,7 +88,8 @@ final class KeyTypes {
         || form.directTypeNames().contains(getBaseType(typeOid).name());
   }
 
-  private static KeyForm createCastForm(KeyEncoding encoding, Type type, Set<String> directNames) {
+  private static KeyForm createCastForm(
+      KeyEncoding encoding, DataType type, Set<String> directNames) {
     return new KeyForm(encoding, "(", ")::" + type.name(), directNames);
   }
 
@@ -95,30 +97,30 @@ final class KeyTypes {
     return new KeyForm(KeyEncoding.IGNORED, "nullif(num_nonnulls(", "), 0)", Set.of());
   }
 
-  private Type getBaseType(long oid) {
-    Type type = Objects.requireNonNull(types.get(oid));
+  private DataType getBaseType(long oid) {
+    DataType type = Objects.requireNonNull(types.get(oid));
     return type.kind().equals("d") ? getBaseType(type.components().get(0)) : type;
   }
 
-  private Stream<Type> streamComponents(Type type) {
+  private Stream<DataType> streamComponents(DataType type) {
     return type.components().stream().map(this::getBaseType);
   }
 
-  private boolean holdsObjectIds(Type type) {
+  private boolean holdsObjectIds(DataType type) {
     return type.kind().equals("e")
         || type.isObjectReference()
         || streamComponents(type).anyMatch(this::holdsObjectIds);
   }
 
   /** Whether equal values have the same text, under any collation. */
-  private boolean hasUniqueText(Type type) {
+  private boolean hasUniqueText(DataType type) {
     if (!type.components().isEmpty()) {
       return streamComponents(type).allMatch(this::hasUniqueText);
     }
     return holdsObjectIds(type) || INTEGERS.contains(type.name()) || BYTEWISE.contains(type.name());
   }
 
-  private boolean isHashable(Type type) {
+  private boolean isHashable(DataType type) {
     return type.components().isEmpty()
         ? type.hasHashFunction()
         : streamComponents(type).allMatch(this::isHashable);

@@ -7,7 +7,7 @@ import io.lazyrep.engine.postgres.catalog.CatalogRows.Index;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.Relation;
 import io.lazyrep.engine.postgres.catalog.KeyTypes.KeyForm;
-import io.lazyrep.engine.postgres.catalog.TableKeys.Key;
+import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -115,19 +115,21 @@ final class TableBuilder {
    */
   private TableKeys buildKeys(List<IndexColumn> identityIndex, boolean isDerived) {
     long rowSeed = Hashing.hash(0, relation.name().toSql());
-    Key rowKey = null;
-    List<Key> constraintKeys = new ArrayList<>();
+    KeyDefinition rowKey = null;
+    List<KeyDefinition> constraintKeys = new ArrayList<>();
     for (List<IndexColumn> columns : indexes) {
       Index index = columns.get(0).index();
       List<Integer> numbers = columns.stream().map(IndexColumn::number).toList();
-      Key key = buildKey(rootName, columns, numbers, index.areNullsDistinct(), isDerived);
+      KeyDefinition key = buildKey(rootName, columns, numbers, index.areNullsDistinct(), isDerived);
       constraintKeys.add(key);
       if (columns.equals(identityIndex)) {
-        rowKey = new Key(rootName, rowSeed, -1, key.fields(), key.encodings(), true, key.isLossy());
+        rowKey =
+            new KeyDefinition(
+                rootName, rowSeed, -1, key.fields(), key.encodings(), true, key.isLossy());
       }
     }
     // A foreign key to a partitioned table has one catalog row for each partition.
-    Map<String, Key> referenceKeys = new LinkedHashMap<>();
+    Map<String, KeyDefinition> referenceKeys = new LinkedHashMap<>();
     for (Reference reference : references) {
       ForeignKey foreignKey = reference.foreignKey();
       List<IndexColumn> columns = reference.parentColumns();
@@ -149,7 +151,7 @@ final class TableBuilder {
   }
 
   /** Builds the key of the index {@code columns} from this table's attributes {@code numbers}. */
-  private Key buildKey(
+  private KeyDefinition buildKey(
       String keyRootName,
       List<IndexColumn> columns,
       List<Integer> numbers,
@@ -182,7 +184,7 @@ final class TableBuilder {
                 predicate == null ? sql : "CASE WHEN " + predicate + " THEN " + sql + " END");
       }
     }
-    return new Key(
+    return new KeyDefinition(
         keyRootName,
         Hashing.hash(1, index.rootName()),
         predicateField,

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record TableKeys(
     @Nullable String derivation,
     long rowSeed,
-    @Nullable Key rowKey,
-    List<Key> constraintKeys,
-    List<Key> referenceKeys) {
+    @Nullable KeyDefinition rowKey,
+    List<KeyDefinition> constraintKeys,
+    List<KeyDefinition> referenceKeys) {
 
   /**
    * One key of a row.
@@ -27,7 +27,7 @@ public record TableKeys(
    * @param predicateField a boolean that says whether a partial index has the row, or -1
    * @param isLossy whether different values can have the same key
    */
-  public record Key(
+  public record KeyDefinition(
       String rootName,
       long seed,
       int predicateField,

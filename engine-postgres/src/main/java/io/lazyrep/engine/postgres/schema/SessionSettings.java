@@ -49,8 +49,8 @@ public final class SessionSettings {
   public static Map<String, String> createApplierSettings() {
     Map<String, String> settings = createAgentSettings();
     // In a deadlock with a client's transaction, the client's backend must detect it first.
-settings.put("deadlock_timeout", "1h");
-settings.put("enable_seqscan", "off");
+    settings.put("deadlock_timeout", "1h");
+    settings.put("enable_seqscan", "off");
     settings.put("enable_bitmapscan", "off");
     settings.put("plan_cache_mode", "force_generic_plan");
     return settings;

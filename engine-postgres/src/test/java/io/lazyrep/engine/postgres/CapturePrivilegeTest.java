@@ -1,0 +1,59 @@
+package io.lazyrep.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CapturePrivilegeTest {
+  @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2BP01 | DROP TRIGGER lazyrep_capture_row ON t
+          42501 | ALTER TABLE t DISABLE TRIGGER ALL
+          42501 | SET session_replication_role = replica
+          42501 | INSERT INTO lazyrep_internal.events (kind) VALUES ('Q')
+          42501 | SELECT lazyrep_internal.record_agent_statement('SELECT 1')
+          42501 | SELECT lazyrep_internal.extract_rows('guess')
+          42501 | SELECT lazyrep_internal.seal_transaction(NULL, 99, 0)
+          42501 | GRANT pg_execute_server_program TO lazyrep
+          0A000 | DO $$ BEGIN SET LOCAL lazyrep_internal.is_agent = off; INSERT INTO t VALUES (1); END $$
+          """)
+  void clientCannotEvadeOrForgeCapture(String sqlState, String statement) {
+    PAIR.commit("CREATE TABLE t (id int)");
+    assertThat(PAIR.getSqlState(statement)).isEqualTo(sqlState);
+  }
+
+  @Test
+  void disablingUserTriggersKeepsCapture() {
+    PAIR.commit("CREATE TABLE t (id int)", "ALTER TABLE t DISABLE TRIGGER USER");
+    PAIR.commit("INSERT INTO t VALUES (1)");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1");
+  }
+
+  @Test
+  void applierRunsClientCodeAsTheOwner() {
+    PAIR.commit(
+        """
+        CREATE FUNCTION get_users(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN RETURN current_user || '' '' || session_user; END'""",
+        "CREATE DOMAIN checked AS int CHECK (get_users(VALUE) = 'lazyrep lazyrep')",
+        "CREATE TABLE as_binary (id int PRIMARY KEY, users text GENERATED ALWAYS AS (get_users(id)) STORED)",
+        "CREATE TABLE as_text (id checked PRIMARY KEY)",
+        "ALTER TABLE as_text ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+        "CREATE POLICY tenant ON as_text USING (current_setting('app.tenant', true) = 'a')");
+    PAIR.commit(
+        "SET LOCAL app.tenant = 'a'",
+        "INSERT INTO as_binary VALUES (1)",
+        "INSERT INTO as_text VALUES (1)");
+    assertThat(PAIR.queryRows("TABLE as_binary")).containsExactly("1|lazyrep lazyrep");
+    assertThat(PAIR.queryRows("TABLE as_text")).isEmpty();
+    assertThat(PAIR.second.computeChecksums().get("public.as_text")).startsWith("1:");
+  }
+}

@@ -1,0 +1,217 @@
+package io.lazyrep.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.LockingSelect;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Two servers whose OIDs differ, with the test in the place of the certifier. Each test starts with
+ * an empty schema {@code public}.
+ */
+final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterAllCallback {
+  /** One server with a client connection. */
+  static final class Node {
+    final TestPostgres server;
+    final Connector connector;
+    final ReplicatedDatabase database;
+    final BackendConnection client;
+
+    private Node(Path directory) throws IOException, InterruptedException {
+      server = new TestPostgres(directory);
+      connector = server.createConnector("lazyrep");
+      database =
+          server.await(
+              () -> ReplicatedDatabase.open(connector, TestPostgres.createCluster(Map.of())));
+      client =
+          server.await(() -> connector.connect("lazyrep", Map.of(SessionSettings.IS_AGENT, "on")));
+    }
+
+    QueryResult execute(String sql) {
+      return server.await(() -> client.executeScript(sql));
+    }
+
+    /** Returns each row with its columns separated by {@code |}. */
+    List<String> queryRows(String sql) {
+      return execute(sql).rows().stream().map(ReplicaPair::formatRow).toList();
+    }
+
+    /** Runs a transaction, rolls it back and returns its writeset. */
+    Writeset capture(String... statements) {
+      long version = database.getPosition().version();
+      TransactionCapture capture = database.createCapture();
+      CapturedChanges changes;
+      execute("BEGIN");
+      try {
+        for (String statement : statements) {
+          String rewritten = LockingSelect.rewrite(statement, database.getCatalog());
+          String text = rewritten == null ? statement : rewritten;
+          capture.onStatement(BackendConnection.encodeUtf8(text), false, version);
+          QueryResult result = execute(text);
+          if (rewritten != null) {
+            result
+                .rows()
+                .forEach(row -> capture.onLockedRow(row.getBytes(row.getColumnCount() - 1)));
+          }
+          server.await(
+              () -> {
+                capture.enqueueAfterStatement(client);
+                return client.sync();
+              });
+        }
+        changes =
+            server.await(
+                () -> {
+                  CompletableFuture<CapturedChanges> extraction = capture.enqueueExtraction(client);
+                  return client
+                      .sync()
+                      .handle((done, failure) -> true)
+                      .thenCompose(done -> extraction);
+                });
+      } finally {
+        execute("ROLLBACK");
+      }
+      return server.await(() -> changes.buildWriteset(version, List.of()));
+    }
+
+    Map<String, String> computeChecksums() {
+      return server.await(
+          () -> database.openSnapshot().thenCompose(EngineSnapshot::computeChecksums));
+    }
+  }
+
+  private Path directory;
+  Node first;
+  Node second;
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws Exception {
+    directory = Files.createTempDirectory("lazyrep-replica-pair");
+    first = new Node(Files.createDirectory(directory.resolve("first")));
+    second = new Node(Files.createDirectory(directory.resolve("second")));
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    // The origin of DDL consumes more OIDs than the other replica.
+    commit("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    first.server.close();
+    second.server.close();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  /** Runs a transaction on the first replica, and applies it to both. */
+  Writeset commit(String... statements) {
+    Writeset writeset = first.capture(statements);
+    apply(first, List.of(writeset));
+    apply(second, List.of(writeset));
+    return writeset;
+  }
+
+  /** Applies {@code writesets} as one batch. */
+  void apply(Node node, List<Writeset> writesets) {
+    long version = node.database.getPosition().version();
+    List<CommittedWriteset> batch = new ArrayList<>();
+    for (Writeset writeset : writesets) {
+      version++;
+      batch.add(
+          new CommittedWriteset(
+              version,
+              version,
+              writeset.changesSchema(),
+              List.of(),
+              List.of(),
+              writeset.changes()));
+    }
+    node.server.await(() -> node.database.apply(batch));
+  }
+
+  /** Returns the rows of {@code sql}, after checking that both replicas have the same data. */
+  List<String> queryRows(String sql) {
+    assertThat(second.computeChecksums()).isEqualTo(first.computeChecksums());
+    List<String> rows = first.queryRows(sql);
+    assertThat(second.queryRows(sql)).isEqualTo(rows);
+    return rows;
+  }
+
+  /**
+   * Whether two transactions on different replicas conflict, by the rules of {@link TableAccess}.
+   */
+  boolean haveConflict(String firstSql, String secondSql) {
+    Writeset left = first.capture(firstSql);
+    Writeset right = second.capture(secondSql);
+    return left != null && right != null && (blocks(left, right) || blocks(right, left));
+  }
+
+  private static boolean blocks(Writeset writer, Writeset other) {
+    for (TableAccess written : writer.tables()) {
+      for (TableAccess accessed : other.tables()) {
+        Set<Long> keys = new HashSet<>();
+        LongStream.of(accessed.exclusiveKeys()).forEach(keys::add);
+        LongStream.of(accessed.sharedKeys()).forEach(keys::add);
+        if (written.table().equals(accessed.table())
+            && (written.mode() == TableAccess.Mode.EXCLUSIVE
+                || LongStream.of(written.exclusiveKeys()).anyMatch(keys::contains))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the SQLSTATE with which the transaction fails on the first replica. */
+  String getSqlState(String... statements) {
+    try {
+      first.capture(statements);
+      return "00000";
+    } catch (PostgresException exception) {
+      return exception.getSqlState();
+    } catch (SqlErrorException exception) {
+      return exception.getError().sqlState();
+    }
+  }
+
+  private static String formatRow(Row row) {
+    return IntStream.range(0, row.getColumnCount())
+        .mapToObj(column -> String.valueOf(row.getNullableString(column)))
+        .collect(Collectors.joining("|"));
+  }
+}

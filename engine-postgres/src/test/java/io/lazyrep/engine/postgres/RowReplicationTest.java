@@ -1,0 +1,193 @@
+package io.lazyrep.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class RowReplicationTest {
+  @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
+
+  @Test
+  void swapsUniqueValuesAndReusesKeys() {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, label text NOT NULL UNIQUE, note text)",
+        "INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')");
+    PAIR.commit(
+        "UPDATE t SET label = 'x' WHERE id = 1",
+        "UPDATE t SET label = 'a' WHERE id = 2",
+        "UPDATE t SET label = 'b' WHERE id = 1",
+        "UPDATE t SET note = 'kept' WHERE id = 3",
+        "INSERT INTO t VALUES (4, 'd')",
+        "DELETE FROM t WHERE id = 4");
+    assertThat(PAIR.queryRows("TABLE t ORDER BY id"))
+        .containsExactly("1|b|null", "2|a|null", "3|c|kept");
+  }
+
+  @Test
+  void ignoresOutputSettingsAndLocalOids() {
+    PAIR.commit(
+        "CREATE EXTENSION citext",
+        "CREATE EXTENSION seg",
+        "CREATE TYPE mood AS ENUM ('sad', 'glad')",
+        "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
+        "CREATE TYPE pair AS (m mood, at timestamptz)",
+        "CREATE TABLE simple (id int PRIMARY KEY, m mood, f float8, at timestamptz, s text, i interval)",
+        """
+        CREATE TABLE rich (id citext PRIMARY KEY, ms mood[], p positive, c pair, r regclass,
+          g seg, f float8, b bytea, i interval, s text, x xml, a aclitem)""");
+    PAIR.commit(
+        "SET LOCAL DateStyle = 'SQL, DMY'",
+        "SET LOCAL TimeZone = 'Asia/Kolkata'",
+        "SET LOCAL IntervalStyle = sql_standard",
+        "SET LOCAL extra_float_digits = -10",
+        "SET LOCAL bytea_output = escape",
+        "SET LOCAL client_encoding = LATIN1",
+        "INSERT INTO simple VALUES (1, 'glad', 0.1::float8 + 0.2, '2030-02-01Z', chr(127915), 'P-1DT2H')",
+        """
+        INSERT INTO rich VALUES ('A,"b', '{sad,NULL}', 1, ('glad', '2030-02-01Z'), 'simple', '1 .. 2',
+          0.1::float8 + 0.2, '\\x005c', 'P-1DT2H', chr(127915) || '''\\', 'a<b/>', 'lazyrep=r/lazyrep')""");
+    PAIR.commit("UPDATE rich SET p = 2", "UPDATE simple SET m = 'sad'");
+    assertThat(PAIR.queryRows("TABLE simple"))
+        .containsExactly("1|sad|0.30000000000000004|2030-02-01 00:00:00+00|🎫|-1 days +02:00:00");
+    assertThat(PAIR.queryRows("TABLE rich"))
+        .containsExactly(
+            "A,\"b|{sad,NULL}|2|(glad,\"2030-02-01 00:00:00+00\")|simple|1 .. 2|0.30000000000000004"
+                + "|\\x005c|-1 days +02:00:00|🎫'\\|a<b/>|lazyrep=r/lazyrep");
+    PAIR.commit("DELETE FROM rich");
+    assertThat(PAIR.queryRows("TABLE rich")).isEmpty();
+  }
+
+  @Test
+  void replicatesGeneratedIdentityDroppedAndToastedColumns() {
+    PAIR.commit(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, unused text, serial_no int GENERATED ALWAYS AS IDENTITY,
+          quantity int, total int GENERATED ALWAYS AS (quantity * 2) STORED, body text)""",
+        "ALTER TABLE t DROP unused",
+        "CREATE TABLE no_columns ()");
+    PAIR.commit(
+        "INSERT INTO t (id, quantity, body) SELECT 1, 1, string_agg(md5(i::text), '')"
+            + " FROM generate_series(1, 50000) i",
+        "INSERT INTO no_columns SELECT FROM generate_series(1, 2)");
+    PAIR.commit("UPDATE t SET quantity = 4");
+    PAIR.commit("UPDATE t SET serial_no = DEFAULT", "DELETE FROM no_columns");
+    assertThat(PAIR.queryRows("SELECT serial_no, total, length(body) FROM t"))
+        .containsExactly("2|8|1600000");
+  }
+
+  @Test
+  void changesOneOfSeveralIdenticalRows() {
+    PAIR.commit(
+        "CREATE TABLE t (t text, image json)",
+        "INSERT INTO t VALUES ('a', '1'), ('a', '1'), ('a', '1'), (NULL, NULL), (NULL, NULL)");
+    PAIR.commit(
+        "DELETE FROM t WHERE ctid IN (SELECT ctid FROM t WHERE t = 'a' LIMIT 2)",
+        "UPDATE t SET t = 'b' WHERE ctid = (SELECT ctid FROM t WHERE t IS NULL LIMIT 1)");
+    assertThat(PAIR.queryRows("TABLE t ORDER BY 1")).containsExactly("a|1", "b|null", "null|null");
+  }
+
+  @Test
+  void truncatesInStatementOrderAndInvalidatesOlderSnapshots() {
+    PAIR.commit(
+        "CREATE TABLE parent (id int PRIMARY KEY)",
+        "CREATE TABLE child (id int REFERENCES parent) PARTITION BY LIST (id)",
+        "CREATE TABLE child_all PARTITION OF child DEFAULT",
+        "INSERT INTO parent VALUES (1)",
+        "INSERT INTO child VALUES (1)");
+    Writeset writeset =
+        PAIR.commit(
+            "INSERT INTO parent VALUES (2)",
+            "TRUNCATE parent CASCADE",
+            "INSERT INTO parent VALUES (3)");
+    assertThat(writeset.changesSchema()).isFalse();
+    assertThat(PAIR.queryRows("TABLE parent UNION ALL TABLE child")).containsExactly("3");
+    ReplicatedDatabase database = PAIR.second.database;
+    long version = writeset.snapshotVersion();
+    assertThat(database.isSnapshotValid(version, List.of("public.child"))).isFalse();
+    assertThat(database.isSnapshotValid(version, null)).isFalse();
+    assertThat(database.isSnapshotValid(version, List.of("public.other"))).isTrue();
+    assertThat(database.isSnapshotValid(version + 1, null)).isTrue();
+  }
+
+  @Test
+  void coalescedBatchEqualsSingleApplies() {
+    PAIR.commit(
+        "CREATE DOMAIN amount AS int",
+        "CREATE TABLE keyed (id int PRIMARY KEY, code int UNIQUE, total int)",
+        "CREATE TABLE as_text (id int PRIMARY KEY, code int UNIQUE, total amount)",
+        "CREATE TABLE keyless (id int, code int UNIQUE, total int)");
+    Random random = new Random(7);
+    for (int round = 0; round < 6; round++) {
+      List<Writeset> batch = new ArrayList<>();
+      while (batch.size() < 40) {
+        String table = List.of("keyed", "as_text", "keyless").get(random.nextInt(3));
+        String template =
+            List.of(
+                    "INSERT INTO %s VALUES (%d, %d, 0) ON CONFLICT DO NOTHING",
+                    "UPDATE %s SET total = total + 1 WHERE id IN (%d, %d)",
+                    "UPDATE %1$s SET code = %3$d WHERE ctid = (SELECT ctid FROM %1$s WHERE id = %2$d"
+                        + " LIMIT 1) AND NOT EXISTS (SELECT FROM %1$s WHERE code = %3$d)",
+                    "DELETE FROM %s WHERE id = %d AND code <> %d")
+                .get(random.nextInt(4));
+        Writeset writeset =
+            PAIR.first.capture(template.formatted(table, random.nextInt(4), random.nextInt(6)));
+        if (writeset != null) {
+          PAIR.apply(PAIR.first, List.of(writeset));
+          batch.add(writeset);
+        }
+      }
+      PAIR.apply(PAIR.second, batch);
+      assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
+    }
+  }
+
+  @Test
+  void appliesWritesetOfSeveralChunks() {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY, body text)");
+    PAIR.commit("INSERT INTO t SELECT i, repeat('x', 200) FROM generate_series(1, 20000) i");
+    PAIR.commit(
+        "UPDATE t SET body = body || 'y' WHERE id % 2 = 0", "DELETE FROM t WHERE id % 2 = 1");
+    assertThat(PAIR.queryRows("SELECT count(*), min(length(body)) FROM t"))
+        .containsExactly("10000|201");
+  }
+
+  @Test
+  void missingRowFailsBatchWithoutAdvancingPosition() {
+    PAIR.commit(
+        "CREATE TABLE keyed (id int PRIMARY KEY, total int)",
+        "CREATE TABLE keyless (id int)",
+        "INSERT INTO keyed VALUES (1, 0)",
+        "INSERT INTO keyless VALUES (1)");
+    List<Writeset> writesets =
+        Stream.of("UPDATE keyed SET total = 1", "DELETE FROM keyed", "DELETE FROM keyless")
+            .map(PAIR.first::capture)
+            .toList();
+    PAIR.commit("DELETE FROM keyed", "DELETE FROM keyless");
+    LogPosition position = PAIR.second.database.getPosition();
+    for (Writeset writeset : writesets) {
+      assertThatThrownBy(() -> PAIR.apply(PAIR.second, List.of(writeset)))
+          .hasMessageContaining("lacks a row");
+    }
+    ReplicaPair.Node node = PAIR.second;
+    QueryResult stored =
+        node.server.await(
+            () ->
+                node.connector
+                    .connectAsSuperuser(Map.of())
+                    .thenCompose(
+                        connection ->
+                            connection.query(
+                                "SELECT max(version) FROM lazyrep_internal.applied_positions")));
+    assertThat(stored.getOnlyRow().getLong(0)).isEqualTo(position.version());
+  }
+}
