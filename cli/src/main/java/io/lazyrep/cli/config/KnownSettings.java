@@ -4,6 +4,7 @@ import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.Setting;
 import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.engine.h2.H2Settings;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.replica.ReplicaSettings;
 import io.lazyrep.transport.TlsSettings;
@@ -17,6 +18,7 @@ public final class KnownSettings {
   static final List<Setting<?>> ALL =
       Stream.of(
               DispatcherSettings.ALL,
+              H2Settings.ALL,
               NodeSettings.ALL,
               PostgresSettings.ALL,
               CertifierSettings.ALL,

@@ -6,6 +6,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.dispatcher.Dispatcher;
+import io.lazyrep.engine.h2.H2Engine;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.replica.Replica;
 import io.lazyrep.replica.engine.Engine;
@@ -30,7 +31,7 @@ public final class Roles {
     if (context.cluster().engine() == EngineKind.POSTGRES) {
       throw new CommandException("this build has no PostgreSQL engine");
     }
-    throw new CommandException("this build has no embedded engine");
+    return new H2Engine(context);
   }
 
   /** Throws, with installation instructions, if a replica of {@code cluster} cannot run here. */

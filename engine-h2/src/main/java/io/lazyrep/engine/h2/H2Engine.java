@@ -1,0 +1,205 @@
+package io.lazyrep.engine.h2;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.h2.storage.DatabaseState;
+import io.lazyrep.engine.h2.storage.WritesetApplier;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The embedded engine: H2 plans and executes SQL over immutable in-memory trees.
+ *
+ * <p>A snapshot is a reference to the current {@link DatabaseState}, and a transaction writes to a
+ * private copy. So transactions hold no locks, and never block the applier or each other.
+ */
+public final class H2Engine implements Engine {
+  /** The file in the engine's directory that {@link #start} recovers from. */
+  public static final String CHECKPOINT_FILE_NAME = "checkpoint";
+
+  /** A larger batch is applied on another thread, so that the event loop stays responsive. */
+  private static final int MAX_INLINE_APPLY_BYTES = 64 << 10;
+
+  private final EngineContext context;
+  private final Checkpointer checkpointer;
+  private final ExecutorService workers;
+  private final ExecutorService applyThread =
+      Executors.newSingleThreadExecutor(createThreadFactory("apply"));
+  private final ScheduledExecutorService checkpointThread =
+      Executors.newSingleThreadScheduledExecutor(createThreadFactory("checkpoint"));
+  private final ExecutionServices services;
+  private volatile @Nullable DatabaseState state;
+
+  /** Distinguishes an apply that was running when the engine restarted. */
+  private int startCount;
+
+  public H2Engine(EngineContext context) {
+    this.context = context;
+    ClusterConfig cluster = context.cluster();
+    checkpointer = new Checkpointer(context.directory(), cluster.clusterId());
+    // The agent bounds the number of attempts, and each has at most one task.
+    workers =
+        Executors.newFixedThreadPool(
+            cluster.get(H2Settings.WORKER_THREADS), createThreadFactory("worker"));
+    services =
+        new ExecutionServices(
+            context.reactor(),
+            workers,
+            this::getState,
+            new SequenceAllocator(context.reactor(), context.certifier()),
+            ThreadLocal.withInitial(() -> new Planner(cluster.database())));
+    long intervalMs = Math.max(1, cluster.get(H2Settings.CHECKPOINT_INTERVAL).toMillis());
+    // The random phase keeps the replicas of one machine from writing at the same time.
+    checkpointThread.scheduleWithFixedDelay(
+        () -> checkpointer.saveState(() -> state),
+        intervalMs / 2 + ThreadLocalRandom.current().nextLong(intervalMs),
+        intervalMs,
+        TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> start() {
+    int generation = ++startCount;
+    state = null;
+    return runOn(applyThread, this::loadState)
+        .thenApply(
+            loaded -> {
+              publishState(generation, loaded);
+              return loaded.getPosition();
+            });
+  }
+
+  private DatabaseState loadState() throws IOException {
+    DatabaseState loaded = checkpointer.loadState();
+    WarmUp.runStatements(services);
+    return loaded;
+  }
+
+  @Override
+  public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
+    return new H2Transaction(services, start, listener);
+  }
+
+  /** No session is ever pinned. */
+  @Override
+  public void closeSession(SessionId session) {}
+
+  @Override
+  public CompletableFuture<Analysis> analyze(SessionState sessionState, Statement statement) {
+    DatabaseState snapshot = getState();
+    Callable<Analysis> task =
+        () -> TransactionState.analyzeStatement(services, snapshot, sessionState, statement);
+    return runOn(
+        statement.text().length() <= TransactionState.MAX_INLINE_TEXT_LENGTH
+            ? Runnable::run
+            : workers,
+        task);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
+    ClusterConfig cluster = context.cluster();
+    return runOn(
+        Runnable::run,
+        () ->
+            Optional.of(cluster.ownerVerifier()).filter(verifier -> user.equals(cluster.owner())));
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    long byteCount = 0;
+    boolean changesSchema = false;
+    for (CommittedWriteset writeset : batch) {
+      byteCount += writeset.changes().length;
+      changesSchema |= writeset.changesSchema();
+    }
+    int generation = startCount;
+    DatabaseState previous = getState();
+    Executor executor =
+        changesSchema || byteCount > MAX_INLINE_APPLY_BYTES ? applyThread : Runnable::run;
+    return runOn(executor, () -> WritesetApplier.applyBatch(previous, batch))
+        .thenAccept(next -> publishState(generation, next));
+  }
+
+  @Override
+  public CompletableFuture<EngineSnapshot> openSnapshot() {
+    DatabaseState snapshot = getState();
+    return runOn(Runnable::run, () -> () -> runOn(checkpointThread, snapshot::computeChecksums));
+  }
+
+  @Override
+  public @Nullable Long getProcessId() {
+    return null;
+  }
+
+  /** Writes a last checkpoint, so that the next start has nothing to replay. */
+  @Override
+  public void close() {
+    workers.shutdownNow();
+    applyThread.shutdownNow();
+    checkpointThread.shutdown();
+    checkpointer.saveState(() -> state);
+    state = null;
+  }
+
+  private DatabaseState getState() {
+    DatabaseState current = state;
+    if (current == null) {
+      throw new SqlErrorException(
+          SqlError.CANNOT_CONNECT_NOW, "the embedded engine is not running");
+    }
+    return current;
+  }
+
+  private void publishState(int generation, DatabaseState next) {
+    if (generation == startCount) {
+      state = next;
+    }
+  }
+
+  /**
+   * Runs {@code task} on {@code executor}, and completes the future in a later task of the loop.
+   */
+  private <T> CompletableFuture<T> runOn(Executor executor, Callable<T> task) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          try {
+            T result = task.call();
+            context.reactor().execute(() -> future.complete(result));
+          } catch (Exception | VirtualMachineError failure) {
+            context.reactor().execute(() -> future.completeExceptionally(failure));
+          }
+        });
+    return future;
+  }
+
+  private static ThreadFactory createThreadFactory(String role) {
+    return new DefaultThreadFactory("embedded-" + role, true);
+  }
+}

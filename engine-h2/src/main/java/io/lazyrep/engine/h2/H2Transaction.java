@@ -1,0 +1,89 @@
+package io.lazyrep.engine.h2;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.util.List;
+
+/**
+ * Schedules one transaction. A run starts on the event loop, because a typical statement takes less
+ * time than a hand-off between threads, and moves to a worker when it needs longer. A transaction
+ * that is idle or paused holds no thread. All fields belong to the event loop.
+ */
+final class H2Transaction implements EngineTransaction {
+  private final ExecutionServices services;
+  private final TransactionListener listener;
+  private final TransactionState state;
+  private final OperationRunner runner;
+  private boolean isAborted;
+  private boolean isOutputPaused;
+  private boolean isWaitingToResume;
+
+  H2Transaction(ExecutionServices services, TransactionStart start, TransactionListener listener) {
+    this.services = services;
+    this.listener = listener;
+    state = new TransactionState(services, start.state(), start.isReadOnly());
+    runner = new OperationRunner(state);
+  }
+
+  @Override
+  public void run(List<Operation> operations, boolean finish) {
+    runner.beginRun(operations, finish);
+    reportLater(runner.advance(true));
+  }
+
+  @Override
+  public void resolve(long version) {
+    throw new IllegalStateException("no transaction of the embedded engine awaits its verdict");
+  }
+
+  @Override
+  public void cancel() {
+    state.requestCancel();
+    resume();
+  }
+
+  @Override
+  public void abort() {
+    isAborted = true;
+    state.requestCancel();
+  }
+
+  @Override
+  public void setOutputPaused(boolean paused) {
+    isOutputPaused = paused;
+    if (!paused) {
+      resume();
+    }
+  }
+
+  private void reportLater(OperationRunner.Progress progress) {
+    services.eventLoop().execute(() -> reportProgress(progress));
+  }
+
+  private void reportProgress(OperationRunner.Progress progress) {
+    if (isAborted) {
+      return;
+    }
+    if (progress instanceof OperationRunner.Progress.Completed completed) {
+      listener.onComplete(completed.messages(), completed.completion());
+      return;
+    }
+    byte[] messages = ((OperationRunner.Progress.Suspended) progress).messages();
+    if (messages.length > 0) {
+      listener.onOutput(messages);
+    }
+    isWaitingToResume = true;
+    if (!isOutputPaused) {
+      resume();
+    }
+  }
+
+  private void resume() {
+    if (isWaitingToResume && !isAborted) {
+      isWaitingToResume = false;
+      services.workers().execute(() -> reportLater(runner.advance(false)));
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package io.lazyrep.engine.h2;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.h2.dialect.H2Errors;
+import io.lazyrep.engine.h2.dialect.Plan;
+import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.BindArguments;
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.replica.engine.TransactionListener;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.h2.message.DbException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the operations of one transaction and encodes their output. It can stop between any two
+ * rows, and continue on another thread.
+ */
+final class OperationRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(OperationRunner.class);
+  private static final BindArguments NO_ARGUMENTS =
+      new BindArguments(List.of(), List.of(), List.of());
+  private static final ThreadLocal<ByteBuf> BUFFERS = ThreadLocal.withInitial(Unpooled::buffer);
+  private static final int MAX_RETAINED_BUFFER_BYTES = 4 * TransactionListener.OUTPUT_CHUNK_BYTES;
+  private static final byte[] NO_BYTES = {};
+  private static final int MAX_INLINE_OPERATIONS = 256;
+  private static final int MAX_INLINE_CHANGES = 2048;
+
+  /** Why {@link #advance} returned. */
+  sealed interface Progress {
+    /** The run continues after {@code messages}, which may be empty, are sent. */
+    record Suspended(byte[] messages) implements Progress {}
+
+    record Completed(byte[] messages, Completion completion) implements Progress {}
+  }
+
+  private final TransactionState transaction;
+  private final Map<String, Portal> portals = new HashMap<>();
+  private final SessionSettings initialSettings;
+  private @Nullable SessionSettings reportedSettings;
+  private @Nullable Map<String, String> reportedVariables;
+  private List<Operation> operations = List.of();
+  private boolean finish;
+  private int operationIndex;
+
+  /** The portal whose rows the current operation is sending. */
+  private @Nullable Portal sendingPortal;
+
+  private int sentRowCount;
+
+  /** The output up to this index consists of whole messages. */
+  private int completeOutputLength;
+
+  private byte[] unsentOutput = NO_BYTES;
+
+  OperationRunner(TransactionState transaction) {
+    this.transaction = transaction;
+    initialSettings = transaction.getSettings();
+    reportedSettings = initialSettings;
+  }
+
+  void beginRun(List<Operation> newOperations, boolean newFinish) {
+    operations = newOperations;
+    finish = newFinish;
+    operationIndex = 0;
+    sendingPortal = null;
+    transaction.clearCancel();
+  }
+
+  /** Continues the run. With {@code isInline}, it suspends before any long or blocking work. */
+  Progress advance(boolean isInline) {
+    ByteBuf output = BUFFERS.get().clear().writeBytes(unsentOutput);
+    unsentOutput = NO_BYTES;
+    completeOutputLength = output.writerIndex();
+    transaction.setInline(isInline);
+    try {
+      if (operations.size() > MAX_INLINE_OPERATIONS) {
+        transaction.requireWorker();
+      }
+      for (; operationIndex < operations.size(); operationIndex++) {
+        transaction.checkCancel();
+        if (isFull(output) || !runOperation(operations.get(operationIndex), output)) {
+          return new Progress.Suspended(takeOutput(output));
+        }
+        completeOutputLength = output.writerIndex();
+      }
+      Outcome outcome =
+          finish
+              ? finishTransaction()
+              : new Outcome.Open(transaction.hasWrites() || hasChangedSettings());
+      return complete(output, outcome);
+    } catch (RuntimeException | VirtualMachineError failure) {
+      output.writerIndex(completeOutputLength);
+      SqlError error = toSqlError(failure);
+      if (error == null) {
+        // Output that has reached the client would prevent an invisible retry.
+        unsentOutput = takeOutput(output);
+        return new Progress.Suspended(NO_BYTES);
+      }
+      byte[] response = WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error));
+      return complete(output, new Outcome.Failed(operationIndex, error.sqlState(), response));
+    } finally {
+      transaction.leaveThread();
+    }
+  }
+
+  /** Returns false if the output filled up before the operation's last row. */
+  private boolean runOperation(Operation operation, ByteBuf output) {
+    if (operation instanceof Operation.Bind bind) {
+      if (!bind.portal().isEmpty() && portals.containsKey(bind.portal())) {
+        throw new SqlErrorException("42P03", "cursor \"" + bind.portal() + "\" already exists");
+      }
+      portals.put(
+          bind.portal(), createPortal(bind.statement(), BindArguments.decode(bind.arguments())));
+      BackendMessages.writeBindComplete(output);
+    } else if (operation instanceof Operation.Execute execute) {
+      if (sendingPortal == null) {
+        startSending(getPortal(execute.portal()));
+      }
+      return sendRows(output, execute.maxRows());
+    } else if (operation instanceof Operation.Query query) {
+      if (sendingPortal == null) {
+        Portal portal = createPortal(query.statement(), NO_ARGUMENTS);
+        startSending(portal);
+        if (portal.returnsRows()) {
+          portal.writeDescription(output);
+        }
+      }
+      return sendRows(output, 0);
+    } else if (operation instanceof Operation.Parse parse) {
+      transaction.findPlan(parse.statement());
+      BackendMessages.writeParseComplete(output);
+    } else if (operation instanceof Operation.DescribeStatement describe) {
+      Plan.Signature signature = transaction.findPlan(describe.statement()).getSignature();
+      BackendMessages.writeParameterDescription(
+          output, signature.parameterTypes().stream().map(PgType::getOid).toList());
+      Portal.writeDescription(output, signature.columns(), new boolean[0]);
+    } else if (operation instanceof Operation.DescribePortal describe) {
+      getPortal(describe.portal()).writeDescription(output);
+    } else if (operation instanceof Operation.ClosePortal close) {
+      portals.remove(close.portal());
+      BackendMessages.writeCloseComplete(output);
+    } else if (operation instanceof Operation.Echo echo) {
+      output.writeBytes(echo.messages());
+    } else if (operation instanceof Operation.ReportParameters) {
+      initialSettings.state().startupParameters().forEach(Parameters::normalizeValue);
+      reportedSettings = null;
+    }
+    // PostgreSQL also ignores the messages of a COPY that has not started.
+    return true;
+  }
+
+  private Portal createPortal(Statement statement, BindArguments arguments) {
+    return new Portal(
+        statement, transaction.findPlan(statement).getSignature(), arguments, transaction::getZone);
+  }
+
+  private Portal getPortal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new SqlErrorException("34000", "portal \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  private void startSending(Portal portal) {
+    portal.executeOnce(transaction);
+    sendingPortal = portal;
+    sentRowCount = 0;
+  }
+
+  private boolean sendRows(ByteBuf output, int maxRows) {
+    Portal portal = Objects.requireNonNull(sendingPortal);
+    int limit = maxRows > 0 ? maxRows : Integer.MAX_VALUE;
+    for (; sentRowCount < limit && portal.hasNextRow(); sentRowCount++) {
+      if (isFull(output)) {
+        return false;
+      }
+      portal.writeNextRow(output);
+    }
+    if (sentRowCount == limit) {
+      BackendMessages.writePortalSuspended(output);
+    } else {
+      BackendMessages.writeCommandComplete(output, portal.getCommandTag(sentRowCount));
+    }
+    sendingPortal = null;
+    return true;
+  }
+
+  private Outcome finishTransaction() {
+    Writeset writeset = null;
+    if (transaction.hasWrites()) {
+      if (transaction.getWorkspace().getChangeCount() > MAX_INLINE_CHANGES) {
+        transaction.requireWorker();
+      }
+      writeset = transaction.getWorkspace().buildWriteset();
+    }
+    return new Outcome.Finished(
+        writeset,
+        hasChangedSettings() ? transaction.getSettings().sessionValues() : null,
+        false,
+        false);
+  }
+
+  private boolean hasChangedSettings() {
+    return !transaction.getSettings().equals(initialSettings);
+  }
+
+  private Progress complete(ByteBuf output, Outcome outcome) {
+    SessionSettings settings = transaction.getSettings();
+    Map<String, String> parameters = Map.of();
+    if (!settings.equals(reportedSettings) || (finish && hasChangedSettings())) {
+      parameters =
+          (finish ? settings.dropLocalValues() : settings).findReportedChanges(reportedSettings);
+      reportedSettings = settings;
+    }
+    Map<String, String> variables = transaction.getChangedVariables();
+    boolean hasNewVariables = !Objects.equals(variables, reportedVariables);
+    reportedVariables = variables;
+    return new Progress.Completed(
+        takeOutput(output),
+        new Completion(
+            outcome,
+            transaction.getSnapshotVersion(),
+            parameters,
+            hasNewVariables ? variables : null));
+  }
+
+  private static boolean isFull(ByteBuf output) {
+    return output.writerIndex() >= TransactionListener.OUTPUT_CHUNK_BYTES;
+  }
+
+  private static byte[] takeOutput(ByteBuf output) {
+    if (output.capacity() > MAX_RETAINED_BUFFER_BYTES) {
+      BUFFERS.remove();
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** Returns null if the operation must be repeated on a worker. H2 wraps what functions throw. */
+  private static @Nullable SqlError toSqlError(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof TransactionState.WorkerRequiredException) {
+        return null;
+      } else if (cause instanceof SqlErrorException exception) {
+        return exception.getError();
+      } else if (cause instanceof StackOverflowError) {
+        return SqlError.of("54001", "stack depth limit exceeded");
+      } else if (cause instanceof OutOfMemoryError) {
+        return SqlError.of("53200", "out of memory");
+      }
+    }
+    if (failure instanceof DbException exception) {
+      return H2Errors.toSqlError(exception);
+    }
+    // Everything that the statement changed was private to it, so the engine can carry on.
+    LOG.error("internal error in a statement", failure);
+    return SqlError.of("XX000", "internal error in the embedded engine: " + failure);
+  }
+}

@@ -1,0 +1,148 @@
+package io.lazyrep.engine.h2;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.h2.dialect.Plan;
+import io.lazyrep.engine.h2.types.BinaryFormat;
+import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.engine.h2.types.TextInput;
+import io.lazyrep.engine.h2.types.TextOutput;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.BindArguments;
+import io.lazyrep.pgwire.FieldDescription;
+import io.lazyrep.pgwire.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.h2.value.Value;
+import org.h2.value.ValueNull;
+import org.jspecify.annotations.Nullable;
+
+/** A bound statement, and after its execution the rows that remain to be sent. */
+final class Portal {
+  private final Statement statement;
+  private final List<Value> parameters = new ArrayList<>();
+  private final @Nullable List<Plan.ResultColumn> columns;
+  private final boolean[] isColumnBinary;
+  private final Supplier<ZoneId> zone;
+  private Plan.@Nullable Result result;
+  private int nextRowIndex;
+
+  Portal(
+      Statement statement,
+      Plan.Signature signature,
+      BindArguments arguments,
+      Supplier<ZoneId> zone) {
+    this.statement = statement;
+    this.zone = zone;
+    List<PgType> types = signature.parameterTypes();
+    if (arguments.values().size() != types.size()) {
+      throw new SqlErrorException(
+          SqlError.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but the statement requires %d"
+              .formatted(arguments.values().size(), types.size()));
+    }
+    for (int i = 0; i < types.size(); i++) {
+      byte[] bytes = arguments.values().get(i);
+      if (bytes == null) {
+        parameters.add(ValueNull.INSTANCE);
+      } else if (arguments.isParameterBinary(i)) {
+        parameters.add(BinaryFormat.readValue(bytes, types.get(i)));
+      } else {
+        parameters.add(TextInput.parseValue(BinaryFormat.decodeText(bytes), types.get(i), zone));
+      }
+    }
+    columns = signature.columns();
+    isColumnBinary = new boolean[columns == null ? 0 : columns.size()];
+    for (int i = 0; i < isColumnBinary.length; i++) {
+      isColumnBinary[i] = arguments.isResultBinary(i);
+    }
+  }
+
+  /** Runs the statement unless it has already run. */
+  void executeOnce(TransactionState transaction) {
+    if (result == null) {
+      Plan plan = transaction.findPlan(statement);
+      if (!Objects.equals(plan.getSignature().columns(), columns)) {
+        throw new SqlErrorException(
+            SqlError.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      }
+      result = transaction.executePlan(plan, parameters);
+    }
+  }
+
+  boolean returnsRows() {
+    return columns != null;
+  }
+
+  boolean hasNextRow() {
+    return nextRowIndex < Objects.requireNonNull(result).rows().size();
+  }
+
+  /** {@code rowCount} is the number of rows that this Execute has sent. */
+  String getCommandTag(int rowCount) {
+    String tag = Objects.requireNonNull(result).tag();
+    return tag != null ? tag : "SELECT " + rowCount;
+  }
+
+  void writeDescription(ByteBuf output) {
+    writeDescription(output, columns, isColumnBinary);
+  }
+
+  /** Columns beyond the length of {@code isBinary} are in text format. */
+  static void writeDescription(
+      ByteBuf output, @Nullable List<Plan.ResultColumn> columns, boolean[] isBinary) {
+    if (columns == null) {
+      BackendMessages.writeNoData(output);
+      return;
+    }
+    List<FieldDescription> fields = new ArrayList<>();
+    for (Plan.ResultColumn column : columns) {
+      fields.add(
+          new FieldDescription(
+              WireFormat.encodeUtf8(column.name()),
+              column.type().getOid(),
+              column.type().getLength(),
+              column.modifier(),
+              fields.size() < isBinary.length && isBinary[fields.size()]));
+    }
+    BackendMessages.writeRowDescription(output, fields);
+  }
+
+  void writeNextRow(ByteBuf output) {
+    Value[] row = Objects.requireNonNull(result).rows().get(nextRowIndex++);
+    int messageIndex = WireFormat.beginMessage(output, 'D');
+    output.writeShort(isColumnBinary.length);
+    for (int i = 0; i < isColumnBinary.length; i++) {
+      int lengthIndex = output.writerIndex();
+      output.writeInt(-1);
+      if (!(row[i] instanceof ValueNull)) {
+        writeValue(output, row[i], Objects.requireNonNull(columns).get(i), isColumnBinary[i]);
+        output.setInt(lengthIndex, output.writerIndex() - lengthIndex - Integer.BYTES);
+      }
+    }
+    WireFormat.endMessage(output, messageIndex);
+  }
+
+  private void writeValue(ByteBuf output, Value value, Plan.ResultColumn column, boolean isBinary) {
+    if (isBinary) {
+      BinaryFormat.writeValue(output, value, column.type());
+    } else {
+      ByteBufUtil.writeUtf8(output, TextOutput.formatValue(value, column.type(), zone));
+    }
+    if (column.type() == PgType.BPCHAR) {
+      // H2 stores character(n) without its padding.
+      String text = value.getString();
+      int paddingLength =
+          column.modifier()
+              - Plan.ResultColumn.MODIFIER_OFFSET
+              - text.codePointCount(0, text.length());
+      ByteBufUtil.writeAscii(output, " ".repeat(Math.max(0, paddingLength)));
+    }
+  }
+}

@@ -1,0 +1,371 @@
+package io.lazyrep.engine.h2;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.engine.h2.dialect.DdlRunner;
+import io.lazyrep.engine.h2.dialect.H2Internals;
+import io.lazyrep.engine.h2.dialect.NameScope;
+import io.lazyrep.engine.h2.dialect.ObjectName;
+import io.lazyrep.engine.h2.dialect.Plan;
+import io.lazyrep.engine.h2.dialect.TableSetAnalyzer;
+import io.lazyrep.engine.h2.dialect.TokenCursor;
+import io.lazyrep.engine.h2.storage.DatabaseState;
+import io.lazyrep.engine.h2.storage.FunctionContext;
+import io.lazyrep.engine.h2.storage.SchemaDefinition;
+import io.lazyrep.engine.h2.storage.Workspace;
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.Token;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.h2.api.ErrorCode;
+import org.h2.engine.SessionLocal;
+import org.h2.message.DbException;
+import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL state of one transaction: its workspace, settings, savepoints and sequence values. One
+ * thread uses it at a time, and any thread may call {@link #requestCancel}.
+ */
+final class TransactionState implements FunctionContext {
+  /** The longest statement that the event loop parses itself. */
+  static final int MAX_INLINE_TEXT_LENGTH = 4096;
+
+  /** A statement that runs longer on the event loop is rolled back and repeated on a worker. */
+  private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final long SLEEP_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_NOTIFICATION_BYTES = 8000;
+  private static final String LAST_VALUE_KEY = "lastval";
+
+  /** Thrown on the event loop by work that must not block it. */
+  static final class WorkerRequiredException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    WorkerRequiredException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private record Savepoint(String name, Workspace.Mark mark, SessionSettings settings) {}
+
+  private final ExecutionServices services;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final long startMillis = System.currentTimeMillis();
+  private SessionSettings settings;
+  private @Nullable Map<String, String> changedVariables;
+
+  /** Until a statement reads, each one starts a new workspace, so that SET takes no snapshot. */
+  private @Nullable Workspace workspace;
+
+  private boolean hasSnapshot;
+  private @Nullable NameScope scope;
+  private boolean isInline;
+  private long deadlineNanos;
+  private boolean isCancelRequested;
+  private @Nullable SessionLocal runningSession;
+
+  TransactionState(ExecutionServices services, SessionState state, boolean isReadOnly) {
+    this.services = services;
+    settings = SessionSettings.of(state, isReadOnly);
+  }
+
+  static Analysis analyzeStatement(
+      ExecutionServices services, DatabaseState snapshot, SessionState state, Statement statement) {
+    TransactionState transaction = new TransactionState(services, state, false);
+    transaction.workspace = new Workspace(snapshot, transaction);
+    transaction.hasSnapshot = true;
+    try {
+      Plan plan = transaction.findPlan(statement);
+      return TableSetAnalyzer.analyzeStatement(
+          transaction.getScope(), TokenCursor.tokenizeBytes(statement.text()), plan);
+    } catch (SqlErrorException | DbException | StackOverflowError exception) {
+      return Analysis.UNKNOWN;
+    } finally {
+      transaction.leaveThread();
+    }
+  }
+
+  void setInline(boolean newIsInline) {
+    isInline = newIsInline;
+  }
+
+  /** Must follow any use of plans, before the thread does other work. */
+  void leaveThread() {
+    Workspace.detachThread();
+  }
+
+  Plan findPlan(Statement statement) {
+    if (!hasSnapshot) {
+      workspace = new Workspace(services.snapshots().get(), this);
+    }
+    getWorkspace().attachThread();
+    Planner planner = services.planners().get();
+    scope = planner.enterScope(getWorkspace().getCatalog(), settings);
+    Plan plan = planner.findPlan(statement);
+    if (plan == null) {
+      if (statement.text().length() > MAX_INLINE_TEXT_LENGTH) {
+        requireWorker();
+      }
+      plan = planner.createPlan(statement);
+    }
+    hasSnapshot |=
+        plan.getWriteCommand() != null || !(plan instanceof UtilityStatements.UtilityPlan);
+    return plan;
+  }
+
+  /** Runs the plan that {@link #findPlan} has just returned. A failure leaves no effect. */
+  Plan.Result executePlan(Plan plan, List<Value> parameters) {
+    if (plan.getWriteCommand() != null) {
+      checkWritable(plan.getWriteCommand());
+    }
+    String timeout = settings.findRawValue("statement_timeout");
+    long timeoutNanos =
+        timeout == null ? 0 : TimeUnit.MILLISECONDS.toNanos(Parameters.parseMillis(timeout));
+    timeoutNanos = isInline ? INLINE_TIMEOUT_NANOS : timeoutNanos;
+    deadlineNanos = timeoutNanos == 0 ? 0 : System.nanoTime() + timeoutNanos;
+    Workspace.Mark mark = getWorkspace().createMark();
+    SessionSettings oldSettings = settings;
+    Map<String, String> oldVariables = changedVariables;
+    try {
+      setRunningSession(getScope().session());
+      return plan.execute(getWorkspace(), parameters);
+    } catch (RuntimeException | VirtualMachineError failure) {
+      getWorkspace().rollbackTo(mark);
+      settings = oldSettings;
+      changedVariables = oldVariables;
+      if (failure instanceof DbException exception
+          && exception.getErrorCode() == ErrorCode.STATEMENT_WAS_CANCELED) {
+        throw createInterruption();
+      }
+      throw failure;
+    } finally {
+      setRunningSession(null);
+    }
+  }
+
+  String runDdl(NameScope ddlScope, List<Token> tokens) {
+    requireWorker();
+    Consumer<NameScope> scopeListener =
+        newScope -> {
+          scope = newScope;
+          setRunningSession(newScope.session());
+        };
+    return new DdlRunner(ddlScope, getWorkspace(), scopeListener).runStatement(tokens);
+  }
+
+  synchronized void requestCancel() {
+    isCancelRequested = true;
+    if (runningSession != null) {
+      runningSession.cancel();
+    }
+  }
+
+  synchronized void clearCancel() {
+    isCancelRequested = false;
+  }
+
+  synchronized void checkCancel() {
+    if (isCancelRequested) {
+      throw new SqlErrorException(
+          SqlError.QUERY_CANCELED, "canceling statement due to user request");
+    }
+  }
+
+  private synchronized void setRunningSession(@Nullable SessionLocal session) {
+    if (runningSession != null) {
+      H2Internals.setDeadline(runningSession, 0);
+    }
+    runningSession = session;
+    if (session != null) {
+      checkCancel();
+      H2Internals.setDeadline(session, deadlineNanos);
+    }
+  }
+
+  private RuntimeException createInterruption() {
+    checkCancel();
+    return isInline
+        ? new WorkerRequiredException()
+        : new SqlErrorException(
+            SqlError.QUERY_CANCELED, "canceling statement due to statement timeout");
+  }
+
+  void requireWorker() {
+    if (isInline) {
+      throw new WorkerRequiredException();
+    }
+  }
+
+  Workspace getWorkspace() {
+    return Objects.requireNonNull(workspace);
+  }
+
+  private NameScope getScope() {
+    return Objects.requireNonNull(scope);
+  }
+
+  ZoneId getZone() {
+    return Parameters.parseZone(settings.getValue("timezone"));
+  }
+
+  SessionSettings getSettings() {
+    return settings;
+  }
+
+  @Nullable Map<String, String> getChangedVariables() {
+    return changedVariables;
+  }
+
+  long getSnapshotVersion() {
+    return workspace == null ? 0 : workspace.getSnapshotVersion();
+  }
+
+  boolean hasWrites() {
+    return workspace != null && workspace.hasEffects();
+  }
+
+  void createSavepoint(String name) {
+    savepoints.add(new Savepoint(name, getWorkspace().createMark(), settings));
+    hasSnapshot = true;
+  }
+
+  void releaseSavepoint(String name) {
+    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+  }
+
+  void rollbackToSavepoint(String name) {
+    int index = findSavepoint(name);
+    savepoints.subList(index + 1, savepoints.size()).clear();
+    getWorkspace().rollbackTo(savepoints.get(index).mark());
+    settings = savepoints.get(index).settings();
+  }
+
+  private int findSavepoint(String name) {
+    for (int i = savepoints.size() - 1; i >= 0; i--) {
+      if (savepoints.get(i).name().equals(name)) {
+        return i;
+      }
+    }
+    throw new SqlErrorException("3B001", "savepoint \"" + name + "\" does not exist");
+  }
+
+  void resetSettings() {
+    settings = settings.resetAll();
+  }
+
+  private void checkWritable(String command) {
+    if (settings.isReadOnly()) {
+      throw new SqlErrorException(
+          "25006", "cannot execute " + command + " in a read-only transaction");
+    }
+  }
+
+  @Override
+  public OffsetDateTime getTransactionTime() {
+    return OffsetDateTime.ofInstant(Instant.ofEpochMilli(startMillis), ZoneOffset.UTC);
+  }
+
+  @Override
+  public @Nullable String findSetting(String name) {
+    return settings.findValue(name.toLowerCase(Locale.ROOT));
+  }
+
+  @Override
+  public String changeSetting(String name, @Nullable String value, boolean isLocal) {
+    String key = name.toLowerCase(Locale.ROOT);
+    SessionSettings newSettings = settings.withValue(key, value, isLocal);
+    if (hasSnapshot && settings.isReadOnly() && !newSettings.isReadOnly()) {
+      throw new SqlErrorException(
+          "25001", "transaction read-write mode must be set before any query");
+    }
+    settings = newSettings;
+    return Objects.requireNonNullElse(settings.findValue(key), "");
+  }
+
+  @Override
+  public long drawSequenceValue(String sequenceName) {
+    checkWritable("nextval()");
+    SchemaDefinition.Sequence sequence = getScope().getSequence(ObjectName.parse(sequenceName));
+    long number = services.sequences().drawNumber(sequence.counter(), this::requireWorker);
+    BigInteger value =
+        BigInteger.valueOf(number)
+            .multiply(BigInteger.valueOf(sequence.increment()))
+            .add(BigInteger.valueOf(sequence.start()));
+    if (value.bitLength() >= Long.SIZE
+        || value.longValue() < sequence.minimum()
+        || value.longValue() > sequence.maximum()) {
+      throw new SqlErrorException(
+          "2200H", "nextval: reached the limit of sequence " + sequence.name());
+    }
+    changedVariables = new HashMap<>(getVariables());
+    changedVariables.put(sequence.counter(), value.toString());
+    changedVariables.put(LAST_VALUE_KEY, value.toString());
+    return value.longValue();
+  }
+
+  @Override
+  public long getLastSequenceValue(@Nullable String sequenceName) {
+    String value =
+        getVariables()
+            .get(
+                sequenceName == null
+                    ? LAST_VALUE_KEY
+                    : getScope().getSequence(ObjectName.parse(sequenceName)).counter());
+    if (value == null) {
+      throw new SqlErrorException(
+          "55000",
+          (sequenceName == null ? "lastval" : "currval of sequence \"" + sequenceName + "\"")
+              + " is not yet defined in this session");
+    }
+    return Long.parseLong(value);
+  }
+
+  private Map<String, String> getVariables() {
+    return changedVariables != null ? changedVariables : settings.state().variables();
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    requireWorker();
+    long start = System.nanoTime();
+    for (long left = duration.toNanos();
+        left > 0;
+        left = duration.toNanos() - (System.nanoTime() - start)) {
+      LockSupport.parkNanos(Math.min(left, SLEEP_STEP_NANOS));
+      checkCancel();
+      if (Thread.currentThread().isInterrupted()
+          || (deadlineNanos != 0 && System.nanoTime() - deadlineNanos > 0)) {
+        throw createInterruption();
+      }
+    }
+  }
+
+  @Override
+  public void addNotification(String channel, String payload) {
+    String payloadBytes = WireFormat.encodeUtf8(payload);
+    if (channel.isEmpty() || payloadBytes.length() >= MAX_NOTIFICATION_BYTES) {
+      throw new SqlErrorException(
+          "22023", channel.isEmpty() ? "channel name cannot be empty" : "payload string too long");
+    }
+    hasSnapshot = true;
+    getWorkspace().addNotification(new Notification(WireFormat.encodeUtf8(channel), payloadBytes));
+  }
+}

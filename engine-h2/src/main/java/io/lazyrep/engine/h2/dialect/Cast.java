@@ -1,0 +1,37 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.engine.h2.types.Conversions;
+import org.h2.engine.SessionLocal;
+import org.h2.expression.Expression;
+import org.h2.expression.Operation1;
+import org.h2.expression.TypedValueExpression;
+import org.h2.expression.function.CastSpecification;
+import org.h2.value.TypeInfo;
+import org.h2.value.Value;
+
+/** A cast with PostgreSQL's result. It optimizes to H2's cast wherever that is the same. */
+final class Cast extends Operation1 {
+  Cast(Expression operand, TypeInfo target) {
+    super(operand);
+    type = target;
+  }
+
+  @Override
+  public Expression optimize(SessionLocal session) {
+    arg = arg.optimize(session);
+    if (Conversions.isSameInH2(arg.getType(), type)) {
+      return new CastSpecification(arg, type).optimize(session);
+    }
+    return arg.isConstant() ? TypedValueExpression.get(getValue(session), type) : this;
+  }
+
+  @Override
+  public Value getValue(SessionLocal session) {
+    return Conversions.prepareValue(arg.getValue(session), type, session).castTo(type, session);
+  }
+
+  @Override
+  public StringBuilder getUnenclosedSQL(StringBuilder builder, int sqlFlags) {
+    return new CastSpecification(arg, type).getUnenclosedSQL(builder, sqlFlags);
+  }
+}

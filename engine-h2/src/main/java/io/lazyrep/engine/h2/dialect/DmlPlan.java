@@ -1,0 +1,238 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.storage.RowWriter;
+import io.lazyrep.engine.h2.storage.StoredTable;
+import io.lazyrep.engine.h2.storage.Workspace;
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.Token;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.h2.command.dml.Delete;
+import org.h2.command.dml.Insert;
+import org.h2.command.dml.Update;
+import org.h2.table.Column;
+import org.h2.util.HasSQL;
+import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@code INSERT}, {@code UPDATE} or {@code DELETE}. H2 has neither {@code RETURNING} nor {@code
+ * ON CONFLICT DO UPDATE}, so each of them runs as a further statement.
+ */
+public final class DmlPlan implements Plan {
+  private final NameScope scope;
+  private final ExpressionTranslator translator;
+  private final String command;
+  private final StoredTable table;
+  private final String alias;
+  private final PreparedSql statement;
+  private final Signature signature;
+  private @Nullable PreparedSql returningQuery;
+  private @Nullable PreparedSql conflictUpdate;
+  private int @Nullable [] arbiterColumns;
+  private boolean hasConflictClause;
+
+  /** The client's parameters come first, then the existing row, then the proposed row. */
+  private int firstRowParameterIndex;
+
+  public DmlPlan(NameScope scope, List<Token> tokens, List<Integer> declaredTypes) {
+    this.scope = scope;
+    translator = new ExpressionTranslator(scope, declaredTypes);
+    TokenCursor whole = new TokenCursor(tokens);
+    TokenCursor cursor = new TokenCursor(whole.readUntil("returning"));
+    command = cursor.peek(0).value().toUpperCase(Locale.ROOT);
+    if (!cursor.accept("insert", "into") && !cursor.accept("delete", "from")) {
+      cursor.expect("update");
+    }
+    cursor.accept("only");
+    table = scope.getTable(ObjectName.read(cursor));
+    boolean hasAlias =
+        cursor.accept("as")
+            || (!command.equals("INSERT")
+                && cursor.peek(0).isIdentifier()
+                && Stream.of("set", "where", "using").noneMatch(cursor::isAt));
+    alias = hasAlias ? cursor.readIdentifier() : table.getName();
+
+    List<PreparedSql> parts = new ArrayList<>();
+    String sql =
+        switch (command) {
+          case "INSERT" -> translateInsert(cursor, tokens, declaredTypes.size());
+          case "UPDATE" -> "UPDATE " + formatTarget() + translator.translate(cursor.readUntil());
+          default -> "DELETE FROM " + formatTarget() + translator.translate(cursor.readUntil());
+        };
+    statement = new PreparedSql(scope.session(), sql, true);
+    if (Stream.of(Insert.class, Update.class, Delete.class)
+        .noneMatch(type -> type.isInstance(statement.getStatement()))) {
+      throw Refusals.create("UPDATE with FROM", "Use a subquery.");
+    }
+    parts.add(statement);
+    List<ResultColumn> columns = null;
+    if (whole.accept("returning")) {
+      List<Token> items = whole.readUntil();
+      if (items.stream().anyMatch(token -> token.isWord("select"))) {
+        throw Refusals.create("subqueries in RETURNING");
+      }
+      returningQuery =
+          new PreparedSql(
+              scope.session(),
+              "SELECT " + translator.translate(items) + " FROM " + formatTarget(),
+              true);
+      columns =
+          returningQuery.describeColumns(
+              Stream.concat(Stream.of(createWord("select")), items.stream()).toList());
+      parts.add(returningQuery);
+    }
+    if (conflictUpdate != null) {
+      parts.add(conflictUpdate);
+    }
+    signature = new Signature(PreparedSql.inferParameterTypes(translator, parts), columns);
+  }
+
+  public StoredTable getTable() {
+    return table;
+  }
+
+  private String formatTarget() {
+    return table.getSQL(HasSQL.DEFAULT_SQL_FLAGS)
+        + " AS "
+        + TokenCursor.quoteIdentifier(alias)
+        + " ";
+  }
+
+  private String translateInsert(TokenCursor cursor, List<Token> allTokens, int declaredCount) {
+    List<Token> source = new ArrayList<>(cursor.readUntil("on"));
+    while (!cursor.isAtEnd() && !cursor.isAt("on", "conflict")) {
+      source.add(cursor.next());
+      source.addAll(cursor.readUntil("on"));
+    }
+    String sql =
+        "INSERT INTO "
+            + table.getSQL(HasSQL.DEFAULT_SQL_FLAGS)
+            + " "
+            + translator.translate(source);
+    if (!cursor.accept("on", "conflict")) {
+      return sql;
+    }
+    hasConflictClause = true;
+    arbiterColumns = readArbiter(cursor);
+    if (!cursor.accept("do", "nothing")) {
+      cursor.expect("do", "update");
+      if (arbiterColumns == null) {
+        throw new SqlErrorException(
+            "42601", "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+      }
+      firstRowParameterIndex =
+          allTokens.stream()
+              .filter(token -> token.type() == Token.Type.PARAMETER && token.value().length() <= 6)
+              .mapToInt(token -> Integer.parseInt(token.value().substring(1)))
+              .reduce(declaredCount, Math::max);
+      conflictUpdate =
+          new PreparedSql(scope.session(), translateConflictUpdate(cursor, arbiterColumns), true);
+    }
+    cursor.expectEnd();
+    return sql + " ON CONFLICT DO NOTHING";
+  }
+
+  private int @Nullable [] readArbiter(TokenCursor cursor) {
+    if (cursor.accept("on", "constraint")) {
+      String name = cursor.readIdentifier();
+      return RowWriter.findUniqueKeys(table, name)
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new SqlErrorException(
+                      "42704",
+                      "constraint \""
+                          + name
+                          + "\" for table \""
+                          + table.getName()
+                          + "\" does not exist"));
+    } else if (!cursor.isAt("(")) {
+      return null;
+    }
+    int[] columns =
+        cursor.readIdentifierList().stream()
+            .mapToInt(name -> table.getColumn(name).getColumnId())
+            .sorted()
+            .toArray();
+    if (RowWriter.findUniqueKeys(table, null).noneMatch(key -> Arrays.equals(key, columns))) {
+      throw new SqlErrorException(
+          "42P10",
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return columns;
+  }
+
+  private String translateConflictUpdate(TokenCursor cursor, int[] keyColumns) {
+    int proposedRowIndex = firstRowParameterIndex + table.getColumns().length;
+    translator.defineRow(
+        "excluded", name -> formatRowParameter(proposedRowIndex, table.getColumn(name)));
+    StringBuilder sql =
+        new StringBuilder(
+            "UPDATE " + formatTarget() + translator.translate(cursor.readUntil("where")));
+    sql.append(" WHERE ")
+        .append(
+            cursor.accept("where") ? "(" + translator.translate(cursor.readUntil()) + ")" : "TRUE");
+    for (int columnId : keyColumns) {
+      Column column = table.getColumn(columnId);
+      sql.append(" AND ").append(TokenCursor.quoteIdentifier(column.getName()));
+      sql.append(" = ").append(formatRowParameter(firstRowParameterIndex, column));
+    }
+    return sql.toString();
+  }
+
+  private static String formatRowParameter(int rowIndex, Column column) {
+    return "CAST(?"
+        + (rowIndex + column.getColumnId() + 1)
+        + " AS "
+        + column.getType().getSQL(HasSQL.DEFAULT_SQL_FLAGS)
+        + ")";
+  }
+
+  private static Token createWord(String word) {
+    return new Token(Token.Type.WORD, word, 0, 0);
+  }
+
+  @Override
+  public Signature getSignature() {
+    return signature;
+  }
+
+  @Override
+  public String getWriteCommand() {
+    return command;
+  }
+
+  @Override
+  public Result execute(Workspace workspace, List<Value> parameters) {
+    RowWriter writer = workspace.beginStatement(scope.session(), translator.getRowLockMode());
+    if (hasConflictClause) {
+      writer.setConflictHandler(
+          new RowWriter.ConflictHandler(
+              arbiterColumns,
+              conflictUpdate == null
+                  ? null
+                  : (existing, proposed) -> updateConflictingRow(parameters, existing, proposed)));
+    }
+    statement.executeUpdate(parameters);
+    String tag = command + (command.equals("INSERT") ? " 0 " : " ") + writer.finishStatement();
+    if (returningQuery == null) {
+      return Result.ofTag(tag);
+    }
+    writer.exposeAffectedRows(table);
+    return new Result(tag, returningQuery.executeQuery(parameters));
+  }
+
+  private void updateConflictingRow(
+      List<Value> parameters, Value[] existingRow, Value[] proposedRow) {
+    List<Value> values = new ArrayList<>(parameters);
+    values.addAll(Arrays.asList(existingRow).subList(0, table.getColumns().length));
+    values.addAll(Arrays.asList(proposedRow));
+    Objects.requireNonNull(conflictUpdate).executeUpdate(values);
+  }
+}

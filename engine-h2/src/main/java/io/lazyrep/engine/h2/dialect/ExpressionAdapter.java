@@ -1,0 +1,196 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.storage.StoredTable;
+import io.lazyrep.engine.h2.types.Conversions;
+import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.types.TextInput;
+import java.util.ArrayList;
+import java.util.List;
+import org.h2.command.Prepared;
+import org.h2.command.query.Query;
+import org.h2.command.query.Select;
+import org.h2.engine.SessionLocal;
+import org.h2.expression.BinaryOperation;
+import org.h2.expression.ConcatenationOperation;
+import org.h2.expression.Expression;
+import org.h2.expression.ExpressionVisitor;
+import org.h2.expression.Parameter;
+import org.h2.expression.ValueExpression;
+import org.h2.expression.condition.Comparison;
+import org.h2.expression.function.CastSpecification;
+import org.h2.expression.function.CoalesceFunction;
+import org.h2.expression.function.ConcatFunction;
+import org.h2.expression.function.JavaFunction;
+import org.h2.expression.function.MathFunction;
+import org.h2.table.Column;
+import org.h2.table.TableFilter;
+import org.h2.value.DataType;
+import org.h2.value.TypeInfo;
+import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prepares a statement so that its expressions evaluate as in PostgreSQL. Before H2 optimizes it,
+ * arithmetic and casts are replaced. Afterwards, when types are known, the nodes that would still
+ * differ are refused, and parameter types are inferred.
+ */
+final class ExpressionAdapter {
+  private final List<Runnable> typedSteps = new ArrayList<>();
+
+  private ExpressionAdapter() {}
+
+  /** {@code isReplaceable} is false if H2 will store the statement's expressions as text. */
+  static Prepared prepareStatement(SessionLocal session, String sql, boolean isReplaceable) {
+    Prepared statement = H2Internals.parseStatement(session, sql);
+    ExpressionAdapter adapter = new ExpressionAdapter();
+    new SyntaxTreeWalker(adapter::adaptNode).walkStatement(statement, isReplaceable);
+    statement.prepare();
+    adapter.typedSteps.forEach(Runnable::run);
+    return statement;
+  }
+
+  /** Gives {@code expression} the type {@code type} if it is a parameter that has none. */
+  static void inferType(@Nullable Expression expression, TypeInfo type) {
+    if (expression instanceof Parameter parameter && !isTyped(parameter)) {
+      parameter.setColumn(new Column("parameter", type));
+    }
+  }
+
+  static boolean isTyped(Expression expression) {
+    return getValueType(expression) != Value.UNKNOWN && getValueType(expression) != Value.NULL;
+  }
+
+  /** H2 leaves an expression without a type if it has eliminated it. */
+  private static int getValueType(Expression expression) {
+    return expression.getType() == null ? Value.NULL : expression.getType().getValueType();
+  }
+
+  private Object adaptNode(Object node, List<Expression> children, boolean isReplaceable) {
+    if (node instanceof BinaryOperation operation) {
+      BinaryOperation.OpType type = H2Internals.getOperationType(operation);
+      if (isReplaceable) {
+        return new Arithmetic(type, operation.getSubexpression(0), operation.getSubexpression(1));
+      }
+      typedSteps.add(() -> checkArithmetic(operation, type));
+    } else if (node instanceof CastSpecification cast) {
+      inferType(cast.getSubexpression(0), cast.getType());
+      if (isReplaceable) {
+        return new Cast(cast.getSubexpression(0), cast.getType());
+      }
+      typedSteps.add(() -> checkCast(cast));
+    } else if (node instanceof ConcatenationOperation
+        || node instanceof ConcatFunction
+        || node instanceof JavaFunction) {
+      if (!(node instanceof JavaFunction function)
+          || function.isEverything(ExpressionVisitor.DETERMINISTIC_VISITOR)) {
+        typedSteps.add(() -> checkTextOperands((Expression) node));
+      }
+    } else if (node instanceof MathFunction function && function.getName().equals("ROUND")) {
+      typedSteps.add(() -> checkRounding(function));
+    } else if (node.getClass().getPackage().equals(Comparison.class.getPackage())
+        || node instanceof CoalesceFunction) {
+      typedSteps.add(() -> checkComparedOperands(children));
+    } else if (node instanceof Query query) {
+      inferType(query.getFetch(), TypeInfo.TYPE_BIGINT);
+      inferType(query.getOffset(), TypeInfo.TYPE_BIGINT);
+      if (query.getForUpdate() != null) {
+        typedSteps.add(() -> checkLockedTables(query));
+      }
+    }
+    return node;
+  }
+
+  private static void checkArithmetic(BinaryOperation operation, BinaryOperation.OpType type) {
+    int left = getValueType(operation.getSubexpression(0));
+    int right = getValueType(operation.getSubexpression(1));
+    Arithmetic.checkDateTimeOperands(type, left, right);
+    if (Arithmetic.isNumericDivision(type, left, right)
+        || Arithmetic.needsDoubleOperands(left, right)) {
+      throw createNestedRefusal(
+          "avg(), numeric division, or arithmetic on mixed floating-point types");
+    }
+  }
+
+  private static void checkCast(CastSpecification cast) {
+    TypeInfo source = cast.getSubexpression(0).getType();
+    if (source != null && !Conversions.isSameInH2(source, cast.getType())) {
+      throw createNestedRefusal(
+          "a cast from "
+              + PgType.of(source).getSqlName()
+              + " to "
+              + PgType.of(cast.getType()).getSqlName());
+    }
+  }
+
+  private static SqlErrorException createNestedRefusal(String feature) {
+    return Refusals.create(
+        feature + " in a view, a table definition, a WITH query or a subquery in FROM",
+        "Move it to the outer query, or use a cluster with the postgres engine.");
+  }
+
+  private static void checkTextOperands(Expression operation) {
+    for (int i = 0; i < operation.getSubexpressionCount(); i++) {
+      TypeInfo type = operation.getSubexpression(i).getType();
+      if (type != null && !Conversions.hasSameTextInH2(type)) {
+        throw Refusals.create(
+            "string operations on type " + PgType.of(type).getSqlName(),
+            "Cast the operand to text.");
+      }
+    }
+  }
+
+  private static void checkRounding(MathFunction function) {
+    if (Conversions.isFloat(getValueType(function.getSubexpression(0)))) {
+      throw Refusals.create("round() of a floating-point value", "Cast the argument to numeric.");
+    }
+  }
+
+  /** H2 converts a string literal to the other operand's type by its own rules. */
+  private static void checkComparedOperands(List<Expression> operands) {
+    Expression typed =
+        operands.stream()
+            .filter(operand -> isTyped(operand) && !isStringLiteral(operand))
+            .findFirst()
+            .orElse(null);
+    if (typed == null) {
+      return;
+    }
+    int type = getValueType(typed);
+    for (Expression operand : operands) {
+      inferType(operand, typed.getType());
+      if (isStringLiteral(operand)
+          && (type == Value.VARBINARY
+              || (DataType.isDateTimeType(type)
+                  && type != Value.TIMESTAMP_TZ
+                  && TextInput.hasTimeZone(operand.getValue(null).getString())))) {
+        throw Refusals.create(
+            "comparing this untyped literal with type " + PgType.of(typed.getType()).getSqlName(),
+            "Cast the literal.");
+      }
+    }
+  }
+
+  private static boolean isStringLiteral(Expression expression) {
+    return expression instanceof ValueExpression && getValueType(expression) == Value.VARCHAR;
+  }
+
+  /** H2 silently locks nothing through a view, a derived table or an outer join. */
+  private static void checkLockedTables(Query query) {
+    if (!(query instanceof Select select)) {
+      throw Refusals.create("a locking clause with UNION, INTERSECT, EXCEPT or VALUES");
+    }
+    TableFilter topFilter = select.getTopTableFilter();
+    if (topFilter != null) {
+      topFilter.visit(
+          filter -> {
+            if (!(filter.getTable() instanceof StoredTable) || filter.isJoinOuter()) {
+              throw Refusals.create(
+                  "a locking clause on a view, a subquery or an outer join",
+                  "Lock the rows of a table.");
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,393 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.storage.Catalog;
+import io.lazyrep.engine.h2.storage.SqlFunctions;
+import io.lazyrep.engine.h2.storage.Workspace;
+import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.types.TextInput;
+import io.lazyrep.sql.Token;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.h2.expression.aggregate.Aggregate;
+import org.h2.expression.function.BuiltinFunctions;
+import org.h2.util.HasSQL;
+import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the tokens of queries and expressions as H2's SQL. Client text reaches H2 only through
+ * this class or as a quoted name, so H2 never sees a comment, an operator or a built-in function
+ * that is not listed here.
+ */
+public final class ExpressionTranslator {
+  public static final String SERVER_VERSION = "15.0";
+
+  private static final int MAX_NESTING_DEPTH = 200;
+  private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
+  private static final Pattern OPERATOR = Pattern.compile("(?:[*/<>=]|<=|>=|<>|!=)?[+-]*|%|\\|\\|");
+  private static final Set<String> PUNCTUATION = Set.of("(", ")", ",", ".");
+
+  /**
+   * H2's built-in functions that match PostgreSQL's, within what {@link ExpressionAdapter} allows.
+   */
+  private static final Set<String> PORTABLE_FUNCTIONS =
+      Set.of(
+          "count",
+          "sum",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "every",
+          "string_agg",
+          "rank",
+          "dense_rank",
+          "any",
+          "some",
+          "coalesce",
+          "nullif",
+          "greatest",
+          "least",
+          "abs",
+          "mod",
+          "floor",
+          "ceil",
+          "round",
+          "lower",
+          "upper",
+          "replace",
+          "concat",
+          "concat_ws",
+          "trim",
+          "repeat",
+          "random",
+          "gen_random_uuid");
+
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      Set.of(
+          "random",
+          "gen_random_uuid",
+          "clock_timestamp",
+          "nextval",
+          "set_config",
+          "pg_notify",
+          "pg_sleep");
+  private static final Set<String> STATEFUL_FUNCTIONS =
+      Set.of("nextval", "set_config", "pg_notify");
+  private static final Set<String> REFUSED_WORDS =
+      Set.of(
+          "ctid",
+          "xmin",
+          "xmax",
+          "tableoid",
+          "collate",
+          "current_time",
+          "localtime",
+          "array",
+          "similar",
+          "tablesample",
+          "lateral");
+
+  private final NameScope scope;
+  private final List<Integer> declaredParameterTypes;
+  private Workspace.RowLockMode rowLockMode = Workspace.RowLockMode.NONE;
+  private final Set<String> calledFunctions = new HashSet<>();
+  private final Map<String, Function<String, String>> columnsByRowName = new HashMap<>();
+  private int parameterCount;
+  private int depth;
+  private int subqueryDepth;
+
+  ExpressionTranslator(NameScope scope, List<Integer> declaredParameterTypes) {
+    this.scope = scope;
+    this.declaredParameterTypes = declaredParameterTypes;
+    parameterCount = declaredParameterTypes.size();
+  }
+
+  Workspace.RowLockMode getRowLockMode() {
+    return rowLockMode;
+  }
+
+  int getParameterCount() {
+    return parameterCount;
+  }
+
+  boolean hasCalled(String function) {
+    return calledFunctions.contains(function);
+  }
+
+  boolean hasSideEffects() {
+    return rowLockMode != Workspace.RowLockMode.NONE
+        || STATEFUL_FUNCTIONS.stream().anyMatch(this::hasCalled);
+  }
+
+  /** Returns null if the client left the type of the parameter with {@code index} unspecified. */
+  @Nullable PgType findDeclaredType(int index) {
+    int unknownOid = 705;
+    int oid = index < declaredParameterTypes.size() ? declaredParameterTypes.get(index) : 0;
+    return oid == 0 || oid == unknownOid ? null : PgType.ofOid(oid);
+  }
+
+  static void checkNotSystemName(String name) {
+    if (Catalog.isSystemName(name)) {
+      throw Refusals.create("system catalogs and system functions (\"" + name + "\")");
+    }
+  }
+
+  /** Makes {@code rowName.column} translate to what {@code columns} returns for the column. */
+  void defineRow(String rowName, Function<String, String> columns) {
+    columnsByRowName.put(rowName, columns);
+  }
+
+  /** Translates a query that H2 may evaluate more than once in a statement. */
+  String translateSubquery(List<Token> tokens) {
+    subqueryDepth++;
+    String sql = translate(tokens);
+    subqueryDepth--;
+    return sql;
+  }
+
+  String translate(List<Token> tokens) {
+    if (++depth > MAX_NESTING_DEPTH) {
+      throw new SqlErrorException(
+          "54001", "the statement nests more than " + MAX_NESTING_DEPTH + " levels deep");
+    }
+    TokenCursor cursor = new TokenCursor(tokens);
+    StringBuilder sql = new StringBuilder();
+    while (!cursor.isAtEnd()) {
+      sql.append(translateElement(cursor)).append(' ');
+    }
+    depth--;
+    return sql.toString();
+  }
+
+  private String translateElement(TokenCursor cursor) {
+    if (cursor.isAt("(")) {
+      boolean isSubquery =
+          cursor.isAt("(", "select") || cursor.isAt("(", "with") || cursor.isAt("(", "values");
+      List<Token> content = cursor.readGroup();
+      return "(" + (isSubquery ? translateSubquery(content) : translate(content)) + ")";
+    }
+    Token previous = cursor.peek(-1);
+    if (cursor.peek(3).isSymbol("(")) {
+      cursor.accept("pg_catalog", ".");
+    }
+    if (cursor.peek(0).type() == Token.Type.WORD && !previous.isSymbol(".")) {
+      String keywordForm = translateKeyword(cursor);
+      if (keywordForm != null) {
+        return keywordForm;
+      }
+    }
+    Token token = cursor.next();
+    return switch (token.type()) {
+      case WORD, QUOTED_IDENTIFIER -> translateName(token, previous, cursor);
+      case STRING -> translateString(token.value(), cursor);
+      case NUMBER ->
+          token.value().chars().allMatch(Character::isDigit)
+              ? token.value()
+              : formatLiteral(
+                  token.value(), new TypeName(PgType.NUMERIC, PgType.NUMERIC.getH2Name()));
+      case PARAMETER -> translateParameter(token);
+      case SYMBOL -> translateSymbol(token, cursor);
+      case BIT_STRING, UNTERMINATED -> throw Refusals.create("bit strings");
+    };
+  }
+
+  /** Returns null, and reads nothing, unless a keyword with a special form comes next. */
+  private @Nullable String translateKeyword(TokenCursor cursor) {
+    String word = cursor.peek(0).value();
+    String now = SqlFunctions.getH2Name("now") + "()";
+    if (REFUSED_WORDS.contains(word)
+        || cursor.isAt("at", "time", "zone")
+        || cursor.isAt("table", "(")
+        || cursor.isAt("from", "only")
+        || cursor.isAt("position", "(")
+        || cursor.isAt("current_timestamp", "(")) {
+      throw cursor.createRefusal();
+    } else if (cursor.accept("for", "update") || cursor.accept("for", "no", "key", "update")) {
+      rowLockMode = Workspace.RowLockMode.EXCLUSIVE;
+      return "FOR UPDATE";
+    } else if (cursor.accept("for", "share") || cursor.accept("for", "key", "share")) {
+      rowLockMode =
+          rowLockMode == Workspace.RowLockMode.NONE ? Workspace.RowLockMode.SHARED : rowLockMode;
+      return "FOR UPDATE";
+    } else if (cursor.accept("current_timestamp")
+        || cursor.accept("transaction_timestamp", "(", ")")) {
+      return now;
+    } else if (cursor.accept("current_date") || cursor.accept("localtimestamp")) {
+      return "CAST(" + now + (word.equals("current_date") ? " AS DATE)" : " AS TIMESTAMP(6))");
+    } else if (cursor.accept("current_user")
+        || cursor.accept("session_user")
+        || cursor.accept("user")
+        || cursor.accept("current_role")) {
+      return TokenCursor.quoteString(scope.user());
+    } else if (cursor.accept("current_database", "(", ")") || cursor.accept("current_catalog")) {
+      return TokenCursor.quoteString(scope.database());
+    } else if (cursor.accept("current_schema")) {
+      cursor.accept("(", ")");
+      return scope.searchPath().isEmpty()
+          ? "NULL"
+          : TokenCursor.quoteString(scope.searchPath().get(0));
+    } else if (cursor.accept("version", "(", ")")) {
+      return "'PostgreSQL " + SERVER_VERSION + " (lazyrep, embedded engine)'";
+    } else if (cursor.isAt("cast", "(")) {
+      cursor.next();
+      return translateCast(new TokenCursor(cursor.readGroup()));
+    } else if (cursor.peek(1).type() == Token.Type.STRING) {
+      if (cursor.accept("interval")) {
+        String text = cursor.next().value();
+        boolean hasUnit =
+            cursor.peek(0).type() == Token.Type.WORD
+                && IntervalLiteral.isUnit(cursor.peek(0).value());
+        return IntervalLiteral.translate(
+            hasUnit ? text + " " + cursor.next().value() : text, scope.zone());
+      } else if (Set.of("date", "time", "timestamp", "timestamptz", "uuid").contains(word)) {
+        TypeName type = TypeName.read(cursor);
+        return formatLiteral(cursor.next().value(), type);
+      }
+    } else if (cursor.isAt("timestamp", "with") || cursor.isAt("time", "with")) {
+      TypeName type = TypeName.read(cursor);
+      return formatLiteral(cursor.next().value(), type);
+    }
+    return null;
+  }
+
+  private String translateCast(TokenCursor content) {
+    List<Token> operand = content.readUntil("as");
+    content.expect("as");
+    TypeName type = TypeName.read(content);
+    content.expectEnd();
+    return operand.size() == 1 && operand.get(0).type() == Token.Type.STRING
+        ? formatLiteral(operand.get(0).value(), type)
+        : "CAST(" + translate(operand) + " AS " + type.h2Name() + ")";
+  }
+
+  private String translateName(Token token, Token previous, TokenCursor cursor) {
+    String name = token.value();
+    Function<String, String> rowColumns = columnsByRowName.get(name);
+    if (rowColumns != null && cursor.accept(".")) {
+      return rowColumns.apply(cursor.readIdentifier());
+    }
+    if (cursor.isAt("(") && !previous.isSymbol(".")) {
+      String call = translateCall(name, cursor);
+      if (call != null) {
+        return call;
+      }
+    }
+    checkNotSystemName(name);
+    // H2 folds the case of every letter, and PostgreSQL only that of ASCII letters.
+    return token.type() == Token.Type.WORD && name.chars().allMatch(character -> character < 128)
+        ? name
+        : TokenCursor.quoteIdentifier(name);
+  }
+
+  /** Returns null if the name needs no translation. H2 rejects those that it does not know. */
+  private @Nullable String translateCall(String name, TokenCursor cursor) {
+    calledFunctions.add(name);
+    if (subqueryDepth > 0 && VOLATILE_FUNCTIONS.contains(name)) {
+      throw Refusals.create(
+          name + "() in a subquery or a WITH query, which H2 would evaluate repeatedly");
+    }
+    String canonicalName =
+        switch (name) {
+          case "char_length", "character_length" -> "length";
+          case "substr" -> "substring";
+          default -> name;
+        };
+    if (name.equals("avg")) {
+      String argument = translate(cursor.readGroup());
+      return "(sum(%s) / CAST(count(%s) AS %s))"
+          .formatted(argument, argument, PgType.NUMERIC.getH2Name());
+    } else if (name.equals("generate_series")) {
+      return translateSeries(cursor);
+    } else if (name.equals("nextval") && cursor.peek(1).type() == Token.Type.STRING) {
+      TokenCursor argument = new TokenCursor(cursor.readGroup());
+      String sequence = scope.getSequence(ObjectName.parse(argument.next().value())).name();
+      argument.accept("::", "regclass");
+      argument.expectEnd();
+      return formatNextValue(sequence);
+    } else if (SqlFunctions.isDefined(canonicalName)) {
+      return SqlFunctions.getH2Name(canonicalName);
+    }
+    String upperName = name.toUpperCase(Locale.ROOT);
+    if (!PORTABLE_FUNCTIONS.contains(name)
+        && (BuiltinFunctions.isBuiltinFunction(scope.session().getDatabase(), upperName)
+            || Aggregate.getAggregateType(upperName) != null)) {
+      throw Refusals.create("the function " + name + "()");
+    }
+    return null;
+  }
+
+  static String formatNextValue(String sequenceName) {
+    return SqlFunctions.getH2Name("nextval") + "(" + TokenCursor.quoteString(sequenceName) + ")";
+  }
+
+  /** As in PostgreSQL, the table's alias also names its column. */
+  private String translateSeries(TokenCursor cursor) {
+    String arguments = translate(cursor.readGroup());
+    String type =
+        Pattern.compile("BIGINT|\\d{10}").matcher(arguments).find() ? "BIGINT" : "INTEGER";
+    String alias = "generate_series";
+    if (cursor.accept("as")
+        || (cursor.peek(0).isIdentifier() && !ColumnNames.isClauseKeyword(cursor.peek(0)))) {
+      alias = cursor.readIdentifier();
+    }
+    String column = cursor.isAt("(") ? cursor.readIdentifierList().get(0) : alias;
+    return "(SELECT CAST(x AS %s) FROM system_range(%s) r(x)) %s(%s)"
+        .formatted(
+            type,
+            arguments,
+            TokenCursor.quoteIdentifier(alias),
+            TokenCursor.quoteIdentifier(column));
+  }
+
+  private String translateString(String text, TokenCursor cursor) {
+    if (cursor.accept("::", "interval")) {
+      return IntervalLiteral.translate(text, scope.zone());
+    }
+    return cursor.accept("::")
+        ? formatLiteral(text, TypeName.read(cursor))
+        : TokenCursor.quoteString(text);
+  }
+
+  private String formatLiteral(String text, TypeName type) {
+    Value value = TextInput.parseValue(text, type.type(), scope::zone);
+    String literal = value.getSQL(HasSQL.DEFAULT_SQL_FLAGS);
+    return "CAST(" + literal + " AS " + type.h2Name() + ")";
+  }
+
+  private String translateParameter(Token token) {
+    int number = token.value().length() > 6 ? 0 : Integer.parseInt(token.value().substring(1));
+    if (number < 1 || number > 0xffff) {
+      throw new SqlErrorException("42P02", "there is no parameter " + token.value());
+    }
+    parameterCount = Math.max(parameterCount, number);
+    PgType type = findDeclaredType(number - 1);
+    return type == null ? "?" + number : "CAST(?" + number + " AS " + type.getH2Name() + ")";
+  }
+
+  private static String translateSymbol(Token token, TokenCursor cursor) {
+    if (token.isSymbol("::")) {
+      return "::" + TypeName.read(cursor).h2Name();
+    } else if (PUNCTUATION.contains(token.value())) {
+      return token.value();
+    }
+    StringBuilder operator = new StringBuilder(token.value());
+    while (cursor.peek(0).type() == Token.Type.SYMBOL
+        && cursor.peek(0).start() == cursor.peek(-1).end()
+        && OPERATOR_CHARACTERS.contains(cursor.peek(0).value())) {
+      operator.append(cursor.next().value());
+    }
+    if (!OPERATOR.matcher(operator).matches()) {
+      throw Refusals.create("the operator " + operator);
+    }
+    return operator.toString();
+  }
+}

@@ -1,0 +1,251 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.engine.h2.storage.StoredTable;
+import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.Token;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.h2.util.HasSQL;
+import org.jspecify.annotations.Nullable;
+
+/** Translates column definitions and constraints, and names constraints as PostgreSQL does. */
+final class TableElements {
+  private static final Map<String, PgType> SERIAL_TYPES =
+      Map.of(
+          "smallserial",
+          PgType.INT2,
+          "serial2",
+          PgType.INT2,
+          "serial",
+          PgType.INT4,
+          "serial4",
+          PgType.INT4,
+          "bigserial",
+          PgType.INT8,
+          "serial8",
+          PgType.INT8);
+  private static final String[] CONSTRAINT_STARTS = {
+    "constraint", "primary", "unique", "check", "foreign", "exclude", "like"
+  };
+
+  private final SchemaEdit edit;
+  private final String schema;
+  private final ObjectName table;
+  private final List<String> columnNames = new ArrayList<>();
+  private final List<String> columnDefinitions = new ArrayList<>();
+
+  /** They run once the columns exist. Foreign keys come last, because they need unique keys. */
+  private final List<Runnable> constraintSteps = new ArrayList<>();
+
+  private final List<Runnable> foreignKeySteps = new ArrayList<>();
+
+  TableElements(SchemaEdit edit, ObjectName qualifiedTable) {
+    this.edit = edit;
+    schema = Objects.requireNonNull(qualifiedTable.schema());
+    table = qualifiedTable;
+    if (edit.getScope().findRelation(table) instanceof StoredTable existing) {
+      Arrays.stream(existing.getColumns()).forEach(column -> columnNames.add(column.getName()));
+    }
+  }
+
+  static boolean isAtConstraint(TokenCursor cursor) {
+    return Arrays.stream(CONSTRAINT_STARTS).anyMatch(cursor::isAt);
+  }
+
+  void readElement(TokenCursor cursor) {
+    if (isAtConstraint(cursor)) {
+      readConstraint(cursor, cursor.accept("constraint") ? cursor.readIdentifier() : null, null);
+    } else {
+      readColumn(cursor);
+    }
+    cursor.expectEnd();
+  }
+
+  /** Returns H2's definitions of the columns that were read. */
+  List<String> getColumnDefinitions() {
+    return columnDefinitions;
+  }
+
+  void addConstraints() {
+    constraintSteps.forEach(Runnable::run);
+    foreignKeySteps.forEach(Runnable::run);
+  }
+
+  /** Translates a default, a check or a generation expression. */
+  String translateExpression(List<Token> tokens) {
+    if (tokens.stream()
+        .anyMatch(token -> token.isWord("select") || token.type() == Token.Type.PARAMETER)) {
+      throw Refusals.create("subqueries and parameters in a table definition");
+    }
+    ExpressionTranslator translator = new ExpressionTranslator(edit.getScope(), List.of());
+    String sql = "(" + translator.translate(tokens) + ")";
+    if (translator.hasCalled("set_config") || translator.hasCalled("pg_notify")) {
+      throw Refusals.create("set_config() and pg_notify() in a table definition");
+    }
+    constraintSteps.add(() -> edit.checkStoredQuery("SELECT " + sql + " FROM " + table.toSql()));
+    return sql;
+  }
+
+  private void readColumn(TokenCursor cursor) {
+    String name = cursor.readIdentifier();
+    columnNames.add(name);
+    PgType serialType = SERIAL_TYPES.get(cursor.peek(0).value());
+    TypeName type;
+    String value = "";
+    String attributes = "";
+    if (serialType != null) {
+      cursor.next();
+      type = new TypeName(serialType, serialType.getH2Name());
+      value = defineSequence(name, serialType, List.of());
+    } else {
+      type = TypeName.read(cursor);
+    }
+    boolean isNotNull = serialType != null;
+    while (!cursor.isAtEnd()) {
+      String constraintName = cursor.accept("constraint") ? cursor.readIdentifier() : null;
+      if (cursor.accept("not", "null")) {
+        isNotNull = true;
+      } else if (cursor.accept("default")) {
+        List<Token> expression =
+            new ArrayList<>(cursor.isAt("null") ? List.of(cursor.next()) : List.of());
+        expression.addAll(
+            cursor.readUntil(
+                "constraint",
+                "not",
+                "null",
+                "primary",
+                "unique",
+                "check",
+                "references",
+                "generated"));
+        value = " DEFAULT " + translateExpression(expression);
+      } else if (cursor.accept("generated", "always", "as", "identity")
+          || cursor.accept("generated", "by", "default", "as", "identity")) {
+        attributes =
+            cursor.peek(-3).isWord("always")
+                ? " COMMENT '" + StoredTable.ALWAYS_IDENTITY_COMMENT + "'"
+                : "";
+        value =
+            defineSequence(name, type.type(), cursor.isAt("(") ? cursor.readGroup() : List.of());
+        isNotNull = true;
+      } else if (cursor.accept("generated", "always", "as")) {
+        value = " GENERATED ALWAYS AS " + translateExpression(cursor.readGroup());
+        cursor.expect("stored");
+      } else if (!cursor.accept("null")) {
+        readConstraint(cursor, constraintName, name);
+      }
+    }
+    columnDefinitions.add(
+        TokenCursor.quoteIdentifier(name)
+            + " "
+            + type.h2Name()
+            + value
+            + attributes
+            + (isNotNull ? " NOT NULL" : ""));
+  }
+
+  private String defineSequence(String column, PgType type, List<Token> options) {
+    ObjectName name =
+        new ObjectName(schema, edit.generateName(schema, List.of(table.name(), column), "seq"));
+    edit.getSequences()
+        .add(SequenceOptions.readSequence(new TokenCursor(options), name, type, true));
+    return " DEFAULT " + ExpressionTranslator.formatNextValue(name.toSql());
+  }
+
+  /** {@code column} is null for a table constraint, which lists its columns. */
+  private void readConstraint(TokenCursor cursor, @Nullable String name, @Nullable String column) {
+    Supplier<List<String>> columnReader =
+        () -> column == null ? cursor.readIdentifierList() : List.of(column);
+    if (cursor.accept("primary", "key")) {
+      List<String> columns = columnReader.get();
+      constraintSteps.add(
+          () -> {
+            columns.forEach(
+                key ->
+                    edit.executeStatement(
+                        "ALTER TABLE "
+                            + table.toSql()
+                            + " ALTER COLUMN "
+                            + TokenCursor.quoteIdentifier(key)
+                            + " SET NOT NULL"));
+            addConstraint(name, List.of(), "pkey", "PRIMARY KEY " + formatColumns(columns));
+          });
+    } else if (cursor.accept("unique")) {
+      List<String> columns = columnReader.get();
+      constraintSteps.add(
+          () -> addConstraint(name, columns, "key", "UNIQUE " + formatColumns(columns)));
+    } else if (cursor.accept("check")) {
+      List<Token> condition = cursor.readGroup();
+      String sql = "CHECK " + translateExpression(condition);
+      constraintSteps.add(
+          () -> {
+            List<String> columns =
+                condition.stream()
+                    .filter(Token::isIdentifier)
+                    .map(Token::value)
+                    .filter(columnNames::contains)
+                    .distinct()
+                    .toList();
+            addConstraint(name, columns.size() == 1 ? columns : List.of(), "check", sql);
+          });
+    } else {
+      if (column == null) {
+        cursor.expect("foreign", "key");
+      }
+      List<String> columns = columnReader.get();
+      String sql = "FOREIGN KEY " + formatColumns(columns) + readReference(cursor);
+      foreignKeySteps.add(() -> addConstraint(name, columns, "fkey", sql));
+    }
+    cursor.accept("not", "deferrable");
+    cursor.accept("initially", "immediate");
+  }
+
+  private String readReference(TokenCursor cursor) {
+    cursor.expect("references");
+    ObjectName parent = ObjectName.read(cursor);
+    boolean isSelfReference =
+        parent.name().equals(table.name()) && (parent.schema() == null || parent.equals(table));
+    String parentSql =
+        isSelfReference
+            ? table.toSql()
+            : edit.getScope().getTable(parent).getSQL(HasSQL.DEFAULT_SQL_FLAGS);
+    StringBuilder sql = new StringBuilder(" REFERENCES " + parentSql);
+    sql.append(cursor.isAt("(") ? formatColumns(cursor.readIdentifierList()) : "");
+    cursor.accept("match", "simple");
+    while (cursor.accept("on", "delete") || cursor.accept("on", "update")) {
+      sql.append(" ON ").append(cursor.peek(-1).value()).append(' ');
+      sql.append(
+          Stream.of("cascade", "restrict", "no action", "set null", "set default")
+              .filter(action -> cursor.accept(action.split(" ", -1)))
+              .findFirst()
+              .orElseThrow(cursor::createRefusal));
+    }
+    return sql.toString();
+  }
+
+  private void addConstraint(
+      @Nullable String name, List<String> columns, String suffix, String definition) {
+    List<String> parts = Stream.concat(Stream.of(table.name()), columns.stream()).toList();
+    String constraintName = name != null ? name : edit.generateName(schema, parts, suffix);
+    edit.executeStatement(
+        "ALTER TABLE "
+            + table.toSql()
+            + " ADD CONSTRAINT "
+            + TokenCursor.quoteIdentifier(constraintName)
+            + " "
+            + definition);
+  }
+
+  static String formatColumns(List<String> columns) {
+    return columns.stream()
+        .map(TokenCursor::quoteIdentifier)
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+}

@@ -1,0 +1,55 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.engine.h2.storage.Catalog;
+import io.lazyrep.engine.h2.storage.StoredTable;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.Token;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.h2.schema.Schema;
+import org.h2.table.Table;
+import org.h2.table.TableView;
+
+/**
+ * Finds the tables that a statement can touch. H2's dependencies omit tables that constant folding
+ * removed, so they vary with literals. Here, every identifier that names a relation counts.
+ */
+public final class TableSetAnalyzer {
+  private TableSetAnalyzer() {}
+
+  public static Analysis analyzeStatement(NameScope scope, List<Token> tokens, Plan plan) {
+    if (!(plan instanceof QueryPlan || plan instanceof DmlPlan)
+        || tokens.stream()
+            .anyMatch(token -> token.isIdentifier() && token.value().equals("set_config"))) {
+      return Analysis.UNKNOWN;
+    }
+    Set<Table> relations = new HashSet<>();
+    addNamedRelations(scope, tokens, relations);
+    if (plan instanceof DmlPlan dml) {
+      relations.addAll(Catalog.findTablesReachedByWrite(dml.getTable()));
+    }
+    List<String> tables =
+        relations.stream()
+            .filter(StoredTable.class::isInstance)
+            .map(table -> ((StoredTable) table).getQualifiedName())
+            .sorted()
+            .toList();
+    return new Analysis(tables, plan instanceof QueryPlan query && !query.hasSideEffects());
+  }
+
+  private static void addNamedRelations(NameScope scope, List<Token> tokens, Set<Table> relations) {
+    Set<String> names =
+        tokens.stream().filter(Token::isIdentifier).map(Token::value).collect(Collectors.toSet());
+    for (Schema schema : scope.session().getDatabase().getAllSchemasNoMeta()) {
+      for (String name : names) {
+        Table relation = schema.findTableOrView(scope.session(), name);
+        if (relation != null && relations.add(relation) && relation instanceof TableView view) {
+          addNamedRelations(scope, SqlLexer.tokenize(view.getQuerySQL()), relations);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.types.BinaryFormat;
+import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.types.TextInput;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.Token;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A position in a list of tokens, for the statement parsers. */
+public final class TokenCursor {
+  private static final Token END = new Token(Token.Type.SYMBOL, "end of input", 0, 0);
+  private static final int MAX_IDENTIFIER_BYTES = 63;
+
+  private final List<Token> tokens;
+  private int index;
+
+  public TokenCursor(List<Token> tokens) {
+    this.tokens = tokens;
+  }
+
+  /** Tokenizes the UTF-8 {@code bytes} (one char for each byte), and decodes each token. */
+  public static List<Token> tokenizeBytes(String bytes) {
+    List<Token> tokens = new ArrayList<>();
+    for (Token token : SqlLexer.tokenize(bytes)) {
+      if (token.type() == Token.Type.UNTERMINATED) {
+        throw new SqlErrorException("42601", "unterminated quoted string, identifier or comment");
+      } else if (token.isIdentifier() && token.value().length() > MAX_IDENTIFIER_BYTES) {
+        throw Refusals.create(
+            "identifiers of more than " + MAX_IDENTIFIER_BYTES + " bytes", "Shorten the name.");
+      }
+      String value = token.value();
+      if (token.isIdentifier() || token.type() == Token.Type.STRING) {
+        value = BinaryFormat.decodeText(value.getBytes(StandardCharsets.ISO_8859_1));
+      }
+      tokens.add(new Token(token.type(), value, token.start(), token.end()));
+    }
+    while (!tokens.isEmpty() && tokens.get(tokens.size() - 1).isSymbol(";")) {
+      tokens.remove(tokens.size() - 1);
+    }
+    return tokens;
+  }
+
+  public static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  public static String quoteString(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** Splits {@code tokens} at the commas outside parentheses. */
+  public static List<List<Token>> splitAtCommas(List<Token> tokens) {
+    TokenCursor cursor = new TokenCursor(tokens);
+    List<List<Token>> items = new ArrayList<>();
+    while (!cursor.isAtEnd()) {
+      items.add(cursor.readUntil(","));
+      cursor.accept(",");
+    }
+    return items;
+  }
+
+  public boolean isAtEnd() {
+    return index >= tokens.size();
+  }
+
+  /** Returns the token {@code offset} positions ahead, or a symbol that matches nothing. */
+  public Token peek(int offset) {
+    return index + offset >= 0 && index + offset < tokens.size() ? tokens.get(index + offset) : END;
+  }
+
+  public Token next() {
+    if (isAtEnd()) {
+      throw new SqlErrorException("42601", "syntax error at end of input");
+    }
+    return tokens.get(index++);
+  }
+
+  /** Whether the next tokens are the words or symbols {@code texts}. */
+  public boolean isAt(String... texts) {
+    for (int i = 0; i < texts.length; i++) {
+      if (!peek(i).isWord(texts[i]) && !peek(i).isSymbol(texts[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Skips {@code texts} if they come next. */
+  public boolean accept(String... texts) {
+    boolean matches = isAt(texts);
+    index += matches ? texts.length : 0;
+    return matches;
+  }
+
+  public void expect(String... texts) {
+    if (!accept(texts)) {
+      throw createRefusal();
+    }
+  }
+
+  public void expectEnd() {
+    if (!isAtEnd()) {
+      throw createRefusal();
+    }
+  }
+
+  public String readIdentifier() {
+    if (!peek(0).isIdentifier()) {
+      throw createRefusal();
+    }
+    return next().value();
+  }
+
+  public long readInteger() {
+    String sign = accept("-") ? "-" : "";
+    if (peek(0).type() != Token.Type.NUMBER) {
+      throw createRefusal();
+    }
+    return TextInput.parseValue(sign + next().value(), PgType.INT8, () -> ZoneOffset.UTC).getLong();
+  }
+
+  /** Reads a parenthesized group and returns its content. */
+  public List<Token> readGroup() {
+    expect("(");
+    List<Token> content = readUntil(")");
+    next();
+    return content;
+  }
+
+  /** Reads a parenthesized list of identifiers. */
+  public List<String> readIdentifierList() {
+    List<String> names = new ArrayList<>();
+    expect("(");
+    do {
+      names.add(readIdentifier());
+    } while (accept(","));
+    expect(")");
+    return names;
+  }
+
+  /** Reads up to the first of the words or symbols {@code stops} outside parentheses, or all. */
+  public List<Token> readUntil(String... stops) {
+    int start = index;
+    for (int depth = 0; !isAtEnd(); index++) {
+      Token token = tokens.get(index);
+      for (int i = 0; depth == 0 && i < stops.length; i++) {
+        if (token.isWord(stops[i]) || token.isSymbol(stops[i])) {
+          return tokens.subList(start, index);
+        }
+      }
+      depth += token.isSymbol("(") ? 1 : token.isSymbol(")") ? -1 : 0;
+    }
+    return tokens.subList(start, index);
+  }
+
+  /** Refuses the syntax at this position. PostgreSQL may accept it, so it is not 42601. */
+  public SqlErrorException createRefusal() {
+    return Refusals.create(
+        "the syntax at or near \"" + peek(0).value() + "\"",
+        "Correct the statement if it is invalid, or use a cluster with the postgres engine.");
+  }
+}

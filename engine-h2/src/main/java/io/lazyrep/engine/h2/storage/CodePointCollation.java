@@ -1,0 +1,30 @@
+package io.lazyrep.engine.h2.storage;
+
+import org.h2.value.CompareMode;
+
+/** PostgreSQL's C collation for UTF-8. H2's own order is by UTF-16 code unit. */
+final class CodePointCollation extends CompareMode {
+  static final CodePointCollation INSTANCE = new CodePointCollation();
+
+  private CodePointCollation() {
+    super(OFF, 0);
+  }
+
+  @Override
+  public int compareString(String left, String right, boolean ignoreCase) {
+    if (ignoreCase) {
+      return left.compareToIgnoreCase(right);
+    }
+    int length = Math.min(left.length(), right.length());
+    for (int i = 0; i < length; i++) {
+      char first = left.charAt(i);
+      char second = right.charAt(i);
+      if (first != second) {
+        int bySurrogate =
+            Boolean.compare(Character.isSurrogate(first), Character.isSurrogate(second));
+        return bySurrogate != 0 ? bySurrogate : first - second;
+      }
+    }
+    return left.length() - right.length();
+  }
+}

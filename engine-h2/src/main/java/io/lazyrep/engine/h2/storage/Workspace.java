@@ -1,0 +1,209 @@
+package io.lazyrep.engine.h2.storage;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.h2.engine.SessionLocal;
+import org.h2.result.Row;
+import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's private version of the database, with the log of its changes. No other
+ * transaction and no applier can see it or wait for it. One thread uses it at a time.
+ */
+public final class Workspace {
+  private static final ThreadLocal<Workspace> CURRENT = new ThreadLocal<>();
+
+  /** The lock that a statement's locking clause takes. */
+  public enum RowLockMode {
+    NONE,
+    SHARED,
+    EXCLUSIVE
+  }
+
+  /** A state between two statements. */
+  public static final class Mark {
+    private final Catalog catalog;
+    private final TableData[] tables;
+    private final int changeCount;
+
+    private Mark(Catalog catalog, TableData[] tables, int changeCount) {
+      this.catalog = catalog;
+      this.tables = tables;
+      this.changeCount = changeCount;
+    }
+  }
+
+  private final long snapshotVersion;
+  private final FunctionContext functionContext;
+  private final List<Change> changes = new ArrayList<>();
+  private Catalog catalog;
+
+  /** The tables at the start of the statement. As in PostgreSQL, it never sees its own writes. */
+  private TableData[] visibleTables;
+
+  /** The same array as {@code visibleTables} until the statement writes. */
+  private TableData[] latestTables;
+
+  private @Nullable RowWriter writer;
+  private RowLockMode rowLockMode = RowLockMode.NONE;
+  private long statementId;
+
+  public Workspace(DatabaseState snapshot, FunctionContext functionContext) {
+    this.functionContext = functionContext;
+    snapshotVersion = snapshot.getPosition().version();
+    catalog = snapshot.getCatalog();
+    visibleTables = snapshot.getTables();
+    latestTables = visibleTables;
+  }
+
+  /** Returns the workspace of the statement that runs on this thread. */
+  static Workspace getCurrent() {
+    return Objects.requireNonNull(CURRENT.get(), "no statement runs on this thread");
+  }
+
+  /** Makes H2's tables use this workspace on the calling thread, until {@link #detachThread}. */
+  public void attachThread() {
+    CURRENT.set(this);
+  }
+
+  @SuppressWarnings("NullAway") // Unlike remove(), it allocates nothing for the next statement.
+  public static void detachThread() {
+    CURRENT.set(null);
+  }
+
+  /** Makes the earlier statements' writes visible, and returns the new statement's writer. */
+  public RowWriter beginStatement(SessionLocal session, RowLockMode lockMode) {
+    visibleTables = latestTables;
+    rowLockMode = lockMode;
+    statementId = session.getDatabase().getNextModificationDataId();
+    writer = new RowWriter(this, session);
+    return writer;
+  }
+
+  public Mark createMark() {
+    visibleTables = latestTables;
+    return new Mark(catalog, latestTables, changes.size());
+  }
+
+  public void rollbackTo(Mark mark) {
+    catalog = mark.catalog;
+    visibleTables = mark.tables;
+    latestTables = mark.tables;
+    changes.subList(mark.changeCount, changes.size()).clear();
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public long getSnapshotVersion() {
+    return snapshotVersion;
+  }
+
+  public int getChangeCount() {
+    return changes.size();
+  }
+
+  public boolean hasEffects() {
+    return !changes.isEmpty();
+  }
+
+  /** Returns null if the transaction has only read. */
+  public @Nullable Writeset buildWriteset() {
+    return changes.isEmpty() ? null : WritesetBuilder.build(snapshotVersion, changes);
+  }
+
+  public void addNotification(Notification notification) {
+    changes.add(new Change.Notify(notification));
+  }
+
+  /** Makes the transaction conflict with every concurrent access to {@code table}. */
+  public void lockTable(StoredTable table) {
+    changes.add(new Change.TableLock(table.getLayout()));
+  }
+
+  /** Empties {@code tables}, and with {@code cascades} the tables that reference them. */
+  public void truncateTables(List<StoredTable> tables, boolean cascades) {
+    List<StoredTable> targets = new ArrayList<>(tables);
+    for (int i = 0; i < targets.size(); i++) {
+      for (ForeignKey key : targets.get(i).getIncomingKeys()) {
+        if (!targets.contains(key.child())) {
+          if (!cascades) {
+            throw new SqlErrorException(
+                SqlError.ofUnsupported(
+                    "cannot truncate a table referenced in a foreign key constraint",
+                    "Truncate table \"" + key.child().getName() + "\" too, or use CASCADE."));
+          }
+          targets.add(key.child());
+        }
+      }
+    }
+    targets.forEach(this::truncateTable);
+  }
+
+  void truncateTable(StoredTable table) {
+    setLatestData(TableData.createEmpty(table.getLayout()));
+    changes.add(new Change.Truncation(table.getLayout()));
+  }
+
+  void replaceCatalog(Catalog newCatalog) {
+    latestTables = DatabaseState.migrateTables(catalog, latestTables, newCatalog);
+    visibleTables = latestTables;
+    boolean dropsTable =
+        catalog.getTables().stream()
+            .anyMatch(table -> newCatalog.findTable(table.getLayout().sqlName()) == null);
+    catalog = newCatalog;
+    changes.add(new Change.SchemaChange(newCatalog.getDefinition(), dropsTable));
+  }
+
+  void lockRow(StoredTable table, Row row) {
+    if (rowLockMode != RowLockMode.NONE) {
+      changes.add(
+          new Change.RowLock(
+              table.getLayout(), table.toStoredRow(row), rowLockMode == RowLockMode.SHARED));
+    }
+  }
+
+  void addChange(Change change) {
+    changes.add(change);
+  }
+
+  void writeRow(StoredTable table, Value @Nullable [] oldRow, Value @Nullable [] newRow) {
+    setLatestData(getLatestData(table).replaceRow(oldRow, newRow));
+    changes.add(new Change.RowWrite(table.getLayout(), oldRow, newRow));
+  }
+
+  private void setLatestData(TableData data) {
+    if (latestTables == visibleTables) {
+      latestTables = latestTables.clone();
+    }
+    latestTables[data.layout().tableIndex()] = data;
+  }
+
+  TableData getVisibleData(StoredTable table) {
+    TableData replacement = writer == null ? null : writer.findReturnedData(table);
+    return replacement != null ? replacement : visibleTables[table.getLayout().tableIndex()];
+  }
+
+  TableData getLatestData(StoredTable table) {
+    return latestTables[table.getLayout().tableIndex()];
+  }
+
+  RowWriter getWriter() {
+    return Objects.requireNonNull(writer);
+  }
+
+  long getStatementId() {
+    return statementId;
+  }
+
+  public FunctionContext getFunctionContext() {
+    return functionContext;
+  }
+}

@@ -1,0 +1,113 @@
+package io.lazyrep.engine.h2.types;
+
+import io.lazyrep.core.SqlErrorException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.util.function.Supplier;
+import org.h2.engine.SessionLocal;
+import org.h2.util.JSR310Utils;
+import org.h2.value.DataType;
+import org.h2.value.TypeInfo;
+import org.h2.value.Value;
+import org.h2.value.ValueDouble;
+import org.h2.value.ValueNumeric;
+import org.h2.value.ValueVarchar;
+
+/** The conversions between types in which PostgreSQL differs from H2. */
+public final class Conversions {
+  private Conversions() {}
+
+  /** Whether H2's own cast from {@code source} to {@code target} gives PostgreSQL's result. */
+  public static boolean isSameInH2(TypeInfo source, TypeInfo target) {
+    int from = source.getValueType();
+    int to = target.getValueType();
+    if (from == Value.NULL) {
+      return true;
+    } else if (to == Value.NUMERIC) {
+      return target.getScale() == PgType.UNLIMITED_SCALE && !isFloat(from);
+    } else if (from == to || from == Value.UNKNOWN) {
+      return true;
+    } else if (DataType.isCharacterStringType(to)) {
+      return hasSameTextInH2(source);
+    } else if (DataType.isCharacterStringType(from)) {
+      return isInteger(to) || to == Value.UUID;
+    }
+    return !(isFloat(from) && isInteger(to)) && to != Value.TIMESTAMP_TZ;
+  }
+
+  public static boolean hasSameTextInH2(TypeInfo type) {
+    return switch (type.getValueType()) {
+      case Value.NULL,
+          Value.UNKNOWN,
+          Value.VARCHAR,
+          Value.CHAR,
+          Value.SMALLINT,
+          Value.INTEGER,
+          Value.BIGINT,
+          Value.NUMERIC,
+          Value.DATE,
+          Value.TIME,
+          Value.TIMESTAMP,
+          Value.UUID ->
+          true;
+      default -> false;
+    };
+  }
+
+  public static boolean isFloat(int valueType) {
+    return valueType == Value.REAL || valueType == Value.DOUBLE || valueType == Value.DECFLOAT;
+  }
+
+  public static boolean isInteger(int valueType) {
+    return valueType == Value.SMALLINT || valueType == Value.INTEGER || valueType == Value.BIGINT;
+  }
+
+  /** Does the part of a cast or an assignment that H2 would do differently. H2 does the rest. */
+  public static Value prepareValue(Value value, TypeInfo target, SessionLocal session) {
+    int from = value.getValueType();
+    int to = target.getValueType();
+    if (from == Value.NULL || (from == to && to != Value.NUMERIC && to != Value.TIMESTAMP_TZ)) {
+      return value;
+    }
+    Supplier<ZoneId> zone = () -> ZoneId.of(session.currentTimeZone().getId());
+    if (DataType.isCharacterStringType(to)) {
+      return from == Value.BOOLEAN
+          ? ValueVarchar.get(Boolean.toString(value.getBoolean()))
+          : ValueVarchar.get(TextOutput.formatValue(value, PgType.of(value.getType()), zone));
+    }
+    Value result =
+        DataType.isCharacterStringType(from)
+            ? TextInput.parseValue(value.getString(), PgType.of(target), zone)
+            : value;
+    if (to == Value.NUMERIC) {
+      return toNumeric(result, target);
+    } else if (to == Value.TIMESTAMP_TZ) {
+      // Stored in UTC, so that calendar arithmetic does not depend on the writer's zone.
+      return JSR310Utils.instantToValue(JSR310Utils.valueToInstant(result, session));
+    }
+    return isFloat(from) && isInteger(to) ? ValueDouble.get(Math.rint(value.getDouble())) : result;
+  }
+
+  private static Value toNumeric(Value value, TypeInfo target) {
+    BigDecimal number;
+    if (isFloat(value.getValueType())) {
+      if (!Double.isFinite(value.getDouble())) {
+        throw Refusals.create("the numeric values NaN and Infinity");
+      }
+      int digitCount = value.getValueType() == Value.REAL ? 6 : 15;
+      number =
+          new BigDecimal(value.getDouble()).round(new MathContext(digitCount)).stripTrailingZeros();
+    } else {
+      number = value.getBigDecimal();
+    }
+    if (target.getScale() != PgType.UNLIMITED_SCALE) {
+      number = number.setScale(target.getScale(), RoundingMode.HALF_UP);
+      if (number.signum() != 0 && number.precision() > target.getPrecision()) {
+        throw new SqlErrorException("22003", "numeric field overflow");
+      }
+    }
+    return ValueNumeric.getAnyScale(number);
+  }
+}
