@@ -1,11 +1,24 @@
 package io.lazyrep.sql;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
 
 /** Splits the text of a Query message into statements. */
-public final class SqlScript {
-  private SqlScript() {}
+public final class SqlScript implements Iterator<String> {
+  private final String text;
+  private final SqlLexer lexer;
+  private int start;
+  private @Nullable String nextStatement;
+
+  /** Iterates over the statements of {@link #split} without holding all of them in memory. */
+  public SqlScript(String text) {
+    this.text = text;
+    lexer = new SqlLexer(text);
+    nextStatement = readStatement();
+  }
 
   /**
    * Returns the statements without their semicolons, and omits those without a token. Semicolons in
@@ -13,20 +26,37 @@ public final class SqlScript {
    */
   public static List<String> split(String text) {
     List<String> statements = new ArrayList<>();
-    SqlLexer lexer = new SqlLexer(text);
-    int start = 0;
+    new SqlScript(text).forEachRemaining(statements::add);
+    return statements;
+  }
+
+  @Override
+  public boolean hasNext() {
+    return nextStatement != null;
+  }
+
+  @Override
+  public String next() {
+    String statement = nextStatement;
+    if (statement == null) {
+      throw new NoSuchElementException();
+    }
+    nextStatement = readStatement();
+    return statement;
+  }
+
+  private @Nullable String readStatement() {
     int parenthesisDepth = 0;
     boolean isInBody = false;
     boolean isCreate = false;
     Token previous = null;
     for (Token token = lexer.readToken(); token != null; token = lexer.readToken()) {
       if (token.isSymbol(";") && parenthesisDepth <= 0 && !isInBody) {
-        if (previous != null) {
-          statements.add(text.substring(start, token.start()));
-        }
+        int statementStart = start;
         start = token.end();
-        parenthesisDepth = 0;
-        previous = null;
+        if (previous != null) {
+          return text.substring(statementStart, token.start());
+        }
         continue;
       }
       if (token.isSymbol("(")) {
@@ -46,9 +76,6 @@ public final class SqlScript {
       }
       previous = token;
     }
-    if (previous != null) {
-      statements.add(text.substring(start));
-    }
-    return statements;
+    return previous == null ? null : text.substring(start);
   }
 }

@@ -224,8 +224,8 @@ final class Session implements Pipeline.Owner {
     WireFormat.requireEnd(body);
 
     statements.replace("", null);
-    List<String> texts = text.indexOf(';') < 0 ? List.of(text) : SqlScript.split(text);
-    script = (texts.isEmpty() ? List.of("") : texts).iterator();
+    Iterator<String> texts = text.indexOf(';') < 0 ? List.of(text).iterator() : new SqlScript(text);
+    script = texts.hasNext() ? texts : List.of("").iterator();
   }
 
   private void handleCopyMessage(int type, ByteBuf body) {

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.sql.SqlScript;
-import java.util.List;
 
 /** Shares the statements of Parse messages among the sessions of one event loop. */
 public final class StatementCache {
@@ -29,12 +28,12 @@ public final class StatementCache {
   }
 
   private static ParsedStatement parseSingle(Statement statement) {
-    List<String> texts = SqlScript.split(statement.text());
-    if (texts.size() > 1) {
+    SqlScript script = new SqlScript(statement.text());
+    String text = script.hasNext() ? script.next() : "";
+    if (script.hasNext()) {
       throw new SqlErrorException(
           "42601", "cannot insert multiple commands into a prepared statement");
     }
-    return ParsedStatement.parse(
-        new Statement(texts.isEmpty() ? "" : texts.get(0), statement.parameterTypes()));
+    return ParsedStatement.parse(new Statement(text, statement.parameterTypes()));
   }
 }
