@@ -124,7 +124,8 @@ final class Attempt implements TransactionListener {
       connection.removeAttempt(id);
     }
     connection.send(
-        new ReplicaResponse.Done(id, messages, completion, agent.getAppliedVersion().get()));
+        new ReplicaResponse.Done(
+            id, messages, completion, agent.getAppliedVersion().get(), agent.getSchemaVersion()));
   }
 
   @Override

@@ -179,7 +179,11 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
   void sendOutcome(long attemptId, Outcome outcome) {
     send(
         new ReplicaResponse.Done(
-            attemptId, new byte[0], Completion.of(outcome, 0), agent.getAppliedVersion().get()));
+            attemptId,
+            new byte[0],
+            Completion.of(outcome, 0),
+            agent.getAppliedVersion().get(),
+            agent.getSchemaVersion()));
   }
 
   void send(ReplicaResponse response) {

@@ -24,8 +24,14 @@ public sealed interface ReplicaResponse {
    * The end of a Run.
    *
    * @param messages the rest of the output, which needs no acknowledgement
+   * @param schemaVersion as in {@link Analyzed}
    */
-  record Done(long attemptId, byte[] messages, Completion completion, long appliedVersion)
+  record Done(
+      long attemptId,
+      byte[] messages,
+      Completion completion,
+      long appliedVersion,
+      long schemaVersion)
       implements ReplicaResponse {}
 
   /** The running statement waits for a LockResult. */

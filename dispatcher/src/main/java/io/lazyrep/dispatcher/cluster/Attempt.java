@@ -26,6 +26,7 @@ public final class Attempt {
   private final long id;
   private @Nullable Listener listener;
   private long sentNanos;
+  private long startVersion;
   private long requiredVersion;
   private boolean isFinishing;
   private boolean hasEnded;
@@ -44,8 +45,9 @@ public final class Attempt {
     return sentNanos;
   }
 
-  public long getRequiredVersion() {
-    return requiredVersion;
+  /** The version that the replica had applied before the attempt began. */
+  public long getStartVersion() {
+    return startVersion;
   }
 
   public boolean hasEnded() {
@@ -85,6 +87,7 @@ public final class Attempt {
       boolean finish,
       Listener runListener) {
     requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
+    startVersion = start == null ? startVersion : requiredVersion;
     isFinishing = finish;
     sendRequest(
         new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish), runListener);

@@ -12,6 +12,7 @@ public final class ClusterErrors {
       createUnavailable("no replica was fresh enough in time");
   public static final SqlError OVERLOADED =
       createUnavailable("updates arrive faster than the replicas can apply them");
+  public static final SqlError SCHEMA_CHANGED = createConflict("a concurrent schema change", null);
   public static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
 
@@ -25,7 +26,7 @@ public final class ClusterErrors {
           createConflict(
               "concurrent update",
               "Another transaction committed a conflicting change" + table + " first.");
-      case SCHEMA_CHANGED -> createConflict("a concurrent schema change", null);
+      case SCHEMA_CHANGED -> SCHEMA_CHANGED;
       case SNAPSHOT_TOO_OLD ->
           createConflict("a snapshot that is older than the certifier's conflict window", null);
       case FENCED -> createConflict("a concurrent schema change or lock" + table, null);

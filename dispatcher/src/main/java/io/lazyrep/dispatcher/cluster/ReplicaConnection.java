@@ -41,6 +41,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private long nextId = 1;
   private boolean isServing;
   private long appliedVersion;
+  private long schemaVersion;
   private int inFlightCount;
   private int silentCheckCount;
   private int foreignQueueLength;
@@ -81,6 +82,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   public long getAppliedVersion() {
     return appliedVersion;
+  }
+
+  /** The newest schema change that the latest result can reflect. */
+  public long getSchemaVersion() {
+    return schemaVersion;
   }
 
   /** The smoothed time by which the replica trails the commits. */
@@ -186,6 +192,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     if (message instanceof ReplicaResponse.Done done) {
       lastProgressNanos = lastMessageNanos;
       appliedVersion = done.appliedVersion();
+      schemaVersion = done.schemaVersion();
       Attempt attempt = attempts.get(done.attemptId());
       if (attempt != null) {
         attempt.deliverDone(done.messages(), done.completion());

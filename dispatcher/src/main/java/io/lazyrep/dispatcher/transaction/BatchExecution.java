@@ -263,14 +263,17 @@ public final class BatchExecution
     output.addLastPart(messages);
     transaction.runNanos += cluster.getNanoTime() - source.getSentNanos();
     Outcome outcome = result.outcome();
-    if (outcome instanceof Outcome.Finished finished) {
-      commit(source, finished.writeset());
-    } else if (outcome instanceof Outcome.Failed failure) {
-      onOperationFailed(failure);
-    } else if (outcome instanceof Outcome.Aborted aborted) {
+    if (outcome instanceof Outcome.Aborted aborted) {
       onReplicaAbort(source, aborted.error());
     } else if (outcome instanceof Outcome.SessionLost lost) {
       loseSession(lost.reason());
+    } else if (batch.needsSnapshot()
+        && !getFreshness().checkResult(source, result.snapshotVersion())) {
+      onReplicaAbort(source, ClusterErrors.SCHEMA_CHANGED);
+    } else if (outcome instanceof Outcome.Finished finished) {
+      commit(source, finished.writeset());
+    } else if (outcome instanceof Outcome.Failed failure) {
+      onOperationFailed(failure);
     } else {
       transaction.hasEffects = !(outcome instanceof Outcome.Open open) || open.hasEffects();
       acceptResult();
@@ -483,7 +486,7 @@ public final class BatchExecution
   private void acceptResult() {
     Completion accepted = Objects.requireNonNull(completion);
     transaction.attempt = Objects.requireNonNull(attempt);
-    getFreshness().setSnapshotVersion(accepted.snapshotVersion());
+
     session.applyCompletion(attempt.getReplica(), accepted);
     output.release();
     end();

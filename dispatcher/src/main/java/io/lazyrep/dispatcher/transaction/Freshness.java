@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.dispatcher.cluster.Attempt;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.ClusterErrors;
 import io.lazyrep.dispatcher.cluster.StatementProfile;
@@ -26,6 +27,8 @@ final class Freshness {
   /** A snapshot at this version is fresh for all tables. */
   private final long barrierVersion;
 
+  private final long barrierSchemaVersion;
+
   /** The unqualified names of the declared tables, or null if later statements may touch any. */
   private final @Nullable Set<String> declaredTables;
 
@@ -43,6 +46,7 @@ final class Freshness {
     this.isWholeTransaction = isWholeTransaction;
     versions = cluster.versions();
     barrierVersion = versions.getCommittedVersion();
+    barrierSchemaVersion = versions.getSchemaVersion();
     String declaration = isWholeTransaction ? "" : session.getSetting(TrackedSetting.TABLES);
     declaredTables = declaration.isEmpty() ? null : parseTables(declaration);
   }
@@ -92,8 +96,16 @@ final class Freshness {
     return Math.min(required, barrierVersion);
   }
 
-  void setSnapshotVersion(long version) {
-    snapshotVersion = Math.max(snapshotVersion, version);
+  /**
+   * Records the snapshot of a result, and returns whether that result is fresh. It may not be if a
+   * schema change overtook the transaction: engines resolve names in their newest catalog, so a
+   * statement can then reach a table that its analysis did not name.
+   */
+  boolean checkResult(Attempt attempt, long reportedSnapshotVersion) {
+    snapshotVersion =
+        Math.max(snapshotVersion, Math.max(reportedSnapshotVersion, attempt.getStartVersion()));
+    return snapshotVersion >= barrierVersion
+        || attempt.getReplica().getSchemaVersion() <= barrierSchemaVersion;
   }
 
   /**
@@ -109,7 +121,7 @@ final class Freshness {
       if (analysis == null) {
         return false;
       }
-      if (analysis.tables() == null || versions.getSchemaVersion() > snapshotVersion) {
+      if (analysis.tables() == null) {
         throw createStaleError("The tables that the statement touches are not known.");
       }
       for (String table : analysis.tables()) {

@@ -153,7 +153,8 @@ final class FakeAttempt {
             id,
             takeOutput(),
             new Completion(outcome, snapshotVersion, settings, null),
-            replica.getAppliedVersion()));
+            replica.getAppliedVersion(),
+            replica.getSchemaVersion()));
   }
 
   private void apply(Operation operation) {

@@ -36,10 +36,10 @@ final class FakeCertifier implements CertifierClient {
   private final Map<TransactionId, Verdict> verdicts = new HashMap<>();
   private final Set<Owner> owners = new HashSet<>();
   private final List<BiConsumer<Long, List<Notification>>> listeners = new ArrayList<>();
-  private long schemaVersion;
 
   final List<TransactionId> submittedIds = new ArrayList<>();
   long committedVersion;
+  long schemaVersion;
   int barrierCount;
   boolean hasQuorum = true;
   boolean losesVerdicts;

@@ -37,6 +37,10 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     return Math.min(heldVersion, certifier.committedVersion);
   }
 
+  long getSchemaVersion() {
+    return certifier.schemaVersion <= heldVersion ? certifier.schemaVersion : 0;
+  }
+
   void holdApply() {
     heldVersion = certifier.committedVersion;
   }

@@ -79,6 +79,15 @@ class FreshnessTest {
   }
 
   @Test
+  void aSchemaChangeAbortsATransactionThatReliesOnAnalyses() {
+    holdAllReplicasBeforeWriteOfSeats();
+    client.query("BEGIN; SET LOCAL lazyrep.tables = events; SELECT events");
+    cluster.certifier.commitForeignSchemaChange();
+    cluster.replicas.forEach(FakeReplica::resumeApply);
+    assertThat(client.query("SELECT events")).isEqualTo("E:40001 Z:E");
+  }
+
+  @Test
   void routesAroundALaggingReplica() {
     FakeReplica lagging = cluster.replicas.get(0);
     lagging.holdApply();
