@@ -1,11 +1,11 @@
 package io.lazyrep.system;
 
-import io.lazyrep.core.config.EngineKind;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.config.EngineKind;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What a transaction waits for while replicas are behind. */
 class FreshnessTest {
   @RegisterExtension
-  static final SharedClusters CLUSTERS = new SharedClusters(builder -> builder.certifiers(1).set("dispatcher.start_timeout_ms", 3000));
+  static final SharedClusters CLUSTERS =
+      new SharedClusters(builder -> builder.certifiers(1).set("dispatcher.start_timeout_ms", 3000));
 
   private static final String READ_SEAT = "SELECT revision FROM seats";
   private static final String READ_EVENT = "SELECT revision FROM events";
@@ -22,7 +23,8 @@ class FreshnessTest {
   @EnumSource(EngineKind.class)
   void aWriteIsVisibleAtOnceThroughTheOtherDispatcher(EngineKind engine) throws SQLException {
     TestCluster cluster = createTables(engine);
-    try (Connection writer = cluster.connect(1); Connection reader = cluster.connect(2)) {
+    try (Connection writer = cluster.connect(1);
+        Connection reader = cluster.connect(2)) {
       for (int revision = 1; revision <= 200; revision++) {
         Sql.execute(writer, "UPDATE seats SET revision = " + revision);
         assertThat(Sql.queryValue(reader, READ_SEAT)).isEqualTo(Integer.toString(revision));
@@ -34,7 +36,8 @@ class FreshnessTest {
   @EnumSource(EngineKind.class)
   void aReplicaThatIsBehindOnOneTableServesTheOthers(EngineKind engine) throws Exception {
     TestCluster cluster = createTables(engine);
-    try (Connection connection = cluster.connect(); AutoCloseable ignored = cluster.holdApply("replica-1", "public.seats")) {
+    try (Connection connection = cluster.connect();
+        AutoCloseable ignored = cluster.holdApply("replica-1", "public.seats")) {
       cluster.execute("UPDATE seats SET revision = 1");
       for (int round = 0; round < 10; round++) {
         assertThat(Sql.queryValue(connection, READ_SEAT)).isEqualTo("1");
@@ -72,7 +75,8 @@ class FreshnessTest {
   @EnumSource(EngineKind.class)
   void aPausedReplicaAbortsOnlyItsOpenTransactions(EngineKind engine) throws SQLException {
     TestCluster cluster = createTables(engine);
-    try (Connection open = cluster.connect(); Connection autocommit = cluster.connect()) {
+    try (Connection open = cluster.connect();
+        Connection autocommit = cluster.connect()) {
       open.setAutoCommit(false);
       Sql.execute(open, "UPDATE events SET revision = 1");
       String replicaId = Sql.queryValue(open, "SHOW lazyrep.last_replica");
@@ -95,7 +99,10 @@ class FreshnessTest {
   private static TestCluster createTables(EngineKind engine) throws SQLException {
     TestCluster cluster = CLUSTERS.get(engine);
     for (String table : List.of("seats", "events")) {
-      cluster.execute("DROP TABLE IF EXISTS " + table, "CREATE TABLE " + table + " (id int PRIMARY KEY, revision int)", "INSERT INTO " + table + " VALUES (1, 0)");
+      cluster.execute(
+          "DROP TABLE IF EXISTS " + table,
+          "CREATE TABLE " + table + " (id int PRIMARY KEY, revision int)",
+          "INSERT INTO " + table + " VALUES (1, 0)");
     }
     cluster.assertReplicasIdentical();
     return cluster;
