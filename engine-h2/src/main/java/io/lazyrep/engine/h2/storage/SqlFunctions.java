@@ -169,7 +169,7 @@ public final class SqlFunctions {
   }
 
   public static @Nullable Boolean hasPrefix(@Nullable String text, @Nullable String prefix) {
-    return text == null || prefix == null ? null : text.startsWith(prefix);
+    return (text == null || prefix == null) ? null : text.startsWith(prefix);
   }
 
   private static @Nullable String sliceCharacters(@Nullable String text, long start, long end) {
