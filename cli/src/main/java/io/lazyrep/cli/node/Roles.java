@@ -7,6 +7,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.dispatcher.Dispatcher;
 import io.lazyrep.engine.h2.H2Engine;
+import io.lazyrep.engine.postgres.PostgresEngine;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.replica.Replica;
 import io.lazyrep.replica.engine.Engine;
@@ -29,7 +30,7 @@ public final class Roles {
 
   private static Engine createEngine(EngineContext context) {
     if (context.cluster().engine() == EngineKind.POSTGRES) {
-      throw new CommandException("this build has no PostgreSQL engine");
+      return new PostgresEngine(context);
     }
     return new H2Engine(context);
   }

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres;
 
 import io.lazyrep.core.config.Setting;
+import java.time.Duration;
 import java.util.List;
 
 /** The settings of the PostgreSQL engine. */
@@ -33,8 +34,41 @@ public final class PostgresSettings {
           4,
           "The limit of open client transactions plus pinned sessions on one replica.");
 
+  public static final Setting<Integer> ACTIVE_CONNECTIONS =
+      Setting.ofInt(
+          "postgres.active_connections",
+          16,
+          1,
+          "The number of short statements that a replica runs at once before it queues others.");
+
+  public static final Setting<Duration> CONNECTION_WAIT_TIMEOUT =
+      Setting.ofMillis(
+          "postgres.connection_wait_timeout_ms",
+          5_000,
+          "How long a transaction waits for a connection of its replica before it gets 57P03.");
+
+  public static final Setting<Duration> MAX_TRANSACTION_AGE =
+      Setting.ofMillis(
+          "postgres.max_transaction_age_ms",
+          1_800_000,
+          "The age at which a transaction is aborted with 25P04. An old snapshot slows its replica down.");
+
+  public static final Setting<Duration> RESPONSE_TIMEOUT =
+      Setting.ofMillis(
+          "postgres.response_timeout_ms",
+          10_000,
+          "How long the server may ignore a probe or a new connection before it is restarted.");
+
   public static final List<Setting<?>> ALL =
-      List.of(BIN_DIRECTORY, SHARED_BUFFERS_MB, MAX_WAL_SIZE_MB, MAX_CONNECTIONS);
+      List.of(
+          BIN_DIRECTORY,
+          SHARED_BUFFERS_MB,
+          MAX_WAL_SIZE_MB,
+          MAX_CONNECTIONS,
+          ACTIVE_CONNECTIONS,
+          CONNECTION_WAIT_TIMEOUT,
+          MAX_TRANSACTION_AGE,
+          RESPONSE_TIMEOUT);
 
   private PostgresSettings() {}
 }

@@ -15,6 +15,7 @@ import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,7 +77,7 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
         for (String statement : statements) {
           String rewritten = LockingSelect.rewrite(statement, database.getCatalog());
           String text = rewritten == null ? statement : rewritten;
-          capture.onStatement(BackendConnection.encodeUtf8(text), false, version);
+          capture.onStatement(WireFormat.encodeUtf8(text), false, version);
           QueryResult result = execute(text);
           if (rewritten != null) {
             result

@@ -1,7 +1,12 @@
 package io.lazyrep.engine.postgres.connection;
 
+import static io.lazyrep.pgwire.WireFormat.encodeUtf8;
+
 import io.lazyrep.engine.postgres.connection.ReplyRouter.Request;
+import io.lazyrep.pgwire.FrontendMessages;
+import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,13 +28,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackendConnection {
   private static final int STATEMENT_CACHE_CAPACITY = 512;
-  private static final int PROTOCOL_VERSION = 3 << 16;
+
+  /** Internal statements leave the unnamed portal alone, because a client may still need it. */
+  public static final String INTERNAL_PORTAL = "lazyrep:internal";
 
   private final Channel channel;
   private final ReplyRouter router;
   private final StatementCache statements = new StatementCache(STATEMENT_CACHE_CAPACITY);
   private @Nullable ByteBuf output;
-  private int messageStart;
+
   private long segment;
   private boolean isSegmentEmpty = true;
   private int processId;
@@ -42,13 +49,7 @@ public final class BackendConnection {
   /** Sends the startup message. The server trusts its socket, so it asks for no password. */
   CompletableFuture<BackendConnection> startSession(Map<String, String> parameters) {
     CompletableFuture<BackendConnection> future = new CompletableFuture<>();
-    ByteBuf buffer = getOutput().writeInt(0).writeInt(PROTOCOL_VERSION);
-    parameters.forEach(
-        (name, value) -> {
-          writeString(name);
-          writeString(value);
-        });
-    buffer.writeByte(0).setInt(0, buffer.writerIndex());
+    FrontendMessages.writeStartup(getOutput(), parameters);
     router.expectReply(
         Request.SYNC,
         new ReplyHandler() {
@@ -106,8 +107,7 @@ public final class BackendConnection {
   /** Ends the segment and flushes. The future fails with the first error of the segment. */
   public CompletableFuture<Void> sync() {
     ResultCollector collector = new ResultCollector(null, 'Z');
-    // A Close that is skipped tells the collector about an earlier error.
-    writeClose('P', INTERNAL_PORTAL, collector);
+
     writeSync(collector);
     flush();
     return collector.getFuture().thenApply(result -> null);
@@ -116,9 +116,7 @@ public final class BackendConnection {
   /** Sends any number of statements as a Query message. The result has their rows as text. */
   public CompletableFuture<QueryResult> executeScript(String sql) {
     ResultCollector collector = new ResultCollector(null, 'Z');
-    beginMessage('Q', Request.QUERY, collector);
-    writeString(encodeUtf8(sql));
-    endMessage();
+    FrontendMessages.writeQuery(addRequest(Request.QUERY, collector), encodeUtf8(sql));
     flush();
     return collector.getFuture();
   }
@@ -131,16 +129,14 @@ public final class BackendConnection {
     writeInternalExecution(name, handler, parameters);
   }
 
-  /** Internal statements leave the unnamed portal alone, because a client may still need it. */
-  private static final String INTERNAL_PORTAL = "lazyrep:internal";
-
   private void writeInternalExecution(
       String statementName, ReplyHandler handler, @Nullable Object[] parameters) {
     // The portal remains after a failure inside a savepoint, so it is closed before its use.
     writeClose('P', INTERNAL_PORTAL, ReplyHandler.IGNORE);
-    ByteBuf buffer = beginMessage('B', Request.BIND, handler);
-    writeString(INTERNAL_PORTAL);
-    writeString(statementName);
+    ByteBuf buffer = addRequest(Request.BIND, handler);
+    int lengthIndex = WireFormat.beginMessage(buffer, 'B');
+    WireFormat.writeString(buffer, INTERNAL_PORTAL);
+    WireFormat.writeString(buffer, statementName);
     buffer.writeShort(parameters.length);
     for (Object parameter : parameters) {
       buffer.writeShort(parameter instanceof byte[] || parameter instanceof ByteBuf ? 1 : 0);
@@ -161,13 +157,13 @@ public final class BackendConnection {
       }
     }
     buffer.writeShort(1).writeShort(1);
-    endMessage();
+    WireFormat.endMessage(buffer, lengthIndex);
     writeExecute(INTERNAL_PORTAL, 0, handler);
   }
 
   /**
    * Returns the name of the cached statement of {@code key}, after a Parse if there is none. The
-   * handler gets the notices and the error of that Parse, but no ParseComplete.
+   * handler gets only the error of that Parse.
    *
    * @param text one char for each byte
    */
@@ -185,11 +181,7 @@ public final class BackendConnection {
         new ReplyHandler() {
           @Override
           public void onMessage(byte type, ByteBuf message) {
-            if (type == '1') {
-              entry.isParsed = true;
-            } else {
-              handler.onMessage(type, message);
-            }
+            entry.isParsed = true;
           }
 
           @Override
@@ -205,58 +197,62 @@ public final class BackendConnection {
     statements.clear();
   }
 
+  /** Closes the statement {@code name} at the start of the next segment. */
+  public void closeStatementLater(String name) {
+    statements.evictName(name);
+  }
+
+  /** Whether {@code text} contains the name of a cached statement, which clients must not see. */
+  public boolean mentionsCachedStatement(String text) {
+    return statements.isMentionedIn(text);
+  }
+
   /** Writes a Parse whose {@code text} has one char for each byte. */
   public void writeParse(
       String name, String text, List<Integer> parameterTypes, ReplyHandler handler) {
-    ByteBuf buffer = beginMessage('P', Request.PARSE, handler);
-    writeString(name);
-    writeString(text);
-    buffer.writeShort(parameterTypes.size());
-    parameterTypes.forEach(buffer::writeInt);
-    endMessage();
+    FrontendMessages.writeParse(addRequest(Request.PARSE, handler), name, text, parameterTypes);
   }
 
   /** Writes a Bind whose {@code arguments} are the rest of the message after the two names. */
   public void writeBind(
       String portal, String statementName, byte[] arguments, ReplyHandler handler) {
-    ByteBuf buffer = beginMessage('B', Request.BIND, handler);
-    writeString(portal);
-    writeString(statementName);
-    buffer.writeBytes(arguments);
-    endMessage();
+    FrontendMessages.writeBind(addRequest(Request.BIND, handler), portal, statementName, arguments);
   }
 
   /** Describes a statement ({@code kind} 'S') or a portal ('P'). */
   public void writeDescribe(char kind, String name, ReplyHandler handler) {
-    beginMessage('D', Request.DESCRIBE, handler).writeByte(kind);
-    writeString(name);
-    endMessage();
+    FrontendMessages.writeDescribe(addRequest(Request.DESCRIBE, handler), kind, name);
   }
 
   public void writeExecute(String portal, int maxRows, ReplyHandler handler) {
-    ByteBuf buffer = beginMessage('E', Request.EXECUTE, handler);
-    writeString(portal);
-    buffer.writeInt(maxRows);
-    endMessage();
+    FrontendMessages.writeExecute(addRequest(Request.EXECUTE, handler), portal, maxRows);
   }
 
   /** Closes a statement ({@code kind} 'S') or a portal ('P'), which need not exist. */
   public void writeClose(char kind, String name, ReplyHandler handler) {
-    beginMessage('C', Request.CLOSE, handler).writeByte(kind);
-    writeString(name);
-    endMessage();
+    FrontendMessages.writeClose(addRequest(Request.CLOSE, handler), kind, name);
   }
 
   public void writeSync(ReplyHandler handler) {
-    beginMessage('S', Request.SYNC, handler);
-    endMessage();
+    FrontendMessages.writeSync(addRequest(Request.SYNC, handler));
     segment++;
     isSegmentEmpty = true;
   }
 
   /** Writes a message that has no reply of its own: Flush, CopyData, CopyDone or CopyFail. */
-  public void writeWithoutReply(char type, byte[] body) {
-    getOutput().writeByte(type).writeInt(Integer.BYTES + body.length).writeBytes(body);
+  public void writeWithoutReply(Consumer<ByteBuf> writer) {
+    writer.accept(getOutput());
+  }
+
+  /** Flushes, and calls {@code callback} once the socket has taken all bytes or has failed. */
+  public void flushAndThen(Runnable callback) {
+    flush();
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(result -> callback.run());
+  }
+
+  /** Sets the receiver of every NoticeResponse. The message is valid only during the call. */
+  public void setNoticeListener(Consumer<ByteBuf> listener) {
+    router.setNoticeListener(listener);
   }
 
   /** Sends the written messages with one system call. */
@@ -316,27 +312,15 @@ public final class BackendConnection {
     channel.close();
   }
 
-  private ByteBuf beginMessage(char type, Request request, ReplyHandler handler) {
+  /** Returns the buffer to which the caller writes the message of {@code request}. */
+  private ByteBuf addRequest(Request request, ReplyHandler handler) {
     if (isSegmentEmpty) {
       // At the start of a segment, no error can make the backend skip these messages.
       isSegmentEmpty = false;
       statements.drainEvictedNames(name -> writeClose('S', name, ReplyHandler.IGNORE));
     }
     router.expectReply(request, handler);
-    ByteBuf buffer = getOutput().writeByte(type);
-    messageStart = buffer.writerIndex();
-    return buffer.writeInt(0);
-  }
-
-  private void endMessage() {
-    ByteBuf buffer = getOutput();
-    buffer.setInt(messageStart, buffer.writerIndex() - messageStart);
-  }
-
-  private void writeString(String text) {
-    ByteBuf buffer = getOutput();
-    buffer.writeCharSequence(text, StandardCharsets.ISO_8859_1);
-    buffer.writeByte(0);
+    return getOutput();
   }
 
   private ByteBuf getOutput() {
@@ -344,10 +328,5 @@ public final class BackendConnection {
       output = channel.alloc().ioBuffer(1024);
     }
     return output;
-  }
-
-  /** Returns the UTF-8 bytes of {@code text}, one char for each byte. */
-  public static String encodeUtf8(String text) {
-    return new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
   }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.connection;
 
+import io.lazyrep.pgwire.WireFormat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -74,8 +75,8 @@ public final class Connector {
           PostgresException.ofConnectionFailure("PostgreSQL has stopped"));
     }
     Map<String, String> parameters = new LinkedHashMap<>();
-    parameters.put("user", BackendConnection.encodeUtf8(user));
-    parameters.put("database", BackendConnection.encodeUtf8(database));
+    parameters.put("user", WireFormat.encodeUtf8(user));
+    parameters.put("database", WireFormat.encodeUtf8(database));
     // The server's default is read-only, which stops a direct write by an operator.
     parameters.put("default_transaction_read_only", "off");
     parameters.putAll(settings);

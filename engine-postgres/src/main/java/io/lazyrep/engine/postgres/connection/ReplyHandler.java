@@ -8,13 +8,13 @@ public interface ReplyHandler {
   ReplyHandler IGNORE = (type, message) -> {};
 
   /**
-   * Receives a reply other than ErrorResponse and ParameterStatus.
+   * Receives a reply other than ErrorResponse, NoticeResponse and ParameterStatus.
    *
    * @param message the whole message with its header; valid only during the call
    */
   void onMessage(byte type, ByteBuf message);
 
-  /** The request failed. A Sync or a Query still gets its ReadyForQuery. */
+  /** The request failed, or for a Sync, its segment. A Sync or a Query still gets ReadyForQuery. */
   default void onError(PostgresException error) {}
 
   /** The request gets no further reply, after an earlier error or the loss of the connection. */

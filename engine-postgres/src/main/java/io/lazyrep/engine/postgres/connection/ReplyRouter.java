@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.connection;
 
+import static io.lazyrep.pgwire.WireFormat.HEADER_BYTES;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +38,12 @@ final class ReplyRouter extends ByteToMessageDecoder {
     }
   }
 
-  private static final int HEADER_BYTES = 5;
-
   private final Queue<Request> requests = new ArrayDeque<>();
   private final Queue<ReplyHandler> handlers = new ArrayDeque<>();
   private final CompletableFuture<PostgresException> closeFuture = new CompletableFuture<>();
   private Map<String, String> parameters = Map.of();
   private byte transactionStatus = 'I';
+  private Consumer<ByteBuf> noticeListener = message -> {};
 
   /** The error after which the backend discards messages until the next Sync. */
   private @Nullable PostgresException segmentError;
@@ -51,6 +53,10 @@ final class ReplyRouter extends ByteToMessageDecoder {
   void expectReply(Request request, ReplyHandler handler) {
     requests.add(request);
     handlers.add(handler);
+  }
+
+  void setNoticeListener(Consumer<ByteBuf> listener) {
+    noticeListener = listener;
   }
 
   boolean isIdle() {
@@ -92,6 +98,10 @@ final class ReplyRouter extends ByteToMessageDecoder {
       recordParameter(message);
       return;
     }
+    if (type == 'N') {
+      noticeListener.accept(message);
+      return;
+    }
     skipFailedRequests();
     if (type == 'E') {
       routeError(PostgresException.ofErrorResponse(ByteBufUtil.getBytes(message)));
@@ -104,6 +114,9 @@ final class ReplyRouter extends ByteToMessageDecoder {
     ReplyHandler handler = handlers.element();
     if (type == 'Z') {
       transactionStatus = message.getByte(message.readerIndex() + HEADER_BYTES);
+      if (segmentError != null) {
+        handler.onError(segmentError);
+      }
       segmentError = null;
     }
     if (type != 'D' && request.lastReplyTypes.indexOf(type) >= 0) {

@@ -61,6 +61,14 @@ final class StatementCache {
     return entry;
   }
 
+  void evictName(String name) {
+    evictedNames.add(name);
+  }
+
+  boolean isMentionedIn(String text) {
+    return text.contains(namePrefix);
+  }
+
   void clear() {
     entries.values().forEach(entry -> evictedNames.add(entry.name));
     entries.clear();

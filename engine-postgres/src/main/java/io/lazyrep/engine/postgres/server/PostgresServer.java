@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ public final class PostgresServer implements AutoCloseable {
     this.directory = directory.toAbsolutePath().normalize();
     String identity = cluster.clusterId() + this.directory;
     this.clusterName =
-        "lazyrep-" + java.util.UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+        "lazyrep-" + UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.lazyrep.engine.postgres.server;
 
+import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.UserPrincipal;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.util.ArrayList;
@@ -29,7 +32,7 @@ final class ServerAccount {
   }
 
   static ServerAccount select(Path directory) throws IOException {
-    if (new com.sun.security.auth.module.UnixSystem().getUid() != 0) {
+    if (new UnixSystem().getUid() != 0) {
       return new ServerAccount(directory, null);
     }
     var users = directory.getFileSystem().getUserPrincipalLookupService();
@@ -52,10 +55,7 @@ final class ServerAccount {
     }
     try (Stream<Path> paths = Files.walk(root)) {
       for (Path path : paths.toList()) {
-        Files.getFileAttributeView(
-                path,
-                java.nio.file.attribute.FileOwnerAttributeView.class,
-                java.nio.file.LinkOption.NOFOLLOW_LINKS)
+        Files.getFileAttributeView(path, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
             .setOwner(user);
       }
     }

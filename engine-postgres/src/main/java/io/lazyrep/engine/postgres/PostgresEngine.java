@@ -1,0 +1,188 @@
+package io.lazyrep.engine.postgres;
+
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A stock PostgreSQL server as the database of a replica. */
+public final class PostgresEngine implements Engine {
+  /** What exists from one start of the server until its failure or the next start. */
+  private static final class Run {
+    private @Nullable Connector connector;
+    private @Nullable ReplicatedDatabase database;
+    private @Nullable TransactionExecutor executor;
+    private boolean isClosed;
+
+    void close() {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      if (executor != null) {
+        executor.close();
+      }
+      if (database != null) {
+        database.close();
+      }
+      if (connector != null) {
+        connector.close();
+      }
+    }
+  }
+
+  private final EngineContext context;
+  private final PostgresServer server;
+  private final ExecutorService serverThread =
+      Executors.newSingleThreadExecutor(
+          task -> {
+            Thread thread = new Thread(task, "postgres-control");
+            thread.setDaemon(true);
+            return thread;
+          });
+  private volatile Run run = new Run();
+
+  public PostgresEngine(EngineContext context) {
+    this.context = context;
+    server = new PostgresServer(context.cluster(), context.directory());
+    registerGauge("lazyrep.postgres.connections", TransactionExecutor::getConnectionCount);
+    registerGauge("lazyrep.postgres.waiting_transactions", TransactionExecutor::getWaitingCount);
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> start() {
+    run.close();
+    Run started = new Run();
+    run = started;
+    return CompletableFuture.supplyAsync(this::startServer, serverThread)
+        .handleAsync(
+            (socket, failure) ->
+                failure == null
+                    ? openDatabase(started, socket)
+                    : CompletableFuture.<LogPosition>failedFuture(failure),
+            context.reactor())
+        .thenCompose(position -> position);
+  }
+
+  private Path startServer() {
+    try {
+      return server.start();
+    } catch (IOException | InterruptedException exception) {
+      throw new CompletionException(exception);
+    }
+  }
+
+  private CompletableFuture<LogPosition> openDatabase(Run started, Path socket) {
+    Connector connector =
+        new Connector(
+            context.reactor().getEventLoop(),
+            context.reactor().getUnixChannelType(),
+            socket,
+            context.cluster().database());
+    started.connector = connector;
+    if (started.isClosed) {
+      connector.close();
+    }
+    Consumer<Throwable> failureHandler =
+        cause -> {
+          if (!started.isClosed) {
+            context.failureHandler().accept(cause);
+            started.close();
+          }
+        };
+    return ReplicatedDatabase.open(connector, context.cluster())
+        .thenCompose(
+            database -> {
+              started.database = database;
+              database.getCloseFuture().thenAccept(failureHandler);
+              return TransactionExecutor.open(context, connector, database, failureHandler)
+                  .thenApply(
+                      executor -> {
+                        started.executor = executor;
+                        return database.getPosition();
+                      });
+            });
+  }
+
+  @Override
+  public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
+    return getExecutor().begin(start, listener);
+  }
+
+  @Override
+  public void closeSession(SessionId session) {
+    if (run.executor != null) {
+      run.executor.closeSession(session);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Analysis> analyze(SessionState state, Statement statement) {
+    return getExecutor().analyze(state, statement);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
+    return getExecutor().fetchVerifier(user);
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    return getExecutor().apply(batch);
+  }
+
+  @Override
+  public CompletableFuture<EngineSnapshot> openSnapshot() {
+    return Objects.requireNonNull(run.database, "the engine has not started").openSnapshot();
+  }
+
+  @Override
+  public @Nullable Long getProcessId() {
+    return server.getProcessId();
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture.runAsync(() -> run.close(), context.reactor()).join();
+    serverThread.shutdownNow();
+    server.close();
+  }
+
+  private TransactionExecutor getExecutor() {
+    return Objects.requireNonNull(run.executor, "the engine has not started");
+  }
+
+  private void registerGauge(String name, ToIntFunction<TransactionExecutor> reader) {
+    Gauge.builder(
+            name,
+            () -> {
+              TransactionExecutor executor = run.executor;
+              return executor == null ? 0 : reader.applyAsInt(executor);
+            })
+        .register(context.metrics());
+  }
+}

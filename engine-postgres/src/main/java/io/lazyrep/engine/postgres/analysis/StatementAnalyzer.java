@@ -1,0 +1,169 @@
+package io.lazyrep.engine.postgres.analysis;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.StatementShape;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the tables and effects of statements, and caches them by shape until the schema changes.
+ */
+public final class StatementAnalyzer {
+  /** The role and settings under which a statement is parsed. */
+  public interface Context {
+    /** Equal for two contexts only if every statement means the same in both. */
+    String getParsingKey();
+
+    /** Calls {@code action} with a connection of this context, and then rolls back. */
+    <T> CompletableFuture<T> useConnection(
+        Function<BackendConnection, CompletableFuture<T>> action);
+  }
+
+  /** Maps relation ids to the names of the tables that they reach, or to null if unknown. */
+  @FunctionalInterface
+  public interface TableResolver {
+    @Nullable List<String> findTableSet(Collection<Long> relationOids, boolean writes);
+  }
+
+  private record Key(StatementShape shape, List<Integer> parameterTypes, String parsingKey) {}
+
+  private static final long NEXTVAL_OID = 1574;
+  private static final int MAX_CACHED_CHARS = 8 << 20;
+  private static final int ENTRY_OVERHEAD_CHARS = 256;
+
+  /** Limits the analyses that no caller waits for. */
+  private static final int MAX_BACKGROUND_COUNT = 4;
+
+  private final TableResolver tableResolver;
+  private final Cache<Key, StatementFacts> results =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARS)
+          .<Key, StatementFacts>weigher(
+              (key, facts) -> key.shape().text().length() + ENTRY_OVERHEAD_CHARS)
+          .build();
+  private final Map<Key, CompletableFuture<StatementFacts>> running = new HashMap<>();
+
+  /** Incomplete while a schema change is applied. */
+  private CompletableFuture<SchemaFacts> schema;
+
+  public StatementAnalyzer(TableResolver tableResolver, SchemaFacts schemaFacts) {
+    this.tableResolver = tableResolver;
+    this.schema = CompletableFuture.completedFuture(schemaFacts);
+  }
+
+  /** Discards all results, and delays analyses until {@code nextSchema} completes. */
+  public void invalidate(CompletableFuture<SchemaFacts> nextSchema) {
+    schema = nextSchema;
+    results.invalidateAll();
+    running.clear();
+  }
+
+  /** Returns what is known now. After a cache miss, the analysis runs in the background. */
+  public StatementFacts findFacts(StatementProfile profile, Context context) {
+    StatementShape shape = profile.shape();
+    if (shape == null) {
+      return classifyByKind(profile.kind());
+    }
+    Key key = new Key(shape, profile.statement().parameterTypes(), context.getParsingKey());
+    StatementFacts facts = results.getIfPresent(key);
+    if (facts != null) {
+      return facts;
+    }
+    if (running.size() < MAX_BACKGROUND_COUNT) {
+      analyze(profile, context);
+    }
+    return StatementFacts.UNKNOWN;
+  }
+
+  /** Completes with the facts at the schema version that is current at that moment. */
+  public CompletableFuture<StatementFacts> analyze(StatementProfile profile, Context context) {
+    StatementShape shape = profile.shape();
+    if (shape == null) {
+      return CompletableFuture.completedFuture(classifyByKind(profile.kind()));
+    }
+    Key key = new Key(shape, profile.statement().parameterTypes(), context.getParsingKey());
+    StatementFacts cached = results.getIfPresent(key);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    CompletableFuture<StatementFacts> shared = running.get(key);
+    if (shared != null) {
+      return shared;
+    }
+    CompletableFuture<StatementFacts> result = new CompletableFuture<>();
+    running.put(key, result);
+    CompletableFuture<SchemaFacts> startSchema = schema;
+    startSchema
+        .thenCompose(
+            facts ->
+                context
+                    .useConnection(
+                        connection -> QueryTreeReader.readTree(connection, profile.statement()))
+                    .thenApply(tree -> classifyTree(tree, facts)))
+        .handle(
+            (facts, failure) -> {
+              running.remove(key, result);
+              if (schema != startSchema) {
+                return analyze(profile, context);
+              } else if (failure != null) {
+                return convertFailure(failure);
+              }
+              results.put(key, facts);
+              return CompletableFuture.completedFuture(facts);
+            })
+        .thenCompose(future -> future)
+        .whenComplete(
+            (facts, failure) -> {
+              if (failure == null) {
+                result.complete(facts);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result;
+  }
+
+  /** An error is not cached, because a literal may be its cause. A lock timeout is no answer. */
+  private static CompletableFuture<StatementFacts> convertFailure(Throwable failure) {
+    return failure.getCause() instanceof PostgresException error
+            && !error.isConnectionFailure()
+            && !error.getSqlState().equals("55P03")
+        ? CompletableFuture.completedFuture(StatementFacts.UNKNOWN)
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private static StatementFacts classifyByKind(StatementKind kind) {
+    return switch (kind) {
+      case EMPTY, SHOW, SAVEPOINT, RELEASE, ROLLBACK_TO -> StatementFacts.INERT;
+      default -> StatementFacts.UNKNOWN;
+    };
+  }
+
+  private StatementFacts classifyTree(QueryTree tree, SchemaFacts facts) {
+    boolean usesSequence = tree.functions.remove(NEXTVAL_OID);
+    if (tree.hasUtilityCommand
+        || (tree.hasUserType && facts.hasTypeWithCode())
+        || !facts.pureFunctions().containsAll(tree.functions)) {
+      return StatementFacts.UNKNOWN;
+    }
+    List<String> tables = tableResolver.findTableSet(tree.relations, tree.writes);
+    List<String> tablesWithCode = tableResolver.findTableSet(facts.relationsWithCode(), false);
+    if (tables == null || tablesWithCode == null || !Collections.disjoint(tables, tablesWithCode)) {
+      return StatementFacts.UNKNOWN;
+    }
+    boolean isPlainRead = !tree.writes && !tree.locksRows && !usesSequence;
+    return new StatementFacts(new Analysis(tables, isPlainRead), tree.locksRows);
+  }
+}

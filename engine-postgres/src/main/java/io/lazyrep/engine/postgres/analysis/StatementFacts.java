@@ -1,0 +1,26 @@
+package io.lazyrep.engine.postgres.analysis;
+
+import io.lazyrep.core.execution.Analysis;
+import java.util.List;
+
+/**
+ * What a statement can do at one schema version.
+ *
+ * @param analysis has tables only if the statement can reach no user code
+ * @param mayLockRows whether it can contain a locking clause
+ */
+public record StatementFacts(Analysis analysis, boolean mayLockRows) {
+  public static final StatementFacts UNKNOWN = new StatementFacts(Analysis.UNKNOWN, true);
+
+  /** A statement that touches no table and has no effect on its session. */
+  static final StatementFacts INERT = new StatementFacts(new Analysis(List.of(), true), false);
+
+  public boolean isPlainRead() {
+    return analysis.isPlainRead();
+  }
+
+  /** Whether it can do anything, including a change of session state. */
+  public boolean isOpaque() {
+    return analysis.tables() == null;
+  }
+}

@@ -1,0 +1,132 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.engine.postgres.ReplicatedDatabase;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Applies batches around the transactions that wait to commit in place.
+ *
+ * <p>A rollback would discard such a transaction's temporary tables and held cursors, so it stays
+ * open. When the stream reaches its writeset, the transaction itself commits as that version.
+ */
+final class ApplyCoordinator {
+  /** How long apply waits for a verdict, which the dispatcher gets at about the same time. */
+  private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final long NO_VERSION = -1;
+
+  /** A transaction's changes, and its version once it is known. */
+  private record PendingCommit(byte[] changes, CompletableFuture<Long> version) {}
+
+  private final ReplicatedDatabase database;
+  private final Scheduler scheduler;
+  private final Map<PostgresTransaction, PendingCommit> pendingCommits = new LinkedHashMap<>();
+
+  ApplyCoordinator(ReplicatedDatabase database, Scheduler scheduler) {
+    this.database = database;
+    this.scheduler = scheduler;
+  }
+
+  /** Must be called before the writeset with {@code changes} is submitted. */
+  void addPendingCommit(PostgresTransaction transaction, byte[] changes) {
+    pendingCommits.put(transaction, new PendingCommit(changes, new CompletableFuture<>()));
+  }
+
+  void removePendingCommit(PostgresTransaction transaction) {
+    PendingCommit removed = pendingCommits.remove(transaction);
+    if (removed != null) {
+      removed.version().complete(NO_VERSION);
+    }
+  }
+
+  void resolvePendingCommit(PostgresTransaction transaction, long version) {
+    PendingCommit pending = Objects.requireNonNull(pendingCommits.get(transaction));
+    if (pending.changes().length == 0) {
+      // It only took locks, so its order does not matter.
+      pendingCommits.remove(transaction);
+      transaction.commit(database::commitLocally);
+    } else {
+      pending.version().complete(version);
+    }
+  }
+
+  CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    for (int index = 0; index < batch.size() && !pendingCommits.isEmpty(); index++) {
+      CommittedWriteset writeset = batch.get(index);
+      List<PostgresTransaction> candidates = findCandidates(writeset);
+      if (!candidates.isEmpty()) {
+        List<CommittedWriteset> rest = batch.subList(index + 1, batch.size());
+        return applyUnlessEmpty(batch.subList(0, index))
+            .thenCompose(ignored -> commitOrApply(writeset, candidates.iterator()))
+            .thenCompose(ignored -> apply(rest));
+      }
+    }
+    return applyUnlessEmpty(batch);
+  }
+
+  private CompletableFuture<Void> applyUnlessEmpty(List<CommittedWriteset> batch) {
+    return batch.isEmpty() ? CompletableFuture.completedFuture(null) : database.apply(batch);
+  }
+
+  /**
+   * Equal changes make a transaction a candidate. Only its verdict proves that it is the origin.
+   */
+  private List<PostgresTransaction> findCandidates(CommittedWriteset writeset) {
+    return pendingCommits.entrySet().stream()
+        .filter(
+            entry ->
+                writeset.changes().length > 0
+                    && Arrays.equals(entry.getValue().changes(), writeset.changes()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private CompletableFuture<Void> commitOrApply(
+      CommittedWriteset writeset, Iterator<PostgresTransaction> candidates) {
+    if (!candidates.hasNext()) {
+      return database.apply(List.of(writeset));
+    }
+    PostgresTransaction transaction = candidates.next();
+    PendingCommit pending = pendingCommits.get(transaction);
+    if (pending == null) {
+      return commitOrApply(writeset, candidates);
+    }
+    Cancellable timeout =
+        scheduler.schedule(
+            VERDICT_TIMEOUT, () -> transaction.abortWith(ExecutionErrors.BLOCKED_APPLIER));
+    return pending
+        .version()
+        .thenComposeAsync(
+            version -> {
+              timeout.cancel();
+              if (version != writeset.version() || pendingCommits.remove(transaction) == null) {
+                return commitOrApply(writeset, candidates);
+              }
+              return transaction
+                  .commit(connection -> database.commitInPlace(connection, writeset))
+                  .exceptionallyCompose(failure -> applyAfterFailedCommit(writeset, failure));
+            },
+            scheduler);
+  }
+
+  /** An ordinary error has rolled the transaction back. After any other, its fate is unknown. */
+  private CompletableFuture<Void> applyAfterFailedCommit(
+      CommittedWriteset writeset, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof PostgresException error && !error.isConnectionFailure()
+        ? database.apply(List.of(writeset))
+        : CompletableFuture.failedFuture(failure);
+  }
+}

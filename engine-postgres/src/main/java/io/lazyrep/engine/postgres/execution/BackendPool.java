@@ -1,0 +1,379 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backends on which client transactions run.
+ *
+ * <p>More running backends than cores only add context switches, so the pool grows only while few
+ * of its backends make progress. One that waits for its client or runs a long statement does not
+ * count, so neither delays short transactions.
+ */
+final class BackendPool {
+  private static final long LONG_STATEMENT_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final Duration DISPATCH_INTERVAL = Duration.ofMillis(5);
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_OPENING_COUNT = 4;
+
+  /** Interactive transactions and pinned sessions leave this fraction to autocommit statements. */
+  private static final int RESERVE_DIVISOR = 10;
+
+  /** Defaults that a role or database setting must not override. */
+  private static final Map<String, String> STARTUP_SETTINGS =
+      Map.of(
+          "lazyrep_internal.is_agent", "on",
+          "default_transaction_isolation", "repeatable read",
+          "standard_conforming_strings", "on");
+
+  private record Waiter(Borrower borrower, long arrivalNanos) {}
+
+  private final Connector connector;
+  private final ServerMonitor monitor;
+  private final Scheduler scheduler;
+  private final Consumer<Throwable> failureHandler;
+  private final int maxCount;
+  private final int maxInteractiveCount;
+  private final int maxActiveCount;
+  private final Duration waitTimeout;
+  private final Duration maxTransactionAge;
+  private final Duration responseTimeout;
+  private final Cancellable sweepTimer;
+  private final Map<Integer, PooledBackend> backends = new LinkedHashMap<>();
+
+  /** The most recently used first, because its caches are warm. */
+  private final Deque<PooledBackend> idleBackends = new ArrayDeque<>();
+
+  private final Deque<Waiter> autocommitWaiters = new ArrayDeque<>();
+  private final Deque<Waiter> interactiveWaiters = new ArrayDeque<>();
+  private final Map<SessionId, PooledBackend> pinnedBackends = new HashMap<>();
+
+  /** Borrowers whose pinned backend is still rolling its previous transaction back. */
+  private final Map<PooledBackend, Borrower> pinnedWaiters = new HashMap<>();
+
+  private int openingCount;
+  private long loginEpoch;
+  private boolean isDispatchScheduled;
+  private boolean isDispatching;
+
+  BackendPool(
+      Connector connector,
+      ServerMonitor monitor,
+      Scheduler scheduler,
+      ClusterConfig cluster,
+      Consumer<Throwable> failureHandler) {
+    this.connector = connector;
+    this.monitor = monitor;
+    this.scheduler = scheduler;
+    this.failureHandler = failureHandler;
+    maxCount = cluster.get(PostgresSettings.MAX_CONNECTIONS);
+    maxInteractiveCount = maxCount - Math.max(1, maxCount / RESERVE_DIVISOR);
+    maxActiveCount = cluster.get(PostgresSettings.ACTIVE_CONNECTIONS);
+    waitTimeout = cluster.get(PostgresSettings.CONNECTION_WAIT_TIMEOUT);
+    maxTransactionAge = cluster.get(PostgresSettings.MAX_TRANSACTION_AGE);
+    responseTimeout = cluster.get(PostgresSettings.RESPONSE_TIMEOUT);
+    sweepTimer = scheduler.scheduleRepeating(SWEEP_INTERVAL, this::sweep);
+  }
+
+  /** Gives {@code borrower} a backend, possibly during this call, or aborts it. */
+  void acquire(Borrower borrower) {
+    (borrower.isInteractive() ? interactiveWaiters : autocommitWaiters)
+        .add(new Waiter(borrower, scheduler.getNanoTime()));
+    dispatch();
+  }
+
+  /** Like {@link #acquire}, for the backend of {@code session}. Returns false if it has none. */
+  boolean acquirePinned(SessionId session, Borrower borrower) {
+    PooledBackend backend = pinnedBackends.get(session);
+    if (backend == null) {
+      return false;
+    }
+    if (backend.isIdle) {
+      lend(backend, borrower);
+    } else {
+      pinnedWaiters.put(backend, borrower);
+    }
+    return true;
+  }
+
+  /** Ends the wait of {@code borrower}. */
+  void withdraw(Borrower borrower) {
+    (borrower.isInteractive() ? interactiveWaiters : autocommitWaiters)
+        .removeIf(waiter -> waiter.borrower() == borrower);
+    pinnedWaiters.values().remove(borrower);
+  }
+
+  /** Pinned sessions may take half of the backends. */
+  boolean canPinSession() {
+    return pinnedBackends.size() < maxCount / 2;
+  }
+
+  void pinSession(SessionId session, PooledBackend backend) {
+    backend.pinnedSession = session;
+    pinnedBackends.put(session, backend);
+  }
+
+  boolean isPinned(SessionId session) {
+    return pinnedBackends.containsKey(session);
+  }
+
+  /** Closes the backend of {@code session}, if it has one, once that is not in use. */
+  void unpinSession(SessionId session) {
+    PooledBackend backend = pinnedBackends.remove(session);
+    if (backend != null) {
+      backend.pinnedSession = null;
+      retire(backend);
+    }
+  }
+
+  /** Replaces all backends that are not pinned, because roles or their defaults have changed. */
+  void retireAll() {
+    loginEpoch++;
+    getBackends().forEach(this::retire);
+  }
+
+  @Nullable PooledBackend findBackend(int processId) {
+    return backends.get(processId);
+  }
+
+  List<PooledBackend> getBackends() {
+    return List.copyOf(backends.values());
+  }
+
+  int getBackendCount() {
+    return backends.size();
+  }
+
+  int getWaiterCount() {
+    return autocommitWaiters.size() + interactiveWaiters.size();
+  }
+
+  void close() {
+    sweepTimer.cancel();
+    abortWaiters(waiter -> true, ExecutionErrors.ENGINE_FAILED);
+  }
+
+  void onReleased(PooledBackend backend) {
+    backend.isIdle = true;
+    backend.ownerChangeNanos = scheduler.getNanoTime();
+    if (backend.pinnedSession != null) {
+      Borrower waiter = pinnedWaiters.remove(backend);
+      if (waiter != null) {
+        lend(backend, waiter);
+      }
+    } else if (backend.isRetired) {
+      backend.connection.close();
+    } else {
+      idleBackends.addFirst(backend);
+      dispatch();
+    }
+  }
+
+  private void retire(PooledBackend backend) {
+    backend.isRetired = true;
+    if (backend.isIdle && backend.pinnedSession == null) {
+      idleBackends.remove(backend);
+      backends.remove(backend.connection.getProcessId());
+      backend.connection.close();
+    }
+  }
+
+  private void lend(PooledBackend backend, Borrower borrower) {
+    backend.isIdle = false;
+    backend.borrower = borrower;
+    backend.ownerChangeNanos = scheduler.getNanoTime();
+    backend.busySinceNanos = backend.ownerChangeNanos;
+    borrower.onAcquired(backend);
+  }
+
+  /** Serves the waiters in arrival order. A borrower may acquire or release during its callback. */
+  private void dispatch() {
+    if (isDispatching) {
+      return;
+    }
+    isDispatching = true;
+    for (Deque<Waiter> queue = selectQueue(); queue != null; queue = selectQueue()) {
+      Borrower borrower = queue.element().borrower();
+      PooledBackend backend = takeIdleBackend(borrower);
+      if (backend == null) {
+        grow(borrower.getSettings().getUser());
+        break;
+      }
+      queue.remove();
+      lend(backend, borrower);
+    }
+    isDispatching = false;
+    if (getWaiterCount() > 0 && !isDispatchScheduled) {
+      isDispatchScheduled = true;
+      scheduler.schedule(
+          DISPATCH_INTERVAL,
+          () -> {
+            isDispatchScheduled = false;
+            dispatch();
+          });
+    }
+  }
+
+  private @Nullable Deque<Waiter> selectQueue() {
+    Waiter autocommit = autocommitWaiters.peek();
+    Waiter interactive = interactiveWaiters.peek();
+    if (interactive != null
+        && (autocommit == null || interactive.arrivalNanos() - autocommit.arrivalNanos() < 0)
+        && hasInteractiveCapacity()) {
+      return interactiveWaiters;
+    }
+    return autocommit == null ? null : autocommitWaiters;
+  }
+
+  private boolean hasInteractiveCapacity() {
+    return backends.size() - idleBackends.size() < maxInteractiveCount
+        || countBackends(
+                backend ->
+                    backend.pinnedSession != null
+                        || (backend.borrower != null && backend.borrower.isInteractive()))
+            < maxInteractiveCount;
+  }
+
+  /** Prefers a backend that already has the borrower's settings. */
+  private @Nullable PooledBackend takeIdleBackend(Borrower borrower) {
+    SessionSettings settings = borrower.getSettings();
+    PooledBackend selected = null;
+    for (PooledBackend backend : idleBackends) {
+      boolean hasSettings = backend.settings == settings;
+      if ((hasSettings || (selected == null && backend.user.equals(settings.getUser())))
+          && (backend.customSettingNames.isEmpty()
+              || backend.customSettingNames.stream().allMatch(borrower::acceptsCustomSetting))) {
+        selected = backend;
+        if (hasSettings) {
+          break;
+        }
+      }
+    }
+    if (selected != null) {
+      idleBackends.remove(selected);
+    }
+    return selected;
+  }
+
+  private void grow(String user) {
+    if (openingCount >= Math.min(MAX_OPENING_COUNT, getWaiterCount())) {
+      return;
+    }
+    long now = scheduler.getNanoTime();
+    int activeCount =
+        countBackends(
+            backend ->
+                !backend.connection.isIdle()
+                    && now - backend.busySinceNanos < LONG_STATEMENT_NANOS);
+    if (activeCount + openingCount >= maxActiveCount) {
+      return;
+    }
+    if (backends.size() + openingCount >= maxCount) {
+      if (idleBackends.isEmpty()) {
+        return;
+      }
+      retire(idleBackends.getLast());
+    }
+    openBackend(user);
+  }
+
+  private void openBackend(String user) {
+    openingCount++;
+    long startEpoch = loginEpoch;
+    // A paused postmaster accepts no connection while its backends still answer.
+    Cancellable timeout =
+        ServerMonitor.scheduleTimeout(
+            scheduler,
+            responseTimeout,
+            () -> failureHandler.accept(new IOException("PostgreSQL accepts no connections")));
+    connector
+        .connect(user, STARTUP_SETTINGS)
+        .whenCompleteAsync(
+            (connection, failure) -> {
+              timeout.cancel();
+              openingCount--;
+              if (failure != null) {
+                abortWaiters(
+                    waiter -> waiter.borrower().getSettings().getUser().equals(user),
+                    ExecutionErrors.convertLoginFailure(failure));
+                return;
+              }
+              PooledBackend backend = new PooledBackend(connection, user, this, monitor, scheduler);
+              backend.isRetired = startEpoch != loginEpoch;
+              backends.put(connection.getProcessId(), backend);
+              connection.getCloseFuture().thenAccept(cause -> onClosed(backend, cause));
+              if (connection.isOpen()) {
+                onReleased(backend);
+              }
+            },
+            scheduler);
+  }
+
+  private void onClosed(PooledBackend backend, PostgresException cause) {
+    backends.remove(backend.connection.getProcessId(), backend);
+    idleBackends.remove(backend);
+    if (backend.pinnedSession != null) {
+      pinnedBackends.remove(backend.pinnedSession, backend);
+    }
+    Borrower borrower = backend.borrower != null ? backend.borrower : pinnedWaiters.remove(backend);
+    if (borrower != null) {
+      borrower.abortWith(ExecutionErrors.convertConnectionLoss(cause));
+    }
+  }
+
+  private int countBackends(Predicate<PooledBackend> predicate) {
+    int count = 0;
+    for (PooledBackend backend : backends.values()) {
+      count += predicate.test(backend) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void sweep() {
+    long now = scheduler.getNanoTime();
+    if (getWaiterCount() > 0) {
+      abortWaiters(
+          waiter -> now - waiter.arrivalNanos() > waitTimeout.toNanos(),
+          ExecutionErrors.createPoolExhausted(maxCount));
+    }
+    for (PooledBackend backend : getBackends()) {
+      long ageNanos = now - backend.ownerChangeNanos;
+      if (backend.borrower != null && ageNanos > maxTransactionAge.toNanos()) {
+        backend.borrower.abortWith(ExecutionErrors.createTooOld(maxTransactionAge));
+      }
+    }
+    PooledBackend coldest = idleBackends.peekLast();
+    if (idleBackends.size() > maxActiveCount
+        && coldest != null
+        && now - coldest.ownerChangeNanos > IDLE_TIMEOUT_NANOS) {
+      retire(coldest);
+    }
+  }
+
+  private void abortWaiters(Predicate<Waiter> predicate, SqlError error) {
+    List<Waiter> aborted = new ArrayList<>();
+    for (Deque<Waiter> queue : List.of(autocommitWaiters, interactiveWaiters)) {
+      queue.removeIf(waiter -> predicate.test(waiter) && aborted.add(waiter));
+    }
+    aborted.forEach(waiter -> waiter.borrower().abortWith(error));
+  }
+}

@@ -1,0 +1,20 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.SqlError;
+
+/** A user of a {@link PooledBackend}. */
+interface Borrower {
+  SessionSettings getSettings();
+
+  /** Whether it may keep its backend while it waits for its client. */
+  boolean isInteractive();
+
+  /** Whether its session would not notice that the custom parameter {@code name} is defined. */
+  boolean acceptsCustomSetting(String name);
+
+  /** The borrower must call {@link PooledBackend#release} later, exactly once. */
+  void onAcquired(PooledBackend backend);
+
+  /** Ends the borrower with {@code error}, whether it waits for a backend or has one. */
+  void abortWith(SqlError error);
+}

@@ -1,0 +1,120 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/** The errors with which the engine ends a transaction. */
+final class ExecutionErrors {
+  static final SqlError ENGINE_FAILED =
+      createRetryable("the transaction was aborted because its replica failed");
+  static final SqlError BLOCKED_APPLIER =
+      createRetryable("could not serialize access due to a concurrent commit");
+  static final SqlError SCHEMA_CHANGED =
+      createRetryable("could not serialize access due to a concurrent schema change or TRUNCATE");
+  static final SqlError CANCELED =
+      SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
+  static final SqlError TOO_MANY_PINNED_SESSIONS =
+      new SqlError(
+          "53300",
+          "too many sessions with temporary tables or held cursors on this replica",
+          null,
+          "Close such sessions, or raise " + PostgresSettings.MAX_CONNECTIONS.key() + ".");
+
+  static final SqlError SCHEMA_CHANGE_WITH_LOCAL_STATE =
+      SqlError.ofUnsupported(
+          "a transaction that changes the schema cannot also change temporary tables or held cursors that outlive it",
+          "Drop them before COMMIT, or change them in a transaction of their own.");
+
+  private static final SqlError COMMIT_IN_ROUTINE =
+      SqlError.ofUnsupported(
+          "COMMIT and ROLLBACK inside a procedure or DO block cannot be replicated",
+          "Send each transaction from the client.");
+
+  private ExecutionErrors() {}
+
+  static SqlError createPoolExhausted(int connectionCount) {
+    return new SqlError(
+        SqlError.CANNOT_CONNECT_NOW,
+        "all " + connectionCount + " connections of the replica are in use",
+        null,
+        "End idle transactions, or raise " + PostgresSettings.MAX_CONNECTIONS.key() + ".");
+  }
+
+  static SqlError createTooOld(Duration maxAge) {
+    return new SqlError(
+        "25P04",
+        "the transaction was aborted because it was open for more than "
+            + maxAge.toMillis()
+            + " ms",
+        null,
+        "Use shorter transactions, or raise " + PostgresSettings.MAX_TRANSACTION_AGE.key() + ".");
+  }
+
+  /** Keeps an error about the role, its rights or its defaults. Any other allows a retry. */
+  static SqlError convertLoginFailure(Throwable failure) {
+    SqlError error = convertFailure(failure);
+    return Stream.of("22", "28", "42").anyMatch(error.sqlState()::startsWith)
+        ? error
+        : SqlError.of(SqlError.CANNOT_CONNECT_NOW, error.message());
+  }
+
+  /** Keeps the error of a timeout that the session has set itself. */
+  static SqlError convertConnectionLoss(PostgresException cause) {
+    return cause.getSqlState().startsWith("25") ? cause.toSqlError() : ENGINE_FAILED;
+  }
+
+  /** Converts the failure of a future. */
+  static SqlError convertFailure(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof PostgresException error) {
+      return error.toSqlError();
+    } else if (cause instanceof SqlErrorException error) {
+      return error.getError();
+    }
+    LoggerFactory.getLogger(ExecutionErrors.class).error("aborting a transaction", cause);
+    return SqlError.of("XX000", "internal error: " + cause);
+  }
+
+  /** Whether {@code error} only says that a cached statement is out of date or gone. */
+  static boolean isStaleStatement(PostgresException error, BackendConnection connection) {
+    return error.getField('W').isEmpty()
+        && (error.getField('R').equals("RevalidateCachedQuery")
+            || (error.getSqlState().equals("26000")
+                && connection.mentionsCachedStatement(error.getField('M'))));
+  }
+
+  /** Returns the outcome of a failed operation, without the effects of how the engine ran it. */
+  static Outcome.Failed createFailed(
+      int operationIndex, PostgresException error, boolean isExplicit) {
+    if (!isExplicit && error.getSqlState().equals("2D000")) {
+      return createFailed(operationIndex, COMMIT_IN_ROUTINE);
+    }
+    if (error.getField('W').contains(BackendConnection.INTERNAL_PORTAL)) {
+      // With log_parameter_max_length_on_error, the context lists an internal statement's
+      // parameters.
+      return createFailed(operationIndex, error.toSqlError());
+    }
+    return new Outcome.Failed(operationIndex, error.getSqlState(), error.getErrorResponse());
+  }
+
+  static Outcome.Failed createFailed(int operationIndex, SqlError error) {
+    return new Outcome.Failed(
+        operationIndex,
+        error.sqlState(),
+        WireFormat.toBytes(output -> BackendMessages.writeError(output, error)));
+  }
+
+  private static SqlError createRetryable(String message) {
+    return SqlError.of(SqlError.SERIALIZATION_FAILURE, message);
+  }
+}

@@ -1,0 +1,382 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.analysis.SessionEffects;
+import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.ddl.DdlRewriter;
+import io.lazyrep.engine.postgres.execution.ReplyCollector.Filter;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.FrontendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.StatementKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the operations of one transaction to its backend, and tracks what they can have done.
+ *
+ * <p>Every statement uses the extended protocol, whose Parse refuses a text with two commands. The
+ * leading words of a statement therefore tell reliably whether it could end the transaction.
+ */
+final class OperationWriter {
+  /** The arguments of a Bind without parameters and with text results. */
+  static final byte[] NO_ARGUMENTS = new byte[3 * Short.BYTES];
+
+  private static final byte[] PARSE_COMPLETE =
+      WireFormat.toBytes(BackendMessages::writeParseComplete);
+
+  private record StatementKey(Statement statement, String parsingKey) {}
+
+  private final TransactionExecutor executor;
+  private final TransactionStart start;
+  private final SessionContext context;
+  private final PooledBackend backend;
+  private final BackendConnection connection;
+  private final ReplyCollector replies;
+  private final SessionVariables variables;
+
+  /** The portals whose statements need more than an Execute message. */
+  private final Map<String, StatementProfile> specialPortals = new HashMap<>();
+
+  /** What the statements of the current run can touch. */
+  private final List<StatementFacts> runFacts = new ArrayList<>(2);
+
+  private @Nullable TransactionCapture capture;
+  private @Nullable SettingTracker settingTracker;
+  private @Nullable SqlPreparedStatements sqlStatements;
+  private @Nullable Statement unnamedStatement;
+  private ReplyCollector.@Nullable OperationHandler copyHandler;
+
+  /** Whether the session's own state can make a statement differ from its cached form. */
+  private boolean isParsingAltered;
+
+  private boolean hasPrivateSchema;
+  private boolean reportsAllParameters;
+
+  OperationWriter(
+      TransactionExecutor executor,
+      TransactionStart start,
+      SessionContext context,
+      PooledBackend backend,
+      ReplyCollector replies,
+      SessionVariables variables) {
+    this.executor = executor;
+    this.start = start;
+    this.context = context;
+    this.backend = backend;
+    this.connection = backend.connection;
+    this.replies = replies;
+    this.variables = variables;
+    isParsingAltered = start.isPinned();
+    hasPrivateSchema = start.isPinned();
+  }
+
+  /** Whether the server may commit these statements by itself, because they have no effect. */
+  boolean hasOnlyPlainReads(ProfileCache.@Nullable Entry[] entries) {
+    for (ProfileCache.Entry entry : entries) {
+      if (entry != null && !findFacts(entry.profile).isPlainRead()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Writes a transaction command of the engine. It replaces the unnamed portal. */
+  void writeCommand(String command, int operationIndex) {
+    ReplyHandler handler = replies.createHandler(operationIndex, Filter.NONE);
+    String name = connection.prepare(command, command, List.of(), handler);
+    connection.writeBind("", name, NO_ARGUMENTS, handler);
+    connection.writeExecute("", 0, handler);
+  }
+
+  void writeOperations(List<Operation> operations, ProfileCache.@Nullable Entry[] entries) {
+    runFacts.clear();
+    unnamedStatement = null;
+    if (backend.schemaEpoch != executor.getSchemaEpoch()) {
+      backend.schemaEpoch = executor.getSchemaEpoch();
+      connection.clearStatementCache();
+    }
+    for (int index = 0; index < entries.length; index++) {
+      ProfileCache.Entry entry = entries[index];
+      if (entry != null) {
+        writeStatementOperation(index, operations.get(index), entry);
+      } else {
+        writeOtherOperation(index, operations.get(index));
+      }
+    }
+  }
+
+  private void writeStatementOperation(int index, Operation operation, ProfileCache.Entry entry) {
+    StatementProfile profile = entry.profile;
+    SqlError refusal = findRefusal(profile);
+    if (refusal != null) {
+      connection.writeInternalStatement(
+          "SELECT pg_catalog.lazyrep_raise($1, $2, $3)",
+          createHiddenHandler(index),
+          refusal.sqlState(),
+          refusal.message(),
+          refusal.hint());
+      return;
+    }
+    if (profile.preparedName() != null) {
+      unnamedStatement = null;
+      getSqlStatements()
+          .writeDefinition(profile, profile.preparedName(), createHiddenHandler(index));
+    }
+    boolean isQuery = operation instanceof Operation.Query;
+    ReplyCollector.OperationHandler handler =
+        replies.createHandler(index, isQuery ? Filter.SIMPLE_QUERY : Filter.ALL);
+    // The catalog does not know the session's temporary objects or its uncommitted DDL.
+    String lockingText =
+        hasPrivateSchema ? null : entry.findLockingText(executor.getDatabase().getCatalog());
+    String name = prepareStatement(index, entry, lockingText);
+    if (operation instanceof Operation.Parse) {
+      replies.addLocalReply(index, PARSE_COMPLETE);
+    } else if (operation instanceof Operation.DescribeStatement) {
+      connection.writeDescribe('S', name, lockingText == null ? handler : hideLockColumn(handler));
+    } else if (operation instanceof Operation.Bind bind) {
+      writeBind(bind.portal(), profile, lockingText, name, bind.arguments(), handler);
+    } else {
+      writeBind("", profile, lockingText, name, NO_ARGUMENTS, handler);
+      connection.writeDescribe('P', "", filterReplies("", handler));
+      writeExecute(index, "", 0, handler);
+      if (copyHandler == null) {
+        connection.writeClose('P', "", handler);
+      }
+    }
+  }
+
+  private void writeOtherOperation(int index, Operation operation) {
+    ReplyCollector.OperationHandler handler = replies.createHandler(index, Filter.ALL);
+    if (operation instanceof Operation.Execute execute) {
+      writeExecute(index, execute.portal(), execute.maxRows(), handler);
+    } else if (operation instanceof Operation.DescribePortal describe) {
+      connection.writeDescribe('P', describe.portal(), filterReplies(describe.portal(), handler));
+    } else if (operation instanceof Operation.ClosePortal close) {
+
+      connection.writeClose('P', close.portal(), handler);
+    } else if (operation instanceof Operation.Echo echo) {
+      replies.addLocalReply(index, echo.messages());
+    } else if (operation instanceof Operation.ReportParameters) {
+      reportsAllParameters = true;
+    } else if (copyHandler != null) {
+      copyHandler.moveTo(index);
+      if (operation instanceof Operation.CopyData copyData) {
+        connection.writeWithoutReply(output -> WireFormat.writeCopyData(output, copyData.data()));
+      } else if (operation instanceof Operation.CopyFail copyFail) {
+        failCopy(copyFail.message());
+      } else {
+        connection.writeWithoutReply(FrontendMessages::writeCopyDone);
+        copyHandler = null;
+      }
+    }
+  }
+
+  private @Nullable SqlError findRefusal(StatementProfile profile) {
+    return switch (profile.kind()) {
+      case TWO_PHASE ->
+          SqlError.ofUnsupported("prepared transactions are not supported", "Use COMMIT.");
+      case BEGIN, COMMIT, ROLLBACK, LISTEN, UNLISTEN ->
+          SqlError.ofUnsupported(
+              "this command is supported only as a statement of its own",
+              "Remove the semicolons before it.");
+      case PREPARE ->
+          variables.hasCapacity(profile.statement().text().length())
+              ? null
+              : new SqlError(
+                  SqlError.PROGRAM_LIMIT_EXCEEDED,
+                  "the statements of PREPARE exceed 1 MB in this session",
+                  null,
+                  "DEALLOCATE some, or use the driver's prepared statements.");
+      default -> null;
+    };
+  }
+
+  /** Returns the name under which the backend has the statement, after a Parse if it needs one. */
+  private String prepareStatement(
+      int index, ProfileCache.Entry entry, @Nullable String lockingText) {
+    Statement original = entry.profile.statement();
+    Statement statement =
+        lockingText == null ? original : new Statement(lockingText, original.parameterTypes());
+    if (entry.isWorthPreparing() && !isParsingAltered && !executor.isSchemaChanging()) {
+      return connection.prepare(
+          new StatementKey(statement, context.getParsingKey()),
+          statement.text(),
+          statement.parameterTypes(),
+          createHiddenHandler(index));
+    }
+    if (!statement.equals(unnamedStatement)) {
+      unnamedStatement = statement;
+      String text =
+          entry.profile.kind() == StatementKind.DDL && !start.isExplicit()
+              ? DdlRewriter.removeConcurrently(statement.text())
+              : statement.text();
+      connection.writeParse("", text, statement.parameterTypes(), createHiddenHandler(index));
+    }
+    return "";
+  }
+
+  private void writeBind(
+      String portal,
+      StatementProfile profile,
+      @Nullable String lockingText,
+      String name,
+      byte[] arguments,
+      ReplyHandler handler) {
+    StatementFacts facts = findFacts(profile);
+    if (profile.kind() != StatementKind.SET) {
+      runFacts.add(facts);
+    }
+    if (!facts.isPlainRead()) {
+      trackEffects(profile, lockingText != null ? lockingText : findExecutedText(profile), facts);
+    }
+    if (profile.shape() == null || lockingText != null) {
+      specialPortals.put(portal, profile);
+    } else {
+      specialPortals.remove(portal);
+    }
+    connection.writeBind(
+        portal,
+        name,
+        lockingText == null ? arguments : LockColumnFilter.extendArguments(arguments),
+        handler);
+  }
+
+  private ReplyHandler filterReplies(String portal, ReplyHandler handler) {
+    StatementProfile profile = specialPortals.get(portal);
+    return profile != null && profile.mayHaveLockingClause() ? hideLockColumn(handler) : handler;
+  }
+
+  private ReplyHandler hideLockColumn(ReplyHandler handler) {
+    return new LockColumnFilter(
+        handler, column -> Objects.requireNonNull(capture).onLockedRow(column));
+  }
+
+  /** For {@code EXECUTE}, the text of its {@code PREPARE}. */
+  private String findExecutedText(StatementProfile profile) {
+    String preparedText =
+        profile.kind() == StatementKind.EXECUTE && profile.preparedName() != null
+            ? getSqlStatements().findText(profile.preparedName())
+            : null;
+    return preparedText != null ? preparedText : profile.statement().text();
+  }
+
+  private void trackEffects(StatementProfile profile, String text, StatementFacts facts) {
+    if (capture == null) {
+      capture = executor.getDatabase().createCapture();
+    }
+    hasPrivateSchema |= profile.kind() == StatementKind.DDL;
+    capture.onStatement(
+        text, !facts.isOpaque() && !facts.mayLockRows(), executor.getAppliedVersion());
+    if (facts.isOpaque()) {
+      SessionEffects routineEffects = executor.getSchemaFacts().routineEffects();
+      getSettingTracker().beforeStatement(profile, routineEffects);
+      isParsingAltered |=
+          profile.affectsParsing()
+              || (profile.kind() != StatementKind.SET && routineEffects.affectsParsing());
+    }
+  }
+
+  private void writeExecute(
+      int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
+    connection.writeExecute(portal, maxRows, filterReplies(portal, handler));
+    unnamedStatement = null;
+    StatementProfile profile = specialPortals.get(portal);
+    if (profile == null) {
+      return;
+    }
+    if (profile.preparedName() != null) {
+      getSqlStatements().recordExecution(profile, profile.preparedName(), index);
+    }
+    if (profile.settingChange() != null) {
+      getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
+    } else if (profile.readsStandardInput()) {
+      copyHandler = handler;
+      replies.awaitCopyStart();
+    } else if (profile.kind() == StatementKind.DDL && capture != null) {
+      capture.enqueueAfterStatement(connection);
+      // If those statements fail, the skipped Close attributes the error to this operation.
+      connection.writeClose('P', "lazyrep:none", createHiddenHandler(index));
+    }
+  }
+
+  /** Whether the backend is in, or about to enter, {@code COPY FROM STDIN}. */
+  boolean isCopying() {
+    return copyHandler != null;
+  }
+
+  /** Ends the copy, if there is one, with an error. A backend that has left it ignores this. */
+  void failCopy(String message) {
+    if (copyHandler != null) {
+      copyHandler = null;
+      connection.writeWithoutReply(output -> FrontendMessages.writeCopyFail(output, message));
+    }
+  }
+
+  /** Whether no table of the current run was truncated or rewritten after the snapshot. */
+  boolean isSnapshotValid(long snapshotVersion) {
+    for (StatementFacts facts : runFacts) {
+      if (!executor.getDatabase().isSnapshotValid(snapshotVersion, facts.analysis().tables())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Null while the transaction has only run plain reads. */
+  @Nullable TransactionCapture getCapture() {
+    return capture;
+  }
+
+  /** Whether a statement can have changed the session. */
+  boolean hasSessionEffects() {
+    return settingTracker != null;
+  }
+
+  boolean reportsAllParameters() {
+    return reportsAllParameters;
+  }
+
+  SettingTracker getSettingTracker() {
+    if (settingTracker == null) {
+      settingTracker = new SettingTracker(start.state(), variables, backend);
+    }
+    return settingTracker;
+  }
+
+  /** Removes what a rollback leaves in the backend. */
+  void cleanUp() {
+    failCopy("the transaction was aborted");
+    if (sqlStatements != null) {
+      sqlStatements.discardDefinitions();
+    }
+  }
+
+  private StatementFacts findFacts(StatementProfile profile) {
+    return isParsingAltered && profile.shape() != null
+        ? StatementFacts.UNKNOWN
+        : executor.getAnalyzer().findFacts(profile, context);
+  }
+
+  private SqlPreparedStatements getSqlStatements() {
+    if (sqlStatements == null) {
+      sqlStatements = new SqlPreparedStatements(variables, connection);
+    }
+    return sqlStatements;
+  }
+
+  private ReplyHandler createHiddenHandler(int index) {
+    return replies.createHandler(index, Filter.NONE);
+  }
+}

@@ -1,0 +1,170 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.engine.postgres.analysis.SettingChange;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A backend of one role, with the session state that it currently holds. */
+final class PooledBackend {
+  /** A backend ignores a cancel signal between statements, so the signal is repeated. */
+  private static final Duration CANCEL_INTERVAL = Duration.ofMillis(20);
+
+  /** Most abandoned statements end by themselves within this time. */
+  private static final Duration ABANDONED_CANCEL_DELAY = Duration.ofMillis(5);
+
+  /** A function can catch every cancellation. */
+  private static final Duration ABANDONED_TERMINATE_DELAY = Duration.ofMillis(500);
+
+  private static final String ASSIGN_SETTING =
+      "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'),"
+          + " pg_catalog.convert_from($2, 'UTF8'), false)";
+
+  final BackendConnection connection;
+  final String user;
+
+  /** The custom parameters that are defined here. PostgreSQL cannot undefine one. */
+  final Set<String> customSettingNames = new HashSet<>();
+
+  /** Null if the session-level settings are unknown. */
+  @Nullable SessionSettings settings;
+
+  @Nullable Borrower borrower;
+
+  /** The session whose temporary tables or held cursors are here. */
+  @Nullable SessionId pinnedSession;
+
+  /** Identifies the set of those objects at the last local commit. Empty if there are none. */
+  String localObjects = "";
+
+  /** The schema epoch of the cached statements. */
+  long schemaEpoch;
+
+  /** When it was last borrowed or became idle. */
+  long ownerChangeNanos;
+
+  /** When its unanswered requests were sent. */
+  long busySinceNanos;
+
+  boolean isIdle;
+
+  /** Whether it is closed instead of being reused. */
+  boolean isRetired;
+
+  private final BackendPool pool;
+  private final ServerMonitor monitor;
+  private final Scheduler scheduler;
+  private @Nullable Cancellable cancelTimer;
+  private @Nullable CompletableFuture<?> lastSignal;
+
+  PooledBackend(
+      BackendConnection connection,
+      String user,
+      BackendPool pool,
+      ServerMonitor monitor,
+      Scheduler scheduler) {
+    this.connection = connection;
+    this.user = user;
+    this.pool = pool;
+    this.monitor = monitor;
+    this.scheduler = scheduler;
+  }
+
+  /** Replaces all session-level settings. The backend must be outside a transaction. */
+  CompletableFuture<Void> applySettings(SessionSettings target) {
+    settings = null;
+    connection.enqueue("RESET ALL");
+    connection.enqueue("RESET ROLE");
+    target
+        .getValues()
+        .forEach(
+            (name, value) -> {
+              if (SettingChange.isCustom(name)) {
+                customSettingNames.add(name);
+              }
+              connection.enqueue(ASSIGN_SETTING, toBytes(name), toBytes(value));
+            });
+    connection.enqueue("SELECT pg_catalog.lazyrep_check_settings()");
+    return connection.sync().thenRun(() -> settings = target);
+  }
+
+  static byte[] toBytes(String text) {
+    return text.getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  /** Cancels the running statement, until {@link #stopCancelling} is called. */
+  void startCancelling() {
+    if (cancelTimer == null) {
+      sendCancel();
+    }
+  }
+
+  /** Calls {@code callback} once no cancel signal can reach a later statement. */
+  void stopCancelling(Runnable callback) {
+    if (cancelTimer != null) {
+      cancelTimer.cancel();
+      cancelTimer = null;
+    }
+    CompletableFuture<?> signal = lastSignal;
+    if (signal == null || signal.isDone()) {
+      callback.run();
+    } else {
+      signal.whenCompleteAsync((result, failure) -> callback.run(), scheduler);
+    }
+  }
+
+  private void sendCancel() {
+    if (connection.isOpen()) {
+      lastSignal = monitor.cancelStatement(connection.getProcessId());
+      cancelTimer = scheduler.schedule(CANCEL_INTERVAL, this::sendCancel);
+    }
+  }
+
+  /** Stops whatever runs, rolls back, and returns this backend to the pool. */
+  void release() {
+    borrower = null;
+    connection.setNoticeListener(message -> {});
+    connection.setReadingPaused(false);
+    if (connection.isIdle()) {
+      stopCancelling(this::rollBack);
+      return;
+    }
+    if (cancelTimer == null) {
+      cancelTimer = scheduler.schedule(ABANDONED_CANCEL_DELAY, this::sendCancel);
+    }
+    Cancellable termination = scheduler.schedule(ABANDONED_TERMINATE_DELAY, this::terminate);
+    connection
+        .sync()
+        .whenComplete(
+            (result, failure) -> {
+              termination.cancel();
+              stopCancelling(this::rollBack);
+            });
+  }
+
+  private void rollBack() {
+    if (!connection.isOpen()) {
+      return;
+    }
+    if (connection.getTransactionStatus() == 'I') {
+      pool.onReleased(this);
+    } else {
+      connection.executeScript("ROLLBACK").whenComplete((result, failure) -> rollBack());
+    }
+  }
+
+  /** Ends the backend even if it runs a statement, which closing its socket does not. */
+  void terminate() {
+    if (connection.isOpen()) {
+      monitor.terminateBackend(connection.getProcessId());
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,551 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.execution.SettingTracker.SessionChanges;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.pgwire.FrontendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a client transaction. Each run is one write to the backend and one reply.
+ *
+ * <p>The backend rolls it back, with three exceptions. Plain reads and {@code VACUUM} run without
+ * {@code BEGIN}. A transaction with only temporary effects commits locally. One with temporary and
+ * replicated effects stays open, and {@link ApplyCoordinator} commits it as its version.
+ */
+final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCollector.Listener {
+  private enum State {
+    /** Waits for the next run. */
+    IDLE,
+    /** Waits for a backend and its settings. */
+    ACQUIRING,
+    RUNNING,
+    /** Has run its last statement, and builds its outcome. */
+    FINISHING,
+    AWAITING_VERDICT,
+    /** The backend commits, which nothing may interrupt. */
+    COMMITTING,
+    ENDED
+  }
+
+  private static final String BEGIN_READ_WRITE = "BEGIN ISOLATION LEVEL REPEATABLE READ READ WRITE";
+  private static final String BEGIN_READ_ONLY = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  private final TransactionExecutor executor;
+  private final TransactionStart start;
+  private final ReplyCollector replies = new ReplyCollector(this);
+  private final SessionVariables variables;
+  private @Nullable TransactionListener listener;
+  private SessionSettings settings;
+  private State state = State.IDLE;
+  private @Nullable PooledBackend backend;
+  private @Nullable OperationWriter writer;
+  private long snapshotVersion;
+  private boolean isInteractive;
+  private boolean isMaintenance;
+  private boolean isWrapped;
+
+  /** Whether the agent waits for a completion. */
+  private boolean owesCompletion;
+
+  /** The outcome of an abort between two runs. */
+  private @Nullable Outcome pendingOutcome;
+
+  /** The ParameterStatus values at the start, and those that the session was last told. */
+  private Map<String, String> initialParameters = Map.of();
+
+  private Map<String, String> reportedParameters = Map.of();
+
+  private List<Operation> operations = List.of();
+  private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
+  private boolean finishes;
+  private @Nullable CompletableFuture<CapturedChanges> extraction;
+  private @Nullable CompletableFuture<QueryResult> sessionProbe;
+  private @Nullable Map<String, String> newSettings;
+
+  PostgresTransaction(
+      TransactionExecutor executor, TransactionStart start, TransactionListener listener) {
+    this.executor = executor;
+    this.start = start;
+    this.listener = listener;
+    variables = new SessionVariables(start.state().variables());
+    settings = executor.findSettings(start.state(), start.state().settings());
+    snapshotVersion = executor.getAppliedVersion();
+  }
+
+  @Override
+  public void run(List<Operation> runOperations, boolean finish) {
+    owesCompletion = true;
+    if (pendingOutcome != null) {
+      reportAbort(pendingOutcome);
+      return;
+    }
+    operations = runOperations;
+    finishes = finish;
+    try {
+      entries = executor.getProfiles().findEntries(operations);
+    } catch (SqlErrorException exception) {
+      abortWith(exception.getError());
+      return;
+    }
+    if (writer != null) {
+      sendOperations();
+    } else {
+      acquireBackend();
+    }
+  }
+
+  private void acquireBackend() {
+    state = State.ACQUIRING;
+    isInteractive = !finishes;
+    isMaintenance =
+        finishes && !start.isExplicit() && ProfileCache.isOneMaintenanceCommand(entries);
+    if (isMaintenance) {
+      settings = settings.toReadOnly();
+    }
+    BackendPool pool = executor.getPool();
+    if (!start.isPinned()) {
+      // An attempt whose outcome the dispatcher discarded may have pinned the session.
+      pool.unpinSession(start.session());
+      pool.acquire(this);
+    } else if (!pool.acquirePinned(start.session(), this)) {
+      abortWith(ExecutionErrors.ENGINE_FAILED);
+    }
+  }
+
+  @Override
+  public void onAcquired(PooledBackend acquired) {
+    backend = acquired;
+    if (acquired.settings == settings) {
+      beginTransaction(acquired);
+    } else {
+      continueAfter(acquired.applySettings(settings), ignored -> beginTransaction(acquired));
+    }
+  }
+
+  private void beginTransaction(PooledBackend acquired) {
+    SessionContext context = new SessionContext(settings, executor.getPool());
+    writer = new OperationWriter(executor, start, context, acquired, replies, variables);
+    // The server takes the snapshot later, so it includes at least this version.
+    snapshotVersion = executor.getAppliedVersion();
+    initialParameters = acquired.connection.getReportedParameters();
+    reportedParameters = initialParameters;
+    acquired.connection.setNoticeListener(this::onNotice);
+    isWrapped = !isMaintenance && !(finishes && writer.hasOnlyPlainReads(entries));
+    if (isWrapped) {
+      writer.writeCommand(start.isReadOnly() ? BEGIN_READ_ONLY : BEGIN_READ_WRITE, 0);
+    }
+    sendOperations();
+  }
+
+  private void sendOperations() {
+    state = State.RUNNING;
+    getBackend().busySinceNanos = executor.getScheduler().getNanoTime();
+    BackendConnection connection = getBackend().connection;
+    boolean wasCopying = getWriter().isCopying();
+    if (replies.getError() != null) {
+      // The copy failed between two runs.
+      onCopyDecided(false);
+      return;
+    }
+    getWriter().writeOperations(operations, entries);
+    if (!getWriter().isCopying()) {
+      endSegment();
+    } else if (wasCopying && !replies.awaitsCopyStart()) {
+      connection.flushAndThen(() -> onCopyDecided(replies.getError() == null));
+    } else {
+      // A backend that copies ignores Sync, so the segment stays open until the copy ends.
+      connection.writeWithoutReply(FrontendMessages::writeFlush);
+      connection.flush();
+    }
+  }
+
+  @Override
+  public void onCopyDecided(boolean hasStarted) {
+    if (state != State.RUNNING) {
+      return;
+    }
+    if (hasStarted) {
+      continueWhenUncancelled(
+          () -> {
+            if (replies.getError() == null) {
+              completeRun(new Outcome.CopyIn());
+            } else {
+              state = State.RUNNING;
+              onCopyDecided(false);
+            }
+          });
+    } else {
+      getWriter().failCopy("the copy has failed");
+      endSegment();
+    }
+  }
+
+  private void endSegment() {
+    BackendConnection connection = getBackend().connection;
+    if (finishes && isWrapped) {
+      TransactionCapture capture = getWriter().getCapture();
+      extraction = capture == null ? null : capture.enqueueExtraction(connection);
+      if (getWriter().hasSessionEffects()) {
+        sessionProbe = getWriter().getSettingTracker().enqueueProbe();
+      } else {
+        getWriter().writeCommand("ROLLBACK", operations.size());
+      }
+    }
+    ReplyHandler errorHandler =
+        replies.createHandler(
+            finishes ? operations.size() : Math.max(0, operations.size() - 1),
+            ReplyCollector.Filter.NONE);
+    connection.writeSync(
+        new ReplyHandler() {
+          @Override
+          public void onMessage(byte type, ByteBuf message) {
+            if (type == 'Z' && state == State.RUNNING) {
+              continueWhenUncancelled(PostgresTransaction.this::onSegmentEnd);
+            }
+          }
+
+          @Override
+          public void onError(PostgresException error) {
+            errorHandler.onError(error);
+          }
+        });
+    connection.flush();
+  }
+
+  private void continueWhenUncancelled(Runnable continuation) {
+    state = State.FINISHING;
+    getBackend()
+        .stopCancelling(
+            () -> {
+              if (state == State.FINISHING) {
+                continuation.run();
+              }
+            });
+  }
+
+  private void onSegmentEnd() {
+    BackendConnection connection = getBackend().connection;
+    PostgresException error = replies.getError();
+    if (!getWriter().isSnapshotValid(snapshotVersion)) {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else if (error != null && ExecutionErrors.isStaleStatement(error, connection)) {
+      connection.clearStatementCache();
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else if (error != null && !finishes && connection.getTransactionStatus() == 'I') {
+      // BEGIN itself has failed, so a later run would be outside any transaction.
+      abortWith(error.toSqlError());
+    } else if (error != null) {
+      int index = Math.min(replies.getErrorIndex(), operations.size() - (finishes ? 0 : 1));
+      variables.undoFrom(index);
+      completeRun(ExecutionErrors.createFailed(Math.max(0, index), error, start.isExplicit()));
+    } else if (finishes) {
+      finishTransaction();
+    } else {
+      completeRun(new Outcome.Open(getWriter().getCapture() != null));
+    }
+  }
+
+  private void finishTransaction() {
+    if (extraction == null) {
+      completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
+    } else {
+      continueAfter(extraction, this::finishWithChanges);
+    }
+  }
+
+  private void finishWithChanges(CapturedChanges changes) {
+    if (sessionProbe != null) {
+      SessionChanges session = getWriter().getSettingTracker().interpretProbe(sessionProbe.join());
+      newSettings = session.settings();
+      boolean changedLocalState =
+          session.wroteTemporaryTable()
+              || !session.localObjects().equals(getBackend().localObjects);
+      if (changedLocalState || (start.isPinned() && changes.isEmpty())) {
+        keepLocalState(changes);
+        return;
+      }
+    }
+    BackendConnection connection = getBackend().connection;
+    if (newSettings == null && reportedParameters == initialParameters) {
+      submitChanges(changes, initialParameters);
+      return;
+    }
+    // The values that the session has after the commit are those of a backend with its settings.
+    SessionSettings committed =
+        newSettings == null ? settings : executor.findSettings(start.state(), newSettings);
+    continueAfter(
+        connection.executeScript("ROLLBACK"),
+        rolledBack ->
+            continueAfter(
+                getBackend().applySettings(committed),
+                applied -> submitChanges(changes, connection.getReportedParameters())));
+  }
+
+  /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */
+  private void submitChanges(CapturedChanges changes, Map<String, String> parameters) {
+    releaseBackend();
+    continueAfter(
+        changes.buildWriteset(snapshotVersion, List.of()),
+        writeset ->
+            complete(
+                new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
+  }
+
+  private void keepLocalState(CapturedChanges changes) {
+    if (!start.isPinned() && !executor.getPool().canPinSession()) {
+      abortWith(ExecutionErrors.TOO_MANY_PINNED_SESSIONS);
+    } else if (changes.changesSchema()) {
+      abortWith(ExecutionErrors.SCHEMA_CHANGE_WITH_LOCAL_STATE);
+    } else if (changes.isEmpty()) {
+      commit(executor.getDatabase()::commitLocally);
+    } else {
+      continueAfter(
+          changes.buildWriteset(snapshotVersion, List.of()),
+          writeset -> {
+            if (writeset == null) {
+              commit(executor.getDatabase()::commitLocally);
+              return;
+            }
+            executor.getApplyCoordinator().addPendingCommit(this, writeset.changes());
+            completeRun(new Outcome.Finished(writeset, newSettings, true, true));
+          });
+    }
+  }
+
+  @Override
+  public void resolve(long version) {
+    owesCompletion = true;
+    if (pendingOutcome != null) {
+      reportAbort(pendingOutcome);
+    } else if (state == State.AWAITING_VERDICT) {
+      executor.getApplyCoordinator().resolvePendingCommit(this, version);
+    }
+  }
+
+  /** Commits in the backend with {@code action}, and returns the future of {@code action}. */
+  CompletableFuture<Void> commit(Function<BackendConnection, CompletableFuture<Void>> action) {
+    boolean isCertified = state == State.AWAITING_VERDICT;
+    state = State.COMMITTING;
+    PooledBackend committing = getBackend();
+    committing.settings = null;
+    committing.isRetired = true;
+    CompletableFuture<Void> committed = action.apply(committing.connection);
+    committed
+        .thenCompose(ignored -> getWriter().getSettingTracker().findLocalObjects())
+        .whenComplete(
+            (localObjects, failure) -> {
+              state = isCertified ? State.AWAITING_VERDICT : State.FINISHING;
+              if (failure != null || listener == null) {
+                if (!committed.isCompletedExceptionally()) {
+                  executor.getPool().unpinSession(start.session());
+                }
+                abortWith(
+                    failure == null
+                        ? ExecutionErrors.CANCELED
+                        : ExecutionErrors.convertFailure(failure));
+                return;
+              }
+              committing.localObjects = localObjects;
+              if (localObjects.isEmpty()) {
+                executor.getPool().unpinSession(start.session());
+              } else {
+                executor.getPool().pinSession(start.session(), committing);
+              }
+              completeRun(new Outcome.Finished(null, newSettings, !localObjects.isEmpty(), false));
+            });
+    return committed;
+  }
+
+  /** Continues with the result of {@code future}, unless the transaction has ended by then. */
+  private <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
+    future
+        .thenAccept(
+            result -> {
+              if (state != State.ENDED) {
+                continuation.accept(result);
+              }
+            })
+        .exceptionally(
+            failure -> {
+              if (state != State.ENDED) {
+                abortWith(ExecutionErrors.convertFailure(failure));
+              }
+              return null;
+            });
+  }
+
+  private void completeRun(Outcome outcome) {
+    complete(outcome, getBackend().connection.getReportedParameters());
+  }
+
+  private void complete(Outcome outcome, Map<String, String> parameters) {
+    Map<String, String> changedParameters = Map.of();
+    if (getWriter().reportsAllParameters()) {
+      changedParameters = parameters;
+    } else if (parameters != reportedParameters) {
+      changedParameters = new HashMap<>(parameters);
+      changedParameters.entrySet().removeAll(reportedParameters.entrySet());
+    }
+    reportedParameters = parameters;
+    byte[] output = replies.takeOutput();
+    replies.clearError();
+    operations = List.of();
+    if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
+      state = State.AWAITING_VERDICT;
+    } else if (finishes) {
+      end();
+    } else {
+      state = State.IDLE;
+    }
+    owesCompletion = false;
+    if (listener != null) {
+      listener.onComplete(
+          output,
+          new Completion(outcome, snapshotVersion, changedParameters, variables.takeChanges()));
+    }
+  }
+
+  /** Drops the server's debug output, which shows the engine's statements and their parameters. */
+  private void onNotice(ByteBuf message) {
+    ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
+    boolean isDebugOutput =
+        (notice.getSeverity().equals("DEBUG") || notice.getSeverity().equals("LOG"))
+            && !"exec_stmt_raise".equals(notice.fields().get('R'));
+    if (!isDebugOutput) {
+      replies.addNotice(message);
+    }
+  }
+
+  @Override
+  public void onChunk(byte[] messages) {
+    if (state == State.ENDED || listener == null) {
+      return;
+    }
+    if (getWriter().isSnapshotValid(snapshotVersion)) {
+      listener.onOutput(messages);
+    } else {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    }
+  }
+
+  @Override
+  public void setOutputPaused(boolean paused) {
+    if (backend != null) {
+      backend.connection.setReadingPaused(paused);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    if (state == State.ACQUIRING) {
+      abortWith(ExecutionErrors.CANCELED);
+    } else if (state == State.RUNNING) {
+      getBackend().startCancelling();
+    }
+  }
+
+  @Override
+  public void abort() {
+    listener = null;
+    if (state != State.COMMITTING) {
+      end();
+    }
+  }
+
+  @Override
+  public void abortWith(SqlError error) {
+    if (state == State.ENDED || state == State.COMMITTING) {
+      return;
+    }
+    // A transaction that awaits its verdict may commit, and then its temporary effects are lost.
+    boolean losesSession =
+        state == State.AWAITING_VERDICT
+            || (start.isPinned() && !executor.getPool().isPinned(start.session()));
+    pendingOutcome =
+        losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error);
+    end();
+    if (owesCompletion) {
+      reportAbort(pendingOutcome);
+    }
+  }
+
+  private void reportAbort(Outcome outcome) {
+    owesCompletion = false;
+    if (listener != null) {
+      listener.onComplete(ReplyCollector.NO_MESSAGES, Completion.of(outcome, snapshotVersion));
+    }
+  }
+
+  private void end() {
+    State previous = state;
+    state = State.ENDED;
+    if (previous == State.ACQUIRING && backend == null) {
+      executor.getPool().withdraw(this);
+    } else if (previous == State.AWAITING_VERDICT) {
+      executor.getApplyCoordinator().removePendingCommit(this);
+    }
+    releaseBackend();
+  }
+
+  private void releaseBackend() {
+    PooledBackend released = backend;
+    backend = null;
+    if (released != null) {
+      if (writer != null) {
+        writer.cleanUp();
+      }
+      released.release();
+    }
+  }
+
+  /** Whether it runs statements that are harmless only under the schema of their analysis. */
+  boolean isRunningUnwrapped() {
+    return state == State.RUNNING && !isWrapped && !isMaintenance;
+  }
+
+  @Override
+  public SessionSettings getSettings() {
+    return settings;
+  }
+
+  @Override
+  public boolean isInteractive() {
+    return isInteractive;
+  }
+
+  @Override
+  public boolean acceptsCustomSetting(String name) {
+    return SettingTracker.hasDefined(start.state(), name);
+  }
+
+  private PooledBackend getBackend() {
+    return Objects.requireNonNull(backend);
+  }
+
+  private OperationWriter getWriter() {
+    return Objects.requireNonNull(writer);
+  }
+}

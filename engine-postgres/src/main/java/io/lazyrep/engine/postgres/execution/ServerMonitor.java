@@ -1,0 +1,87 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Signals backends and detects a dead or paused server, on a superuser's connection. */
+final class ServerMonitor {
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+
+  private final BackendConnection connection;
+  private final Cancellable probeTimer;
+  private final Scheduler scheduler;
+  private final Duration responseTimeout;
+  private final Consumer<Throwable> failureHandler;
+
+  private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
+
+  ServerMonitor(
+      BackendConnection connection,
+      Scheduler scheduler,
+      Duration responseTimeout,
+      Consumer<Throwable> failureHandler) {
+    this.connection = connection;
+    this.failureHandler = failureHandler;
+    this.scheduler = scheduler;
+    this.responseTimeout = responseTimeout;
+    probeTimer = scheduler.scheduleRepeating(PROBE_INTERVAL, this::probe);
+    connection.getCloseFuture().thenAccept(failureHandler);
+  }
+
+  /** Once the future completes, the signal cannot hit a statement that is sent later. */
+  CompletableFuture<?> cancelStatement(int processId) {
+    return connection.query("SELECT lazyrep_pg_cancel_backend($1::int4)", processId);
+  }
+
+  void terminateBackend(int processId) {
+    connection.query("SELECT lazyrep_pg_terminate_backend($1::int4, 0)", processId);
+  }
+
+  /** Returns the backends that block {@code processId}, and cancels an autovacuum among them. */
+  CompletableFuture<List<Integer>> findBlockers(int processId) {
+    return connection
+        .query(
+            """
+            SELECT blocker,
+                   (SELECT lazyrep_pg_cancel_backend(pid) FROM pg_stat_get_activity(blocker)
+                    WHERE backend_type = 'autovacuum worker')
+            FROM unnest(pg_blocking_pids($1::int4)) AS blocker
+            """,
+            processId)
+        .thenApply(result -> result.rows().stream().map(row -> row.getInt(0)).toList());
+  }
+
+  /** Like {@link Scheduler#schedule}, but a pause of the agent itself does not count. */
+  static Cancellable scheduleTimeout(Scheduler scheduler, Duration timeout, Runnable task) {
+    long[] remainingIntervals = {Math.max(2, timeout.dividedBy(PROBE_INTERVAL))};
+    return scheduler.scheduleRepeating(
+        PROBE_INTERVAL,
+        () -> {
+          if (--remainingIntervals[0] == 0) {
+            task.run();
+          }
+        });
+  }
+
+  void close() {
+    probeTimer.cancel();
+  }
+
+  private void probe() {
+    if (lastProbe.isDone()) {
+      Cancellable timeout = scheduleTimeout(scheduler, responseTimeout, this::reportTimeout);
+      lastProbe = connection.query("SELECT").whenComplete((result, failure) -> timeout.cancel());
+    }
+  }
+
+  private void reportTimeout() {
+    failureHandler.accept(
+        new IOException("PostgreSQL did not respond for " + responseTimeout.toMillis() + " ms"));
+  }
+}

@@ -1,0 +1,71 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.engine.postgres.analysis.SettingChange;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The role and the run-time parameters of a client session. Equal settings share one instance while
+ * it is cached, so that backends are matched by reference.
+ */
+final class SessionSettings {
+  static final String ROLE = "role";
+
+  /** Parameters that belong to one transaction, or that clients cannot change. */
+  private static final Set<String> TRANSIENT_NAMES =
+      Set.of(
+          "transaction_isolation",
+          "default_transaction_isolation",
+          "transaction_read_only",
+          "transaction_deferrable",
+          "session_authorization",
+          "seed");
+
+  private final String user;
+  private final Map<String, String> values;
+  private final String parsingKey;
+
+  SessionSettings(
+      String user, Map<String, String> startupParameters, Map<String, String> settings) {
+    this.user = user;
+    // A role may lack the right to set a parameter that the session set before it took that role.
+    values =
+        new TreeMap<>(
+            Comparator.comparing((String name) -> name.equals(ROLE)).thenComparing(name -> name));
+    values.putAll(startupParameters);
+    values.putAll(settings);
+    values.keySet().removeIf(SessionSettings::isTransient);
+    StringBuilder key = new StringBuilder(user);
+    values.forEach(
+        (name, value) -> {
+          if (SettingChange.affectsParsing(name)) {
+            key.append('\0').append(name).append('\0').append(value);
+          }
+        });
+    parsingKey = key.toString();
+  }
+
+  static boolean isTransient(String name) {
+    return TRANSIENT_NAMES.contains(name) || name.startsWith("lazyrep_internal.");
+  }
+
+  String getUser() {
+    return user;
+  }
+
+  /** The values in the order of assignment, one char for each UTF-8 byte. */
+  Map<String, String> getValues() {
+    return values;
+  }
+
+  String getParsingKey() {
+    return parsingKey;
+  }
+
+  /** These settings with read-only transactions, for a command that the server commits itself. */
+  SessionSettings toReadOnly() {
+    return new SessionSettings(user, values, Map.of("default_transaction_read_only", "on"));
+  }
+}

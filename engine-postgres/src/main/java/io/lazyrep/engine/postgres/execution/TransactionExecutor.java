@@ -1,0 +1,276 @@
+package io.lazyrep.engine.postgres.execution;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.ReplicatedDatabase;
+import io.lazyrep.engine.postgres.analysis.SchemaFacts;
+import io.lazyrep.engine.postgres.analysis.StatementAnalyzer;
+import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Runs client transactions beside the applier, during one run of the server. */
+public final class TransactionExecutor {
+  private static final int MAX_CACHED_SETTINGS = 4096;
+
+  /** How long a schema change waits for the reads that were analyzed under the old schema. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(100);
+
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(1);
+
+  private record SettingsKey(
+      String user, Map<String, String> startupParameters, Map<String, String> settings) {}
+
+  private final ReplicatedDatabase database;
+  private final BackendConnection catalogConnection;
+  private final Scheduler scheduler;
+  private final ServerMonitor monitor;
+  private final BackendPool pool;
+  private final BlockerResolver blockerResolver;
+  private final ApplyCoordinator applyCoordinator;
+  private final StatementAnalyzer analyzer;
+  private final ProfileCache profiles = new ProfileCache();
+  private final Cache<SettingsKey, SessionSettings> settingsCache =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_SETTINGS).build();
+  private SchemaFacts schemaFacts;
+  private long schemaEpoch;
+  private boolean isSchemaChanging;
+
+  private TransactionExecutor(
+      EngineContext context,
+      Connector connector,
+      ReplicatedDatabase database,
+      BackendConnection monitorConnection,
+      BackendConnection catalogConnection,
+      SchemaFacts schemaFacts,
+      Consumer<Throwable> failureHandler) {
+    this.database = database;
+    this.catalogConnection = catalogConnection;
+    this.schemaFacts = schemaFacts;
+    scheduler = context.reactor();
+    monitor =
+        new ServerMonitor(
+            monitorConnection,
+            scheduler,
+            context.cluster().get(PostgresSettings.RESPONSE_TIMEOUT),
+            failureHandler);
+    catalogConnection.getCloseFuture().thenAccept(failureHandler);
+    pool = new BackendPool(connector, monitor, scheduler, context.cluster(), failureHandler);
+    blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
+    applyCoordinator = new ApplyCoordinator(database, scheduler);
+    analyzer =
+        new StatementAnalyzer(
+            (oids, writes) -> database.getCatalog().findTableSet(oids, writes), schemaFacts);
+  }
+
+  /** Installs the session functions if {@code database} lacks them, and reads the schema. */
+  public static CompletableFuture<TransactionExecutor> open(
+      EngineContext context,
+      Connector connector,
+      ReplicatedDatabase database,
+      Consumer<Throwable> failureHandler) {
+    // In replica mode, the event triggers do not take the installation for a client's DDL.
+    CompletableFuture<BackendConnection> catalog =
+        connector.connectAsSuperuser(Map.of("session_replication_role", "replica"));
+    CompletableFuture<SchemaFacts> facts =
+        catalog
+            .thenCompose(TransactionExecutor::installFunctions)
+            .thenCompose(ignored -> SchemaFacts.load(catalog.join()));
+    return connector
+        .connectAsSuperuser(Map.of())
+        .thenCombine(
+            facts,
+            (monitor, schemaFacts) ->
+                new TransactionExecutor(
+                    context,
+                    connector,
+                    database,
+                    monitor,
+                    catalog.join(),
+                    schemaFacts,
+                    failureHandler));
+  }
+
+  private static CompletableFuture<QueryResult> installFunctions(BackendConnection connection) {
+    return connection
+        .query("SELECT to_regproc('lazyrep_raise') IS NULL")
+        .thenCompose(
+            result ->
+                result.getOnlyRow().getBoolean(0)
+                    ? connection.executeScript(readScript())
+                    : CompletableFuture.completedFuture(result));
+  }
+
+  private static String readScript() {
+    try (InputStream input = TransactionExecutor.class.getResourceAsStream("session.sql")) {
+      return new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
+    return new PostgresTransaction(this, start, listener);
+  }
+
+  public void closeSession(SessionId session) {
+    pool.unpinSession(session);
+  }
+
+  public CompletableFuture<Analysis> analyze(SessionState state, Statement statement) {
+    StatementProfile profile;
+    try {
+      profile = profiles.findEntry(statement).profile;
+    } catch (SqlErrorException exception) {
+      return CompletableFuture.completedFuture(Analysis.UNKNOWN);
+    }
+    return analyzer
+        .analyze(profile, new SessionContext(findSettings(state, state.settings()), pool))
+        .thenApply(StatementFacts::analysis);
+  }
+
+  /** Returns the SCRAM verifier of {@code user}, or nothing if that role cannot log in. */
+  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
+    return catalogConnection
+        .query(
+            """
+            SELECT rolpassword FROM pg_authid
+            WHERE convert_to(rolname, 'UTF8') = $1 AND rolcanlogin AND NOT rolsuper
+              AND starts_with(rolpassword, 'SCRAM-SHA-256$')
+              AND coalesce(rolvaliduntil > now(), true)
+              AND has_database_privilege(oid, current_database(), 'CONNECT')
+            """,
+            (Object) user.getBytes(StandardCharsets.UTF_8))
+        .thenApply(result -> result.rows().stream().findFirst().map(row -> row.getString(0)));
+  }
+
+  /**
+   * Applies {@code batch}, and keeps the cached analyses and statements in step with the schema.
+   */
+  public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    if (!batch.get(0).changesSchema()) {
+      return applyCoordinator.apply(batch);
+    }
+    CompletableFuture<SchemaFacts> nextFacts = new CompletableFuture<>();
+    analyzer.invalidate(nextFacts);
+    isSchemaChanging = true;
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
+    return drained
+        .thenCompose(ignored -> applyCoordinator.apply(batch))
+        .thenCompose(ignored -> SchemaFacts.load(catalogConnection))
+        .thenAccept(
+            facts -> {
+              if (!facts.loginState().equals(schemaFacts.loginState())) {
+                pool.retireAll();
+              }
+              schemaFacts = facts;
+              schemaEpoch++;
+              isSchemaChanging = false;
+              nextFacts.complete(facts);
+            });
+  }
+
+  /** A read that still runs at the deadline has taken its locks, which fix its definition. */
+  private void drainUnwrappedReads(CompletableFuture<Void> drained, long deadlineNanos) {
+    boolean hasReads =
+        pool.getBackends().stream()
+            .anyMatch(
+                backend ->
+                    backend.borrower instanceof PostgresTransaction transaction
+                        && transaction.isRunningUnwrapped());
+    if (hasReads && scheduler.getNanoTime() - deadlineNanos < 0) {
+      scheduler.schedule(DRAIN_POLL_INTERVAL, () -> drainUnwrappedReads(drained, deadlineNanos));
+    } else {
+      drained.complete(null);
+    }
+  }
+
+  public int getConnectionCount() {
+    return pool.getBackendCount();
+  }
+
+  /** The number of transactions that wait for a connection. */
+  public int getWaitingCount() {
+    return pool.getWaiterCount();
+  }
+
+  /** Stops the timers and the waiting transactions. The caller closes the connections. */
+  public void close() {
+    monitor.close();
+    blockerResolver.close();
+    pool.close();
+  }
+
+  SessionSettings findSettings(SessionState state, Map<String, String> settings) {
+    return settingsCache.get(
+        new SettingsKey(state.user(), state.startupParameters(), settings),
+        key -> new SessionSettings(key.user(), key.startupParameters(), key.settings()));
+  }
+
+  long getAppliedVersion() {
+    return database.getPosition().version();
+  }
+
+  ReplicatedDatabase getDatabase() {
+    return database;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  BackendPool getPool() {
+    return pool;
+  }
+
+  ApplyCoordinator getApplyCoordinator() {
+    return applyCoordinator;
+  }
+
+  StatementAnalyzer getAnalyzer() {
+    return analyzer;
+  }
+
+  ProfileCache getProfiles() {
+    return profiles;
+  }
+
+  SchemaFacts getSchemaFacts() {
+    return schemaFacts;
+  }
+
+  /** Changes with every schema change. */
+  long getSchemaEpoch() {
+    return schemaEpoch;
+  }
+
+  boolean isSchemaChanging() {
+    return isSchemaChanging;
+  }
+}

@@ -1,0 +1,153 @@
+-- What lets many client sessions share the backends of one server. Everything is in pg_catalog,
+-- which pg_dump skips. These functions run with the caller's rights and search path, so their
+-- bodies are either bound at creation or fully qualified.
+
+CREATE FUNCTION pg_catalog.lazyrep_raise(sql_state text, message text, hint text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE USING ERRCODE = sql_state, MESSAGE = message, HINT = hint;
+END $$;
+
+-- Settings --------------------------------------------------------------------------------------
+-- Every client transaction is rolled back, and its SET with it. PostgreSQL does not tell SET from
+-- SET LOCAL before a commit, so assignments are journaled in a setting, which follows savepoints.
+-- The journal is a JSON object: "S<name>" is the session value or null after a reset, "L<name>" is
+-- the last assigned value, and "S*" marks RESET ALL. A client that forges it changes only its own
+-- settings, with its own rights.
+
+ALTER FUNCTION pg_catalog.set_config(text, text, boolean) RENAME TO lazyrep_set_config;
+
+CREATE FUNCTION pg_catalog.lazyrep_get_setting_journal() RETURNS jsonb LANGUAGE sql STABLE
+RETURN coalesce(nullif(current_setting('lazyrep_internal.setting_journal', true), ''), '{}')::jsonb;
+
+-- Refuses the values under which the dispatcher and the server would read a statement differently.
+CREATE FUNCTION pg_catalog.lazyrep_check_settings() RETURNS void LANGUAGE sql
+RETURN CASE
+  WHEN current_setting('standard_conforming_strings') = 'off' THEN
+    lazyrep_raise('0A000', 'standard_conforming_strings = off is not supported',
+                  'Write strings with backslash escapes as E''...''.')
+  WHEN current_setting('client_encoding')
+       IN ('SJIS', 'SHIFT_JIS_2004', 'BIG5', 'GBK', 'UHC', 'GB18030', 'JOHAB') THEN
+    lazyrep_raise('0A000', 'client encodings whose multibyte characters contain ASCII bytes are not supported',
+                  'Use UTF8.')
+  WHEN current_setting('default_transaction_isolation') = 'serializable' THEN
+    lazyrep_raise('0A000', 'SERIALIZABLE is not supported',
+                  'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')
+END;
+
+CREATE FUNCTION pg_catalog.lazyrep_add_journal_entry(name text, is_local boolean, is_reset boolean)
+RETURNS jsonb LANGUAGE sql STABLE
+RETURN lazyrep_get_setting_journal()
+  || jsonb_build_object('L' || lower(name), current_setting(name, true))
+  || CASE WHEN is_local THEN '{}'
+          ELSE jsonb_build_object('S' || lower(name),
+                                  CASE WHEN NOT is_reset THEN current_setting(name, true) END) END;
+
+CREATE FUNCTION pg_catalog.lazyrep_record_setting(name text, is_local boolean, is_reset boolean)
+RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_catalog.lazyrep_check_settings(),
+          pg_catalog.lazyrep_set_config(
+            'lazyrep_internal.setting_journal',
+            pg_catalog.lazyrep_add_journal_entry(name, is_local, is_reset)::pg_catalog.text, true);
+  RETURN pg_catalog.current_setting(name, true);
+END $$;
+
+CREATE FUNCTION pg_catalog.set_config(setting_name text, new_value text, is_local boolean)
+RETURNS text LANGUAGE sql
+RETURN CASE
+  WHEN starts_with(setting_name, 'lazyrep') THEN lazyrep_set_config(setting_name, new_value, is_local)
+  WHEN lower(setting_name) IN ('transaction_isolation', 'default_transaction_isolation') THEN
+    CASE WHEN lower(new_value) = 'serializable'
+         THEN lazyrep_raise('0A000', 'SERIALIZABLE is not supported',
+                            'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')::text
+         ELSE current_setting(setting_name) END
+  WHEN lazyrep_set_config(setting_name, new_value, is_local) IS NOT NULL THEN
+    lazyrep_record_setting(setting_name, coalesce(is_local, false), new_value IS NULL)
+END;
+
+CREATE FUNCTION pg_catalog.lazyrep_wrote_temporary_table() RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (
+  SELECT FROM pg_locks JOIN pg_class ON pg_class.oid = relation
+  WHERE pid = pg_backend_pid() AND relnamespace = pg_my_temp_schema() AND mode <> 'AccessShareLock');
+
+-- Returns the journal, "C<name>" with the current value of each of the comma-separated names, "I"
+-- if the isolation level was lowered, "P" with a list of the held cursors and temporary objects,
+-- and "T" if the transaction has written a temporary table.
+CREATE FUNCTION pg_catalog.lazyrep_get_session_state(names bytea)
+RETURNS TABLE (key bytea, value bytea) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT convert_to(entry.key, 'UTF8'), convert_to(entry.value, 'UTF8')
+  FROM (
+    SELECT * FROM jsonb_each_text(lazyrep_get_setting_journal())
+    UNION ALL
+    SELECT 'C' || name, current_setting(name, true)
+    FROM string_to_table(convert_from(names, 'UTF8'), ',') AS name
+    UNION ALL
+    SELECT 'I', NULL WHERE current_setting('transaction_isolation') <> 'repeatable read'
+    UNION ALL
+    SELECT 'P', concat(
+      (SELECT string_agg(concat(name, extract(epoch FROM creation_time)), ',' ORDER BY name)
+       FROM pg_cursor() WHERE is_holdable),
+      (SELECT string_agg(objid::text, ',' ORDER BY objid) FROM pg_depend
+       WHERE pg_my_temp_schema() <> 0
+         AND refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()))
+    UNION ALL
+    SELECT 'T', NULL WHERE CASE WHEN pg_my_temp_schema() <> 0 THEN lazyrep_wrote_temporary_table() END
+  ) AS entry;
+END;
+
+-- Statement analysis ----------------------------------------------------------------------------
+
+-- Sends each rewritten query tree of this transaction to the client, and not to the server log.
+CREATE FUNCTION pg_catalog.lazyrep_report_query_trees() RETURNS void
+LANGUAGE sql SECURITY DEFINER
+BEGIN ATOMIC
+  SELECT lazyrep_set_config(name, value, true)
+  FROM (VALUES ('log_min_messages', 'fatal'), ('client_min_messages', 'log'), ('lock_timeout', '100ms'),
+               ('debug_pretty_print', 'off'), ('debug_print_rewritten', 'on')) AS setting (name, value);
+END;
+
+-- Refusals --------------------------------------------------------------------------------------
+
+-- Each function is replaced by one that only the agent can use.
+DO $$
+DECLARE
+  target record;
+BEGIN
+  FOR target IN
+    SELECT p.oid::regprocedure::text AS signature, p.proname, refusal.message, refusal.hint,
+           pg_get_function_arguments(p.oid) AS arguments, pg_get_function_result(p.oid) AS result,
+           (SELECT string_agg('$' || n, ', ') FROM generate_series(1, p.pronargs) AS n) AS parameters
+    FROM (VALUES
+      ('{lo_creat,lo_create,lo_from_bytea}'::name[],
+       'large objects are not replicated', 'Use a bytea column.'),
+      ('{pg_cancel_backend,pg_terminate_backend}',
+       'backends cannot be signaled, because sessions share them',
+       'Send a cancel request from the client, or set statement_timeout.')
+    ) AS refusal (names, message, hint)
+    JOIN pg_proc p ON p.proname = ANY (refusal.names) AND p.pronamespace = 'pg_catalog'::regnamespace
+  LOOP
+    EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', target.signature);
+    EXECUTE format('ALTER FUNCTION %s RENAME TO %I', target.signature, 'lazyrep_' || target.proname);
+    EXECUTE format(
+      'CREATE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %L',
+      target.proname, target.arguments, target.result,
+      format($body$BEGIN
+               IF current_setting('is_superuser') = 'off' THEN
+                 RAISE feature_not_supported USING MESSAGE = %L, HINT = %L;
+               END IF;
+               RETURN %I(%s);
+             END$body$, target.message, target.hint, 'lazyrep_' || target.proname, target.parameters));
+  END LOOP;
+END $$;
+
+-- It would show other sessions' statements, and the names of the agent's.
+REVOKE ALL ON FUNCTION pg_catalog.pg_prepared_statement() FROM PUBLIC;
+
+-- pg_dump reports the privileges in pg_catalog that differ from the initial ones.
+INSERT INTO pg_catalog.pg_init_privs
+SELECT oid, 'pg_proc'::regclass, 0, 'i', proacl FROM pg_proc
+WHERE pronamespace = 'pg_catalog'::regnamespace AND proacl IS NOT NULL
+  AND (starts_with(proname, 'lazyrep_') OR proname = 'pg_prepared_statement')
+  AND oid NOT IN (SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass);

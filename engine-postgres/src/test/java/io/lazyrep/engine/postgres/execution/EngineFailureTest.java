@@ -1,0 +1,54 @@
+package io.lazyrep.engine.postgres.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.engine.postgres.PostgresSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EngineFailureTest {
+  private static void sendSignal(String signal, List<ProcessHandle> processes) throws Exception {
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "kill -" + signal + " \"$@\"", "sh"));
+    processes.forEach(process -> command.add(Long.toString(process.pid())));
+    new ProcessBuilder(command).start().waitFor();
+  }
+
+  private static List<ProcessHandle> listServerProcesses(TestReplica replica) {
+    ProcessHandle postmaster = ProcessHandle.of(replica.engine.getProcessId()).orElseThrow();
+    return Stream.concat(Stream.of(postmaster), postmaster.children()).toList();
+  }
+
+  @Test
+  void reportsAKilledOrPausedServerAndRestartsIt(@TempDir Path directory) throws Exception {
+    // An interrupted initdb leaves this behind.
+    Files.createDirectories(directory.resolve("data.incomplete.1/global"));
+    try (TestReplica replica =
+        new TestReplica(
+            directory,
+            Map.of(
+                PostgresSettings.RESPONSE_TIMEOUT.key(), "2000",
+                PostgresSettings.MAX_TRANSACTION_AGE.key(), "3000"))) {
+      TestSession pinned = replica.openSession();
+      pinned.query("CREATE TEMP TABLE staging (id int)");
+      sendSignal("KILL", listServerProcesses(replica).subList(0, 1));
+      assertThat(replica.failures.poll(30, TimeUnit.SECONDS)).isNotNull();
+      replica.start();
+      assertThat(pinned.run("SELECT 1").getSqlState()).isEqualTo("lost");
+
+      sendSignal("STOP", listServerProcesses(replica));
+      assertThat(replica.failures.poll(30, TimeUnit.SECONDS))
+          .hasMessageContaining("did not respond");
+      replica.start();
+      assertThat(replica.openSession().run("SELECT pg_sleep(60)").getSqlState()).isEqualTo("25P04");
+      assertThat(replica.failures).isEmpty();
+    }
+  }
+}

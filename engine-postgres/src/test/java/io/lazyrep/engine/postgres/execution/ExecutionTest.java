@@ -1,0 +1,286 @@
+package io.lazyrep.engine.postgres.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ExecutionTest extends SharedReplica {
+  private static final byte[] NO_ARGUMENTS = OperationWriter.NO_ARGUMENTS;
+
+  private static Operation createCopyData(String text) {
+    return new Operation.CopyData(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Test
+  void outputsExactlyTheRepliesOfEachOperation() {
+    Statement statement = Statement.of("SELECT generate_series(1, 3)");
+    for (int round = 0; round < 4; round++) {
+      TestSession.Result result =
+          session.run(
+              List.of(
+                  new Operation.Parse(statement),
+                  new Operation.DescribeStatement(statement),
+                  new Operation.Bind("p", statement, NO_ARGUMENTS),
+                  new Operation.Execute("p", 2),
+                  new Operation.Echo(WireFormat.toBytes(BackendMessages::writeNoData)),
+                  new Operation.Execute("p", 2),
+                  new Operation.ClosePortal("p"),
+                  new Operation.Query(statement)));
+      assertThat(result.getMessageTypes()).isEqualTo("1tT2DDsnDC3TDDDC");
+    }
+  }
+
+  @Test
+  void skipsTheOperationsAfterAnError() {
+    Operation echo = new Operation.Echo(WireFormat.toBytes(BackendMessages::writeNoData));
+    TestSession.Result result =
+        session.run(List.of(echo, new Operation.Query(Statement.of("SELECT 1 / 0")), echo));
+    assertThat(result.getMessageTypes()).isEqualTo("n");
+    assertThat(((Outcome.Failed) result.getOutcome()).operationIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsWritesOnlyThroughTheirWriteset() {
+    session.query("CREATE TABLE uncertified (id int PRIMARY KEY)");
+    TestSession.Transaction transaction = session.begin();
+    assertThat(transaction.run("INSERT INTO uncertified VALUES (1)").getOutcome())
+        .isEqualTo(new Outcome.Open(true));
+    transaction.call(EngineTransaction::abort);
+    session.query("INSERT INTO uncertified VALUES (2)");
+    assertThat(session.query("TABLE uncertified")).containsExactly("2");
+  }
+
+  @Test
+  void continuesAfterRollbackToSavepoint() {
+    session.query("CREATE TABLE saved (id int PRIMARY KEY)");
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("INSERT INTO saved VALUES (1)", "SAVEPOINT s");
+    assertThat(transaction.run("INSERT INTO saved VALUES (1)").getSqlState()).isEqualTo("23505");
+    transaction.query("ROLLBACK TO s", "INSERT INTO saved VALUES (2)");
+    assertThat(transaction.commit().getSqlState()).isEqualTo("ok");
+    assertThat(session.query("SELECT sum(id) FROM saved")).containsExactly("3");
+  }
+
+  @Test
+  void neverCommitsLocally() {
+    session.query(
+        "CREATE TABLE guarded (id int PRIMARY KEY)",
+        "CREATE PROCEDURE commit_row() LANGUAGE plpgsql AS 'BEGIN INSERT INTO guarded VALUES (1); COMMIT; END'");
+    String insert = "INSERT INTO guarded VALUES (2)";
+    for (String statement :
+        List.of(
+            "CALL commit_row()",
+            "DO 'BEGIN COMMIT; END'",
+            "COMMIT",
+            "; /* empty */ ;END",
+            "PREPARE TRANSACTION 'x'",
+            "SET standard_conforming_strings = off",
+            "SELECT set_config('client_encoding', 'SJIS', true)",
+            "SELECT lo_create(0)",
+            "SELECT pg_terminate_backend(pg_backend_pid())",
+            "SELECT pg_cancel_backend(1)")) {
+      assertThat(session.run(insert, statement).getSqlState()).as(statement).isEqualTo("0A000");
+    }
+    assertThat(session.run(insert + "; COMMIT").getSqlState()).isEqualTo("42601");
+    assertThat(session.query("TABLE guarded")).isEmpty();
+  }
+
+  @Test
+  void hidesTheNamesOfCachedStatements() {
+    assertThat(session.run("TABLE pg_prepared_statements").getSqlState()).isEqualTo("42501");
+    assertThat(
+            session
+                .run("SET client_min_messages = debug5", "SET debug_print_plan = on", "SELECT 1")
+                .getMessageTypes())
+        .isEqualTo("CCTDC");
+    assertThat(session.run("DO 'BEGIN RAISE DEBUG ''own''; END'").getMessageTypes())
+        .isEqualTo("NC");
+  }
+
+  @Test
+  void parsesRelativeTimeLiteralsEachTime() {
+    Set<String> times = new HashSet<>();
+    for (int round = 0; round < 5; round++) {
+      times.addAll(session.query("SELECT 'now'::timestamptz"));
+    }
+    assertThat(times).hasSize(5);
+  }
+
+  @Test
+  void preparesAgainAfterASchemaChange() {
+    session.query("CREATE TABLE altered AS SELECT 1 AS id");
+    for (int round = 0; round < 4; round++) {
+      assertThat(session.query("SELECT * FROM altered")).containsExactly("1");
+    }
+    assertThat(
+            session.query(
+                "ALTER TABLE altered ADD label text DEFAULT 'x'", "SELECT * FROM altered"))
+        .containsExactly("1|x");
+    assertThat(session.query("SELECT * FROM altered")).containsExactly("1|x");
+  }
+
+  @Test
+  void hidesTheColumnThatReportsLockedRows() {
+    session.query(
+        "CREATE TABLE locked (id int PRIMARY KEY, label text)",
+        "INSERT INTO locked VALUES (1, NULL), (2, 'b')");
+    TestSession.Result result = session.run("SELECT * FROM locked WHERE id = 1 FOR UPDATE");
+    assertThat(result.getRows()).containsExactly("1|NULL");
+    TableAccess access = ((Outcome.Finished) result.getOutcome()).writeset().tables().get(0);
+    assertThat(access.mode()).isEqualTo(TableAccess.Mode.WRITE);
+    byte[] twoTextFormats = {0, 0, 0, 0, 0, 2, 0, 0, 0, 0};
+    Statement statement = Statement.of("SELECT * FROM locked WHERE id = 2 FOR SHARE");
+    assertThat(
+            session
+                .run(
+                    List.of(
+                        new Operation.Bind("", statement, twoTextFormats),
+                        new Operation.Execute("", 0)))
+                .getRows())
+        .containsExactly("2|b");
+  }
+
+  @Test
+  void copiesInAndOut() {
+    session.query("CREATE TABLE copied (id int PRIMARY KEY)");
+    TestSession.Transaction transaction = session.begin();
+    assertThat(transaction.run("COPY copied FROM STDIN").getMessageTypes()).isEqualTo("G");
+    assertThat(transaction.send(List.of(createCopyData("1\n2")), false).awaitResult().getOutcome())
+        .isEqualTo(new Outcome.CopyIn());
+    assertThat(
+            transaction
+                .send(List.of(createCopyData("\n3\n"), new Operation.CopyDone()), true)
+                .awaitResult()
+                .getMessageTypes())
+        .isEqualTo("C");
+    assertThat(session.run("COPY copied TO STDOUT").getMessageTypes()).isEqualTo("HdddcC");
+  }
+
+  @Test
+  void reportsEveryKindOfFailedCopy() throws InterruptedException {
+    session.query("CREATE TABLE rejected (id int PRIMARY KEY)");
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("SAVEPOINT s");
+    assertThat(transaction.run("COPY missing FROM STDIN").getSqlState()).isEqualTo("42P01");
+    transaction.query("ROLLBACK TO s", "COPY rejected FROM STDIN");
+    assertThat(
+            transaction
+                .send(List.of(new Operation.CopyFail("no")), false)
+                .awaitResult()
+                .getSqlState())
+        .isEqualTo("57014");
+    transaction.query("ROLLBACK TO s", "COPY rejected FROM STDIN");
+    TestSession.Result result;
+    do {
+      result = transaction.send(List.of(createCopyData("text\n")), false).awaitResult();
+      Thread.sleep(5);
+    } while (result.getOutcome() instanceof Outcome.CopyIn);
+    assertThat(result.getSqlState()).isEqualTo("22P02");
+    transaction.query("ROLLBACK TO s", "COPY rejected FROM STDIN");
+    transaction.call(EngineTransaction::abort);
+    assertThat(session.query("TABLE rejected")).isEmpty();
+  }
+
+  @Test
+  void stopsProducingOutputWhilePaused() throws InterruptedException {
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("SELECT 1");
+    transaction.call(target -> target.setOutputPaused(true));
+    transaction.send(
+        TestSession.toQueries("SELECT repeat('x', 1000) FROM generate_series(1, 20000)"), true);
+    Thread.sleep(300);
+    assertThat(transaction.chunkSizes.size()).isLessThan(10);
+    transaction.call(target -> target.setOutputPaused(false));
+    assertThat(transaction.awaitResult().getRows().size()).isEqualTo(20000);
+    assertThat(transaction.chunkSizes)
+        .allMatch(size -> size < 2 * TransactionListener.OUTPUT_CHUNK_BYTES);
+  }
+
+  @Test
+  void neverCancelsTheNextUserOfABackend() {
+    for (int round = 0; round < 100; round++) {
+      TestSession.Transaction transaction =
+          session.send("SELECT pg_sleep(0.000" + round % 10 + ")");
+      transaction.call(EngineTransaction::cancel);
+      assertThat(transaction.awaitResult().getSqlState()).isIn("ok", "57014");
+      otherSession.query("SELECT pg_sleep(0.002)");
+    }
+    TestSession.Transaction transaction = session.send("SELECT pg_sleep(100)");
+    transaction.call(EngineTransaction::cancel);
+    assertThat(transaction.awaitResult().getSqlState()).isEqualTo("57014");
+  }
+
+  @Test
+  void abortsIdleAndUncancellableBlockersOfTheApplier() {
+    session.query(
+        "CREATE TABLE contended AS SELECT id, 0 AS total FROM generate_series(1, 2) id",
+        "ALTER TABLE contended ADD PRIMARY KEY (id)");
+    TestSession.Transaction winner = session.begin();
+    winner.query("UPDATE contended SET total = 1");
+    Writeset writeset = winner.finishWithoutCommit();
+    TestSession.Transaction idle = session.begin();
+    idle.query("UPDATE contended SET total = 2 WHERE id = 1");
+    TestSession.Transaction running = otherSession.begin();
+    running.query("UPDATE contended SET total = 3 WHERE id = 2", "SAVEPOINT s");
+    running.send(
+        TestSession.toQueries(
+            "DO 'BEGIN LOOP BEGIN PERFORM pg_sleep(9); EXCEPTION WHEN query_canceled THEN END; END LOOP; END'"),
+        false);
+
+    replica.commit(writeset, version -> {});
+
+    assertThat(running.awaitResult().getSqlState()).isEqualTo("40001");
+    assertThat(idle.commit().getSqlState()).isEqualTo("40001");
+    assertThat(session.query("SELECT sum(total) FROM contended")).containsExactly("2");
+  }
+
+  @Test
+  void neverShowsATruncatedTableAsEmptyToAnOlderSnapshot() {
+    session.query("CREATE TABLE truncated AS SELECT 1 AS id");
+    TestSession.Transaction reader = otherSession.begin();
+    reader.query("SELECT 1");
+    session.query("TRUNCATE truncated");
+    assertThat(reader.run("TABLE truncated").getSqlState()).isEqualTo("40001");
+  }
+
+  @Test
+  void servesAutocommitStatementsWhileIdleTransactionsFillThePool() {
+    List<TestSession.Transaction> open = new ArrayList<>();
+    for (int count = 1; count < MAX_CONNECTIONS; count++) {
+      open.add(session.begin());
+      open.get(count - 1).query("SELECT 1");
+    }
+    TestSession.Transaction refused =
+        session.begin().send(TestSession.toQueries("SELECT 1"), false);
+    assertThat(otherSession.query("SELECT 2")).containsExactly("2");
+    assertThat(refused.awaitResult().getSqlState()).isEqualTo("57P03");
+    TestSession.Transaction queued = session.begin().send(TestSession.toQueries("SELECT 3"), false);
+    open.forEach(transaction -> transaction.call(EngineTransaction::abort));
+    assertThat(queued.awaitResult().getRows()).containsExactly("3");
+    queued.commit();
+  }
+
+  @Test
+  void runsMaintenanceCommands() {
+    session.query("CREATE TABLE vacuumed AS SELECT generate_series(1, 50) AS id");
+    session.query("VACUUM ANALYZE vacuumed");
+    assertThat(session.query("SELECT reltuples FROM pg_class WHERE relname = 'vacuumed'"))
+        .containsExactly("50");
+    session.query("ANALYZE vacuumed", "INSERT INTO vacuumed VALUES (0)");
+    assertThat(session.run("SELECT 1", "VACUUM").getSqlState()).isEqualTo("25001");
+  }
+}

@@ -1,0 +1,168 @@
+package io.lazyrep.engine.postgres.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.postgres.connection.Connector;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SessionStateTest extends SharedReplica {
+  private static final String SHOW_TENANT = "SELECT current_setting('app.tenant', true)";
+
+  @Test
+  void keepsSessionSettingsAndDiscardsLocalOnes() {
+    TestSession.Result result =
+        session.run(
+            "SET TIME ZONE 'Asia/Tokyo'",
+            "SET LOCAL TimeZone = 'Europe/Paris'",
+            "SET LOCAL DateStyle = German",
+            "SELECT set_config('app.' || 'Tenant', 'é', false), set_config('work_mem', '9MB', true)",
+            "SAVEPOINT s",
+            "SET search_path = nowhere",
+            "ROLLBACK TO s");
+    assertThat(result.completion().reportedParameters())
+        .isEqualTo(Map.of("TimeZone", "Asia/Tokyo"));
+    assertThat(session.state.settings()).containsOnlyKeys("timezone", "app.tenant");
+    for (int round = 0; round < 3; round++) {
+      assertThat(session.query("SHOW TimeZone", SHOW_TENANT)).containsExactly("Asia/Tokyo", "é");
+      assertThat(otherSession.query("SHOW TimeZone", SHOW_TENANT)).containsExactly("UTC", "NULL");
+    }
+  }
+
+  @Test
+  void revertsAReportedLocalSettingAtTheCommit() {
+    TestSession.Transaction transaction = session.begin();
+    assertThat(
+            transaction.run("SET LOCAL TimeZone = 'Asia/Tokyo'").completion().reportedParameters())
+        .isEqualTo(Map.of("TimeZone", "Asia/Tokyo"));
+    assertThat(transaction.commit().completion().reportedParameters())
+        .isEqualTo(Map.of("TimeZone", "UTC"));
+  }
+
+  @Test
+  void findsSettingsThatRoutinesAssign() {
+    session.query(
+        """
+        CREATE FUNCTION configure() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          SET app.region = 'north'; SET LOCAL app.request = '1';
+          EXECUTE format('SET lock_timeout = %s', 7000);
+          PERFORM set_config('app.' || 'user', 'u', false);
+        END $$""");
+    session.query("SET LOCAL app.region = 'south'", "SELECT 1");
+    assertThat(session.state.settings()).isEmpty();
+    session.query("SELECT configure()");
+    assertThat(session.state.settings())
+        .isEqualTo(Map.of("app.region", "north", "lock_timeout", "7s", "app.user", "u"));
+    assertThat(session.run("DO 'BEGIN SET LOCAL app.region = ''east''; END'").getSqlState())
+        .isEqualTo("0A000");
+    session.query("DROP FUNCTION configure");
+  }
+
+  @Test
+  void resetsToStartupParameters() {
+    TestSession configured = replica.openSession(Map.of("timezone", "Asia/Tokyo"));
+    assertThat(
+            configured
+                .run(List.of(new Operation.ReportParameters()))
+                .completion()
+                .reportedParameters())
+        .containsEntry("TimeZone", "Asia/Tokyo")
+        .containsEntry("is_superuser", "off");
+    for (String reset : List.of("RESET TimeZone", "SET TIME ZONE DEFAULT", "RESET ALL")) {
+      configured.query("SET TimeZone = 'UTC'");
+      assertThat(configured.query(reset, "SHOW TimeZone")).containsExactly("Asia/Tokyo");
+      assertThat(configured.state.settings()).isEmpty();
+    }
+    assertThat(replica.openSession(Map.of("timezone", "Nowhere")).run("SELECT 1").getSqlState())
+        .isEqualTo("22023");
+  }
+
+  @Test
+  void keepsTheRoleWithinItsSession() {
+    session.query(
+        "CREATE ROLE auditor", "GRANT auditor TO lazyrep", "CREATE TABLE private (id int)");
+    session.query("SET ROLE auditor");
+    session.query("RESET ALL");
+    assertThat(session.run("TABLE private").getSqlState()).isEqualTo("42501");
+    assertThat(otherSession.query("SELECT current_user")).containsExactly("lazyrep");
+    session.query("RESET ROLE");
+    assertThat(session.query("SELECT current_user")).containsExactly("lazyrep");
+    assertThat(session.run("SET ROLE " + Connector.SUPERUSER).getSqlState()).isEqualTo("42501");
+  }
+
+  @Test
+  void convertsTheClientEncoding() {
+    session.query("CREATE TABLE encoded (label text PRIMARY KEY)", "SET client_encoding = LATIN1");
+    session.run(List.of(new Operation.Query(Statement.of("INSERT INTO encoded VALUES ('é')"))));
+    assertThat(otherSession.query("TABLE encoded")).containsExactly("é");
+  }
+
+  @Test
+  void neverChangesTheIsolationLevel() {
+    session.query("SELECT set_config('default_transaction_isolation', 'read committed', false)");
+    assertThat(
+            session.query(
+                "SELECT set_config('transaction_isolation', NULL, true)",
+                "SHOW transaction_isolation"))
+        .containsOnly("repeatable read");
+    assertThat(
+            session
+                .run("SELECT set_config('default_transaction_isolation', 'serializable', false)")
+                .getSqlState())
+        .isEqualTo("0A000");
+    assertThat(session.run("DO 'BEGIN RESET transaction_isolation; END'").getSqlState())
+        .isEqualTo("0A000");
+  }
+
+  @Test
+  void keepsPreparedStatementsWithinTheirSession() {
+    assertThat(session.query("PREPARE p (int) AS SELECT $1 + 1", "EXECUTE p (1)"))
+        .containsExactly("2");
+    assertThat(otherSession.run("EXECUTE p (1)").getSqlState()).isEqualTo("26000");
+    assertThat(session.run("PREPARE p AS SELECT 0").getSqlState()).isEqualTo("42P05");
+    assertThat(session.run("SELECT 1 / 0", "DEALLOCATE p").getSqlState()).isEqualTo("22012");
+    assertThat(session.query("EXPLAIN EXECUTE p (1)", "EXECUTE p (2)")).endsWith("3");
+    session.query("DEALLOCATE p", "PREPARE q AS SELECT 4");
+    assertThat(session.run("DEALLOCATE p").getSqlState()).isEqualTo("26000");
+    session.query("DEALLOCATE ALL");
+    assertThat(session.run("EXECUTE q").getSqlState()).isEqualTo("26000");
+  }
+
+  @Test
+  void pinsASessionWhileItHasTemporaryTablesOrHeldCursors() {
+    session.query("CREATE TEMP TABLE staging (id int)", "INSERT INTO staging VALUES (1), (2)");
+    session.query("DECLARE held CURSOR WITH HOLD FOR TABLE staging");
+    assertThat(otherSession.run("TABLE staging").getSqlState()).isEqualTo("42P01");
+    assertThat(session.run("DELETE FROM staging", "SELECT 1 / 0").getSqlState()).isEqualTo("22012");
+    assertThat(session.query("SELECT count(*) FROM staging", "DROP TABLE staging"))
+        .containsExactly("2");
+    assertThat(session.query("FETCH 1 FROM held")).containsExactly("1");
+    assertThat(session.query("FETCH 1 FROM held", "CLOSE held")).containsExactly("2");
+    assertThat(session.isPinned).isFalse();
+  }
+
+  @Test
+  void commitsTemporaryAndReplicatedWritesTogether() {
+    session.query("CREATE TABLE target (id int PRIMARY KEY)");
+    session.query("CREATE TEMP TABLE source AS SELECT 1 AS id", "INSERT INTO target TABLE source");
+    session.query(
+        "UPDATE source SET id = 2", "INSERT INTO target TABLE source", "SET app.step = 2");
+    session.query("INSERT INTO target SELECT id + 1 FROM source");
+    session.query("ALTER TABLE target ADD label text");
+    assertThat(session.query("TABLE source", "SHOW app.step")).containsExactly("2", "2");
+    assertThat(otherSession.query("SELECT sum(id) FROM target")).containsExactly("6");
+  }
+
+  @Test
+  void refusesWritesOfAHeldCursorDuringTheCommit() {
+    session.query(
+        "CREATE TABLE smuggled (id int)",
+        "CREATE FUNCTION smuggle() RETURNS int LANGUAGE sql AS 'INSERT INTO smuggled VALUES (1) RETURNING id'");
+    assertThat(session.run("DECLARE c CURSOR WITH HOLD FOR SELECT smuggle()").getSqlState())
+        .isNotEqualTo("ok");
+    assertThat(otherSession.query("TABLE smuggled")).isEmpty();
+  }
+}

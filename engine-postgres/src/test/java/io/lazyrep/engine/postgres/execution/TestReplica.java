@@ -1,0 +1,87 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.PostgresEngine;
+import io.lazyrep.engine.postgres.TestPostgres;
+import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.transport.NettyReactor;
+import io.lazyrep.transport.NettyTransport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** A {@link PostgresEngine} whose caller is the only certifier: every writeset commits. */
+final class TestReplica implements AutoCloseable {
+  final PostgresEngine engine;
+  final NettyReactor reactor;
+  final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final NettyTransport transport;
+  private long version;
+  private long sessionCount;
+
+  TestReplica(Path directory, Map<String, String> settings) {
+    ClusterConfig cluster = TestPostgres.createCluster(settings);
+    NodeConfig node = new NodeConfig("replica-1", Role.REPLICA, "127.0.0.1", 0, 0, 0, directory);
+    transport = NettyTransport.createClient(cluster);
+    reactor = transport.createReactor("agent");
+    engine =
+        new PostgresEngine(
+            new EngineContext(
+                cluster, node, directory, reactor, null, new SimpleMeterRegistry(), failures::add));
+    start();
+  }
+
+  /** Starts or restarts the engine, and returns its version. */
+  long start() {
+    version = await(engine::start).version();
+    return version;
+  }
+
+  TestSession openSession() {
+    return openSession(Map.of());
+  }
+
+  synchronized TestSession openSession(Map<String, String> startupParameters) {
+    return new TestSession(
+        this,
+        new SessionId(1, ++sessionCount),
+        new SessionState("lazyrep", startupParameters, Map.of(), Map.of()));
+  }
+
+  /** Applies {@code writeset} as the next version, after passing that to {@code onVerdict}. */
+  synchronized void commit(Writeset writeset, LongConsumer onVerdict) {
+    List<String> tables = writeset.tables().stream().map(TableAccess::table).toList();
+    CommittedWriteset committed =
+        new CommittedWriteset(
+            ++version, version, writeset.changesSchema(), tables, List.of(), writeset.changes());
+    await(
+        () -> {
+          CompletableFuture<Void> applied = engine.apply(List.of(committed));
+          onVerdict.accept(committed.version());
+          return applied;
+        });
+  }
+
+  <T> T await(Supplier<CompletableFuture<T>> action) {
+    return TestPostgres.await(reactor, action);
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+    transport.close();
+  }
+}
