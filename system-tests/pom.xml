@@ -43,7 +43,7 @@
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10 m</junit.jupiter.execution.timeout.default>
             <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
-            <lazyrep.project_directory>${project.parent.basedir}</lazyrep.project_directory>
+            <lazyrep.project_directory>${project.basedir}/..</lazyrep.project_directory>
             <lazyrep.version>${project.version}</lazyrep.version>
           </systemPropertyVariables>
         </configuration>
