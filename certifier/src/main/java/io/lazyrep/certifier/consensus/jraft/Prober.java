@@ -50,7 +50,7 @@ final class Prober {
 
   void probeIfNeeded(boolean hasLeader) throws IOException {
     if (!storage.isConfirmed()
-        || (!hasLeader && !storage.getLastId().isAtLeast(storage.getVoter().floor()))) {
+        || (!hasLeader && !storage.hasReachedFloor())) {
       Floor floor =
           InjectedFault.SKIP_RESTART_RULE.isEnabled()
               ? new Floor(0, EntryId.ZERO)

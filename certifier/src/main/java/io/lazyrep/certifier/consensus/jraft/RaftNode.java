@@ -235,7 +235,7 @@ public final class RaftNode implements PeerNetwork.Handler {
             : current.leaderMonitor().getLeaderCommitIndex();
     if (targetIndex > 0
         && node.getLastAppliedLogIndex() >= Math.min(targetIndex, catchUpIndex)
-        && context.storage().getLastId().isAtLeast(context.storage().getVoter().floor())) {
+        && context.storage().hasReachedFloor()) {
       isCatchUpQueued = true;
       deliveries.addAction(() -> isCaughtUp = true);
       context.workers().execute(this::deleteQuarantine);

@@ -81,7 +81,7 @@ final class RequestHandler {
         ProtobufMessages.parseMessage(RpcRequests.RequestVoteRequest.parser(), vote.message());
     VoterState voter = context.storage().getVoter();
     boolean isAllowed =
-        new EntryId(message.getLastLogTerm(), message.getLastLogIndex()).isAtLeast(voter.floor())
+        voter.allowsCandidate(new EntryId(message.getLastLogTerm(), message.getLastLogIndex()))
             && (message.getPreVote() || vote.nonce() == rule.getVoteNonce());
     callNode(
         response ->

@@ -97,7 +97,9 @@ public final class NodeStorage implements Closeable {
     return voter.isDamaged(getLastId());
   }
 
-  public VoterState getVoter() {
+  public boolean hasReachedFloor() { return voter.allowsCandidate(getLastId()); }
+
+public VoterState getVoter() {
     return voter;
   }
 
