@@ -18,8 +18,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class DiskFaultTest {
+public class DiskFaultTest {
   @TempDir Path directory;
+
+  /** Runs one test in a process of its own, for {@link InjectedFaultTest}. */
+  public static void main(String[] arguments) throws IOException {
+    DiskFaultTest test = new DiskFaultTest();
+    test.directory = Path.of(arguments[0]);
+    test.oldDiskElectsNoLeaderThatLacksCommit(true);
+  }
 
   /** A and B commit X while C lags, B returns with an old disk, and A is down. */
   @ParameterizedTest

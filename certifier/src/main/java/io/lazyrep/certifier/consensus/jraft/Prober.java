@@ -49,8 +49,7 @@ final class Prober {
   }
 
   void probeIfNeeded(boolean hasLeader) throws IOException {
-    if (!storage.isConfirmed()
-        || (!hasLeader && !storage.hasReachedFloor())) {
+    if (!storage.isConfirmed() || (!hasLeader && !storage.hasReachedFloor())) {
       Floor floor =
           InjectedFault.SKIP_RESTART_RULE.isEnabled()
               ? new Floor(0, EntryId.ZERO)

@@ -22,9 +22,11 @@ public record VoterState(long term, String votedFor, EntryId floor, boolean hasL
   }
 
   /** Whether the node may vote for a log that ends at {@code lastId}, its own included. */
-public boolean allowsCandidate(EntryId lastId) { return lastId.isAtLeast(floor); }
+  public boolean allowsCandidate(EntryId lastId) {
+    return lastId.isAtLeast(floor);
+  }
 
-/** Whether the node is known to lack entries that it may have acknowledged. */
+  /** Whether the node is known to lack entries that it may have acknowledged. */
   public boolean isDamaged(EntryId lastId) {
     return hasLostData && !lastId.isAtLeast(floor);
   }

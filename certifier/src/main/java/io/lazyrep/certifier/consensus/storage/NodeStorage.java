@@ -97,9 +97,11 @@ public final class NodeStorage implements Closeable {
     return voter.isDamaged(getLastId());
   }
 
-  public boolean hasReachedFloor() { return voter.allowsCandidate(getLastId()); }
+  public boolean hasReachedFloor() {
+    return voter.allowsCandidate(getLastId());
+  }
 
-public VoterState getVoter() {
+  public VoterState getVoter() {
     return voter;
   }
 

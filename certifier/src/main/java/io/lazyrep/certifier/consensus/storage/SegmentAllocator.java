@@ -18,8 +18,11 @@ import java.util.concurrent.Executors;
  * needs no file system journal commit, and takes half as long as one after an append.
  */
 final class SegmentAllocator implements Closeable {
-  /** Each step is fsynced, so that a concurrent log fsync waits for at most this much. */
-  private static final int FILL_STEP_BYTES = 512 * 1024;
+  /** Linux caches a large write as one large folio, which each later append has to walk. */
+  private static final int WRITE_BYTES = 16 * 1024;
+
+  /** A concurrent fsync of the log waits for at most this many zeros. */
+  private static final int SYNC_INTERVAL_BYTES = 512 * 1024;
 
   private final Path directory;
   private final Path spareFile;
@@ -69,12 +72,15 @@ final class SegmentAllocator implements Closeable {
   }
 
   private void fillSpareFile() throws IOException {
-    ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_STEP_BYTES, segmentBytes));
+    ByteBuffer zeros = ByteBuffer.allocate(Math.min(WRITE_BYTES, segmentBytes));
     try (FileChannel channel = opener.openFile(spareFile)) {
       for (long offset = channel.size(); offset < segmentBytes; offset += zeros.capacity()) {
         FileOperations.writeFully(channel, zeros.clear(), offset);
-        FileOperations.syncData(channel);
+        if (offset % SYNC_INTERVAL_BYTES == 0) {
+          FileOperations.syncData(channel);
+        }
       }
+      FileOperations.syncData(channel);
     }
   }
 }

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * One incarnation of a textbook Raft node with pre-votes, around the production {@link RestartRule},
- * {@link VoterState} and {@link AcknowledgedState}. A log is the list of its entries' terms. As in
- * JRaft, a leader replicates and may commit entries before its own fsync.
+ * One incarnation of a textbook Raft node with pre-votes, around the production {@link
+ * RestartRule}, {@link VoterState} and {@link AcknowledgedState}. A log is the list of its entries'
+ * terms. As in JRaft, a leader replicates and may commit entries before its own fsync.
  */
 final class ModelNode {
   /** What survives a restart. */
@@ -30,7 +30,7 @@ final class ModelNode {
   private final Set<String> voters = new HashSet<>();
   private final Map<String, Integer> matchIndexes = new HashMap<>();
   private final Map<String, NodeReport> singleRoundReports = new HashMap<>();
-private boolean isConfirmed;
+  private boolean isConfirmed;
   private boolean isLeader;
   private int commitIndex;
 
@@ -117,7 +117,8 @@ private boolean isConfirmed;
     }
     long term = getTerm();
     List<Long> entries =
-        List.copyOf(log.subList(0, Math.max(1, log.size() - simulation.getRandom().nextInt(4) / 3)));
+        List.copyOf(
+            log.subList(0, Math.max(1, log.size() - simulation.getRandom().nextInt(4) / 3)));
     simulation.broadcast(
         this,
         peer -> {
@@ -157,8 +158,6 @@ private boolean isConfirmed;
         getLastId(defect == RuleDefect.DURABLE_LEADER_REPORT ? machine.log : log),
         isDamaged());
   }
-
-  
 
   private void handleProbeReply(String peerId, Probe probe, NodeReport report) {
     rule.onProbeReply(peerId, probe, report);

@@ -8,11 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-
-import java.util.SplittableRandom;
 
 /**
  * Runs {@link ModelNode}s under a seeded schedule of lost, delayed, duplicated and reordered
@@ -48,8 +47,8 @@ final class RestartSimulation {
   private final int syncPercent;
   private final int delayPercent;
   private final int blockPercent;
-private final int deliveryPercent;
-private final int maxDelaySteps;
+  private final int deliveryPercent;
+  private final int maxDelaySteps;
 
   RestartSimulation(long seed, int nodeCount, RuleDefect defect, Map<String, Integer> eventCounts) {
     this.random = new SplittableRandom(seed);
@@ -61,8 +60,8 @@ private final int maxDelaySteps;
     this.syncPercent = pickElement(List.of(2, 50));
     this.delayPercent = pickElement(List.of(10, 30, 50));
     this.blockPercent = pickElement(List.of(0, 15, 30));
-this.deliveryPercent = pickElement(List.of(93, 99));
-this.maxDelaySteps = pickElement(List.of(10, 30, 100));
+    this.deliveryPercent = pickElement(List.of(93, 99));
+    this.maxDelaySteps = pickElement(List.of(10, 30, 100));
   }
 
   void run() {
@@ -150,7 +149,9 @@ this.maxDelaySteps = pickElement(List.of(10, 30, 100));
   private void runStep() {
     step++;
     boolean isDelivering = true;
-while (isDelivering && isChosen(deliveryPercent)) { isDelivering = deliverMessage(); }
+    while (isDelivering && isChosen(deliveryPercent)) {
+      isDelivering = deliverMessage();
+    }
     ModelNode node = nodes.get(pickElement(ids));
     node.sendProbes();
     if (node.isLeader()) {
@@ -187,10 +188,14 @@ while (isDelivering && isChosen(deliveryPercent)) { isDelivering = deliverMessag
       }
     }
     String id = pickElement(ids);
-    if (isChosen(2)) { restartNode(id); } }
+    if (isChosen(2)) {
+      restartNode(id);
+    }
+  }
 
-private void restartNode(String id) { ModelNode.Machine machine = machines.get(id);
-badDiskIds.removeIf(badId -> nodes.get(badId).hasCaughtUp());
+  private void restartNode(String id) {
+    ModelNode.Machine machine = machines.get(id);
+    badDiskIds.removeIf(badId -> nodes.get(badId).hasCaughtUp());
     if (isChosen(50)) {
       machine.record = null;
     }
@@ -224,7 +229,9 @@ badDiskIds.removeIf(badId -> nodes.get(badId).hasCaughtUp());
             indexesByTerm.forEach(
                 (leaderTerm, index) -> {
                   long count =
-                      terms.values().stream().filter(term -> 0 <= term && term <= leaderTerm).count();
+                      terms.values().stream()
+                          .filter(term -> 0 <= term && term <= leaderTerm)
+                          .count();
                   countEvent("barrier", isMajority((int) count));
                   check(!isMajority((int) count) || index >= requiredIndex, "stale barrier");
                 });
@@ -234,7 +241,9 @@ badDiskIds.removeIf(badId -> nodes.get(badId).hasCaughtUp());
 
   private void sendMessage(String senderId, String receiverId, Runnable delivery) {
     int delay = hasFaults && isChosen(delayPercent) ? random.nextInt(maxDelaySteps) : 0;
-    if (!blockedLinks.contains(senderId + receiverId)) { messages.add(new Message(senderId, receiverId, step + delay, delivery)); }
+    if (!blockedLinks.contains(senderId + receiverId)) {
+      messages.add(new Message(senderId, receiverId, step + delay, delivery));
+    }
   }
 
   /** Delivers a random message that is due. Returns false if there is none. */

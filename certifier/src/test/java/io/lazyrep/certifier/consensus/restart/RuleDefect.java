@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.restart;
 
-
 /** A part of the restart rule that the simulation leaves out, to show that it is needed. */
 enum RuleDefect {
   NONE,
