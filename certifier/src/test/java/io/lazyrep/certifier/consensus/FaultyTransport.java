@@ -10,10 +10,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.lazyrep.core.runtime.Reactor;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
-/** A transport that drops the messages that a partition blocks. */
+/** A transport with partitions. As with TCP, a blocked message waits while its link is open. */
 record FaultyTransport(Transport delegate, String localId, BiPredicate<String, String> isBlocked)
     implements Transport {
   @Override
@@ -26,24 +29,26 @@ record FaultyTransport(Transport delegate, String localId, BiPredicate<String, S
     delegate.close();
   }
 
-  private <I, O> LinkHandler<I, O> addFilter(LinkHandler<I, O> handler) {
-    return new LinkHandler<>() {
+  private <I, O> LinkHandler<I, O> addFilter(Reactor reactor, LinkHandler<I, O> handler) { return new LinkHandler<>() {
+private final Queue<I> messages = new ArrayDeque<>();
+private Cancellable retryTimer = () -> {};
+
       @Override
       public void onOpen(Link<O> link) {
-        handler.onOpen(link);
+        retryTimer = reactor.scheduleRepeating(Duration.ofMillis(20), () -> deliverMessages(link));
+handler.onOpen(link);
       }
 
       @Override
       public void onMessage(Link<O> link, I message) {
-        if (!isBlocked.test(link.getPeerId(), localId)) {
-          handler.onMessage(link, message);
-        }
+        messages.add(message); deliverMessages(link);
       }
 
       @Override
       public void onClose(Link<O> link) {
-        handler.onClose(link);
-      }
+        retryTimer.cancel(); messages.clear(); handler.onClose(link); }
+
+private void deliverMessages(Link<O> link) { while (!messages.isEmpty() && !isBlocked.test(link.getPeerId(), localId)) { handler.onMessage(link, messages.remove()); } }
     };
   }
 
@@ -52,12 +57,12 @@ record FaultyTransport(Transport delegate, String localId, BiPredicate<String, S
     @Override
     public <Q, R> Cancellable connect(
         Protocol<Q, R> protocol, String nodeId, LinkHandler<R, Q> handler) {
-      return delegate.connect(protocol, nodeId, transport.addFilter(handler));
+      return delegate.connect(protocol, nodeId, transport.addFilter(this, handler));
     }
 
     @Override
     public <Q, R> void serve(Protocol<Q, R> protocol, Supplier<LinkHandler<Q, R>> handlerFactory) {
-      delegate.serve(protocol, () -> transport.addFilter(handlerFactory.get()));
+      delegate.serve(protocol, () -> transport.addFilter(this, handlerFactory.get()));
     }
 
     @Override

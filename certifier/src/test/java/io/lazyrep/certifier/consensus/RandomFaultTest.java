@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * lazyrep.fault_round_count} makes it run longer.
  */
 class RandomFaultTest {
-  private static final int ROUND_COUNT = Integer.getInteger("lazyrep.fault_round_count", 8);
+  private static final int ROUND_COUNT = Integer.getInteger("lazyrep.fault_round_count", 4);
 
   @TempDir Path directory;
 

@@ -1,0 +1,75 @@
+package io.lazyrep.certifier.consensus.restart;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The system property {@code lazyrep.seed_count} makes the simulation run longer. */
+class RestartRuleTest {
+  private static final int SEED_COUNT = Integer.getInteger("lazyrep.seed_count", 700);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void keepsRaftSafeAndLiveUnderMessageRaces(int nodeCount) {
+    Map<String, Integer> eventCounts = new HashMap<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var simulation = new RestartSimulation(seed, nodeCount, RuleDefect.NONE, eventCounts);
+      assertThatCode(simulation::run).as("seed %d", seed).doesNotThrowAnyException();
+    }
+    assertThat(eventCounts)
+        .containsKeys("bad disk", "floor above log", "lowered floor", "election", "barrier");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_PROBES, 3, a new leader lacks a committed entry",
+    "NO_LEADER_REPLY, 5, a new leader lacks a committed entry",
+    "DURABLE_LEADER_REPORT, 3, a new leader lacks a committed entry",
+    "SINGLE_ROUND, 3, a new leader lacks a committed entry",
+    "FIXED_FLOOR, 3, no progress after the faults stopped"
+  })
+  void simulationFindsDefect(RuleDefect defect, int nodeCount, String violation) {
+    assertThatThrownBy(
+            () -> {
+              for (int seed = 0; seed < 20_000; seed++) {
+                new RestartSimulation(seed, nodeCount, defect, new HashMap<>()).run();
+              }
+            })
+        .hasMessage(violation);
+  }
+
+  @Test
+  void ignoresRepliesToEarlierIncarnation() {
+    RestartRule earlier = new RestartRule(2, new Random(1));
+    RestartRule rule = new RestartRule(2, new Random(2));
+    NodeReport leader = new NodeReport(true, true, 3, new EntryId(3, 7), false);
+    NodeReport follower = new NodeReport(true, false, 3, new EntryId(3, 5), false);
+    rule.onProbeReply("a", earlier.createProbe(), leader);
+    rule.onProbeReply("b", rule.createProbe(), follower);
+    assertThat(rule.computeFloor(false)).isNull();
+
+    rule.onProbeReply("a", rule.createProbe(), leader);
+    assertThat(rule.computeFloor(false)).isEqualTo(new Floor(3, new EntryId(3, 7)));
+  }
+
+  @Test
+  void electionThatBeganBeforeProbeCannotUseVotersLaterNonce() {
+    RestartRule candidate = new RestartRule(4, new Random(1));
+    RestartRule voter = new RestartRule(4, new Random(2));
+    candidate.onVoteNonce("voter", voter.getVoteNonce());
+    assertThat(candidate.getElectionNonce("voter", 5)).isEqualTo(voter.getVoteNonce());
+
+    voter.onProbe("restarted", new RestartRule(4, new Random(3)).createProbe());
+    candidate.onVoteNonce("voter", voter.getVoteNonce());
+    assertThat(candidate.getElectionNonce("voter", 5)).isNotEqualTo(voter.getVoteNonce());
+    assertThat(candidate.getElectionNonce("voter", 6)).isEqualTo(voter.getVoteNonce());
+  }
+}
