@@ -4,6 +4,7 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Protocol;
+import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.Transport;
 import io.netty.channel.Channel;
@@ -12,7 +13,6 @@ import io.netty.channel.ServerChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import io.lazyrep.core.runtime.Reactor;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
@@ -29,26 +29,35 @@ record FaultyTransport(Transport delegate, String localId, BiPredicate<String, S
     delegate.close();
   }
 
-  private <I, O> LinkHandler<I, O> addFilter(Reactor reactor, LinkHandler<I, O> handler) { return new LinkHandler<>() {
-private final Queue<I> messages = new ArrayDeque<>();
-private Cancellable retryTimer = () -> {};
+  private <I, O> LinkHandler<I, O> addFilter(Reactor reactor, LinkHandler<I, O> handler) {
+    return new LinkHandler<>() {
+      private final Queue<I> messages = new ArrayDeque<>();
+      private Cancellable retryTimer = () -> {};
 
       @Override
       public void onOpen(Link<O> link) {
         retryTimer = reactor.scheduleRepeating(Duration.ofMillis(20), () -> deliverMessages(link));
-handler.onOpen(link);
+        handler.onOpen(link);
       }
 
       @Override
       public void onMessage(Link<O> link, I message) {
-        messages.add(message); deliverMessages(link);
+        messages.add(message);
+        deliverMessages(link);
       }
 
       @Override
       public void onClose(Link<O> link) {
-        retryTimer.cancel(); messages.clear(); handler.onClose(link); }
+        retryTimer.cancel();
+        messages.clear();
+        handler.onClose(link);
+      }
 
-private void deliverMessages(Link<O> link) { while (!messages.isEmpty() && !isBlocked.test(link.getPeerId(), localId)) { handler.onMessage(link, messages.remove()); } }
+      private void deliverMessages(Link<O> link) {
+        while (!messages.isEmpty() && !isBlocked.test(link.getPeerId(), localId)) {
+          handler.onMessage(link, messages.remove());
+        }
+      }
     };
   }
 
