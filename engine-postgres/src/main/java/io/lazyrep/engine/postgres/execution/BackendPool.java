@@ -8,6 +8,7 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,9 +42,12 @@ final class BackendPool {
   /** Defaults that a role or database setting must not override. */
   private static final Map<String, String> STARTUP_SETTINGS =
       Map.of(
-          "lazyrep_internal.is_agent", "on",
-          "default_transaction_isolation", "repeatable read",
-          "standard_conforming_strings", "on");
+          SessionSettings.IS_AGENT,
+          "on",
+          "default_transaction_isolation",
+          "repeatable read",
+          "standard_conforming_strings",
+          "on");
 
   private record Waiter(Borrower borrower, long arrivalNanos) {}
 
@@ -255,7 +259,7 @@ final class BackendPool {
 
   /** Prefers a backend that already has the borrower's settings. */
   private @Nullable PooledBackend takeIdleBackend(Borrower borrower) {
-    SessionSettings settings = borrower.getSettings();
+    ClientSettings settings = borrower.getSettings();
     PooledBackend selected = null;
     for (PooledBackend backend : idleBackends) {
       boolean hasSettings = backend.settings == settings;

@@ -4,7 +4,7 @@ import io.lazyrep.core.SqlError;
 
 /** A user of a {@link PooledBackend}. */
 interface Borrower {
-  SessionSettings getSettings();
+  ClientSettings getSettings();
 
   /** Whether it may keep its backend while it waits for its client. */
   boolean isInteractive();

@@ -34,7 +34,7 @@ final class PooledBackend {
   final Set<String> customSettingNames = new HashSet<>();
 
   /** Null if the session-level settings are unknown. */
-  @Nullable SessionSettings settings;
+  @Nullable ClientSettings settings;
 
   @Nullable Borrower borrower;
 
@@ -78,7 +78,7 @@ final class PooledBackend {
   }
 
   /** Replaces all session-level settings. The backend must be outside a transaction. */
-  CompletableFuture<Void> applySettings(SessionSettings target) {
+  CompletableFuture<Void> applySettings(ClientSettings target) {
     settings = null;
     connection.enqueue("RESET ALL");
     connection.enqueue("RESET ROLE");

@@ -6,13 +6,9 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.engine.postgres.capture.CapturedChanges;
-import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
-import io.lazyrep.engine.postgres.execution.SettingTracker.SessionChanges;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.WireFormat;
@@ -24,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt of a client transaction. Each run is one write to the backend and one reply.
  *
- * <p>The backend rolls it back, with three exceptions. Plain reads and {@code VACUUM} run without
- * {@code BEGIN}. A transaction with only temporary effects commits locally. One with temporary and
- * replicated effects stays open, and {@link ApplyCoordinator} commits it as its version.
+ * <p>Plain reads and {@code VACUUM} run without {@code BEGIN}. All else runs in a transaction
+ * block, which {@link TransactionFinisher} ends.
  */
 final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCollector.Listener {
   private enum State {
@@ -58,7 +54,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   private final ReplyCollector replies = new ReplyCollector(this);
   private final SessionVariables variables;
   private @Nullable TransactionListener listener;
-  private SessionSettings settings;
+  private ClientSettings settings;
   private State state = State.IDLE;
   private @Nullable PooledBackend backend;
   private @Nullable OperationWriter writer;
@@ -81,9 +77,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   private List<Operation> operations = List.of();
   private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
   private boolean finishes;
-  private @Nullable CompletableFuture<CapturedChanges> extraction;
-  private @Nullable CompletableFuture<QueryResult> sessionProbe;
-  private @Nullable Map<String, String> newSettings;
+  private @Nullable TransactionFinisher finisher;
 
   PostgresTransaction(
       TransactionExecutor executor, TransactionStart start, TransactionListener listener) {
@@ -206,13 +200,10 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   private void endSegment() {
     BackendConnection connection = getBackend().connection;
     if (finishes && isWrapped) {
-      TransactionCapture capture = getWriter().getCapture();
-      extraction = capture == null ? null : capture.enqueueExtraction(connection);
-      if (getWriter().hasSessionEffects()) {
-        sessionProbe = getWriter().getSettingTracker().enqueueProbe();
-      } else {
-        getWriter().writeCommand("ROLLBACK", operations.size());
-      }
+      finisher =
+          new TransactionFinisher(
+              this, executor, start, getBackend(), getWriter(), snapshotVersion);
+      finisher.writeStatements(operations.size());
     }
     ReplyHandler errorHandler =
         replies.createHandler(
@@ -261,77 +252,12 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
       int index = Math.min(replies.getErrorIndex(), operations.size() - (finishes ? 0 : 1));
       variables.undoFrom(index);
       completeRun(ExecutionErrors.createFailed(Math.max(0, index), error, start.isExplicit()));
+    } else if (finisher != null) {
+      finisher.finish();
     } else if (finishes) {
-      finishTransaction();
-    } else {
-      completeRun(new Outcome.Open(getWriter().getCapture() != null));
-    }
-  }
-
-  private void finishTransaction() {
-    if (extraction == null) {
       completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     } else {
-      continueAfter(extraction, this::finishWithChanges);
-    }
-  }
-
-  private void finishWithChanges(CapturedChanges changes) {
-    if (sessionProbe != null) {
-      SessionChanges session = getWriter().getSettingTracker().interpretProbe(sessionProbe.join());
-      newSettings = session.settings();
-      boolean changedLocalState =
-          session.wroteTemporaryTable()
-              || !session.localObjects().equals(getBackend().localObjects);
-      if (changedLocalState || (start.isPinned() && changes.isEmpty())) {
-        keepLocalState(changes);
-        return;
-      }
-    }
-    BackendConnection connection = getBackend().connection;
-    if (newSettings == null && reportedParameters == initialParameters) {
-      submitChanges(changes, initialParameters);
-      return;
-    }
-    // The values that the session has after the commit are those of a backend with its settings.
-    SessionSettings committed =
-        newSettings == null ? settings : executor.findSettings(start.state(), newSettings);
-    continueAfter(
-        connection.executeScript("ROLLBACK"),
-        rolledBack ->
-            continueAfter(
-                getBackend().applySettings(committed),
-                applied -> submitChanges(changes, connection.getReportedParameters())));
-  }
-
-  /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */
-  private void submitChanges(CapturedChanges changes, Map<String, String> parameters) {
-    releaseBackend();
-    continueAfter(
-        changes.buildWriteset(snapshotVersion, List.of()),
-        writeset ->
-            complete(
-                new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
-  }
-
-  private void keepLocalState(CapturedChanges changes) {
-    if (!start.isPinned() && !executor.getPool().canPinSession()) {
-      abortWith(ExecutionErrors.TOO_MANY_PINNED_SESSIONS);
-    } else if (changes.changesSchema()) {
-      abortWith(ExecutionErrors.SCHEMA_CHANGE_WITH_LOCAL_STATE);
-    } else if (changes.isEmpty()) {
-      commit(executor.getDatabase()::commitLocally);
-    } else {
-      continueAfter(
-          changes.buildWriteset(snapshotVersion, List.of()),
-          writeset -> {
-            if (writeset == null) {
-              commit(executor.getDatabase()::commitLocally);
-              return;
-            }
-            executor.getApplyCoordinator().addPendingCommit(this, writeset.changes());
-            completeRun(new Outcome.Finished(writeset, newSettings, true, true));
-          });
+      completeRun(new Outcome.Open(getWriter().getCapture() != null));
     }
   }
 
@@ -345,42 +271,28 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
     }
   }
 
-  /** Commits in the backend with {@code action}, and returns the future of {@code action}. */
+  /** See {@link TransactionFinisher#commit}. */
   CompletableFuture<Void> commit(Function<BackendConnection, CompletableFuture<Void>> action) {
-    boolean isCertified = state == State.AWAITING_VERDICT;
+    return getFinisher().commit(action);
+  }
+
+  /** Defers aborts until the result is called, which returns false if the agent has aborted. */
+  BooleanSupplier beginCommit() {
+    State previous = state;
     state = State.COMMITTING;
-    PooledBackend committing = getBackend();
-    committing.settings = null;
-    committing.isRetired = true;
-    CompletableFuture<Void> committed = action.apply(committing.connection);
-    committed
-        .thenCompose(ignored -> getWriter().getSettingTracker().findLocalObjects())
-        .whenComplete(
-            (localObjects, failure) -> {
-              state = isCertified ? State.AWAITING_VERDICT : State.FINISHING;
-              if (failure != null || listener == null) {
-                if (!committed.isCompletedExceptionally()) {
-                  executor.getPool().unpinSession(start.session());
-                }
-                abortWith(
-                    failure == null
-                        ? ExecutionErrors.CANCELED
-                        : ExecutionErrors.convertFailure(failure));
-                return;
-              }
-              committing.localObjects = localObjects;
-              if (localObjects.isEmpty()) {
-                executor.getPool().unpinSession(start.session());
-              } else {
-                executor.getPool().pinSession(start.session(), committing);
-              }
-              completeRun(new Outcome.Finished(null, newSettings, !localObjects.isEmpty(), false));
-            });
-    return committed;
+    return () -> {
+      state = previous;
+      return listener != null;
+    };
+  }
+
+  /** Whether the backend has reported a parameter since the transaction began. */
+  boolean hasChangedParameters() {
+    return getBackend().connection.getReportedParameters() != initialParameters;
   }
 
   /** Continues with the result of {@code future}, unless the transaction has ended by then. */
-  private <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
+  <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
     future
         .thenAccept(
             result -> {
@@ -397,11 +309,12 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
             });
   }
 
-  private void completeRun(Outcome outcome) {
-    complete(outcome, getBackend().connection.getReportedParameters());
+  void completeRun(Outcome outcome) {
+    completeRun(outcome, getBackend().connection.getReportedParameters());
   }
 
-  private void complete(Outcome outcome, Map<String, String> parameters) {
+  /** Reports {@code outcome}, and those of {@code parameters} that the session does not know. */
+  void completeRun(Outcome outcome, Map<String, String> parameters) {
     Map<String, String> changedParameters = Map.of();
     if (getWriter().reportsAllParameters()) {
       changedParameters = parameters;
@@ -510,7 +423,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
     releaseBackend();
   }
 
-  private void releaseBackend() {
+  void releaseBackend() {
     PooledBackend released = backend;
     backend = null;
     if (released != null) {
@@ -527,7 +440,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   }
 
   @Override
-  public SessionSettings getSettings() {
+  public ClientSettings getSettings() {
     return settings;
   }
 
@@ -543,6 +456,10 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
 
   private PooledBackend getBackend() {
     return Objects.requireNonNull(backend);
+  }
+
+  private TransactionFinisher getFinisher() {
+    return Objects.requireNonNull(finisher);
   }
 
   private OperationWriter getWriter() {

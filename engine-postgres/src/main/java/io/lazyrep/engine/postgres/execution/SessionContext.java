@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lends the analyzer a backend that has the role and the settings of a session. */
-record SessionContext(SessionSettings settings, BackendPool pool)
+record SessionContext(ClientSettings settings, BackendPool pool)
     implements StatementAnalyzer.Context {
   @Override
   public String getParsingKey() {
@@ -26,18 +26,18 @@ record SessionContext(SessionSettings settings, BackendPool pool)
 
   private static final class AnalysisBorrower<T> implements Borrower {
     private final CompletableFuture<T> result = new CompletableFuture<>();
-    private final SessionSettings settings;
+    private final ClientSettings settings;
     private final Function<BackendConnection, CompletableFuture<T>> action;
     private @Nullable PooledBackend backend;
 
     AnalysisBorrower(
-        SessionSettings settings, Function<BackendConnection, CompletableFuture<T>> action) {
+        ClientSettings settings, Function<BackendConnection, CompletableFuture<T>> action) {
       this.settings = settings;
       this.action = action;
     }
 
     @Override
-    public SessionSettings getSettings() {
+    public ClientSettings getSettings() {
       return settings;
     }
 

@@ -94,7 +94,7 @@ final class SettingTracker {
 
   /** Writes the statements that journal {@code change}, right behind its command. */
   void writeRecord(SettingChange change, ReplyHandler handler) {
-    if (SessionSettings.isTransient(change.name())) {
+    if (ClientSettings.isTransient(change.name())) {
       return;
     }
     boolean resetsAll = change.name().equals(SettingChange.ALL);
@@ -104,8 +104,8 @@ final class SettingTracker {
         .forEach(
             (name, value) -> {
               boolean isAffected =
-                  resetsAll ? !name.equals(SessionSettings.ROLE) : name.equals(change.name());
-              if (change.isReset() && isAffected && !SessionSettings.isTransient(name)) {
+                  resetsAll ? !name.equals(ClientSettings.ROLE) : name.equals(change.name());
+              if (change.isReset() && isAffected && !ClientSettings.isTransient(name)) {
                 writeCall(
                     RESTORE_SETTING, handler, name, PooledBackend.toBytes(value), change.isLocal());
               }
@@ -113,7 +113,7 @@ final class SettingTracker {
     writeCall(RECORD_SETTING, handler, change.name(), change.isLocal(), change.isReset());
     if (resetsAll) {
       // RESET ALL keeps the role, but it has erased the journal.
-      writeCall(RECORD_SETTING, handler, SessionSettings.ROLE, false, false);
+      writeCall(RECORD_SETTING, handler, ClientSettings.ROLE, false, false);
     }
   }
 
@@ -164,7 +164,7 @@ final class SettingTracker {
         });
     baselines.forEach((name, baseline) -> applyNestedChange(name, baseline, entries, settings));
     settings.remove(
-        SessionSettings.ROLE, state.startupParameters().getOrDefault(SessionSettings.ROLE, "none"));
+        ClientSettings.ROLE, state.startupParameters().getOrDefault(ClientSettings.ROLE, "none"));
     return new SessionChanges(
         settings.equals(state.settings()) ? null : settings,
         Objects.requireNonNullElse(entries.get("P"), ""),
@@ -204,7 +204,7 @@ final class SettingTracker {
   private void assign(Map<String, String> settings, String name, @Nullable String value) {
     if (value == null) {
       settings.remove(name);
-    } else if (!SessionSettings.isTransient(name)) {
+    } else if (!ClientSettings.isTransient(name)) {
       settings.put(name, value);
       if (SettingChange.isCustom(name)) {
         addCustomName(name);
@@ -213,7 +213,7 @@ final class SettingTracker {
   }
 
   private void addCustomName(String name) {
-    if (SessionSettings.isTransient(name)) {
+    if (ClientSettings.isTransient(name)) {
       return;
     }
     backend.customSettingNames.add(name);

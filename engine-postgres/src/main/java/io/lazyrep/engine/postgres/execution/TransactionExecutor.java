@@ -55,7 +55,7 @@ public final class TransactionExecutor {
   private final ApplyCoordinator applyCoordinator;
   private final StatementAnalyzer analyzer;
   private final ProfileCache profiles = new ProfileCache();
-  private final Cache<SettingsKey, SessionSettings> settingsCache =
+  private final Cache<SettingsKey, ClientSettings> settingsCache =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_SETTINGS).build();
   private SchemaFacts schemaFacts;
   private long schemaEpoch;
@@ -227,10 +227,10 @@ public final class TransactionExecutor {
     pool.close();
   }
 
-  SessionSettings findSettings(SessionState state, Map<String, String> settings) {
+  ClientSettings findSettings(SessionState state, Map<String, String> settings) {
     return settingsCache.get(
         new SettingsKey(state.user(), state.startupParameters(), settings),
-        key -> new SessionSettings(key.user(), key.startupParameters(), key.settings()));
+        key -> new ClientSettings(key.user(), key.startupParameters(), key.settings()));
   }
 
   long getAppliedVersion() {

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * The role and the run-time parameters of a client session. Equal settings share one instance while
  * it is cached, so that backends are matched by reference.
  */
-final class SessionSettings {
+final class ClientSettings {
   static final String ROLE = "role";
 
   /** Parameters that belong to one transaction, or that clients cannot change. */
@@ -27,8 +27,7 @@ final class SessionSettings {
   private final Map<String, String> values;
   private final String parsingKey;
 
-  SessionSettings(
-      String user, Map<String, String> startupParameters, Map<String, String> settings) {
+  ClientSettings(String user, Map<String, String> startupParameters, Map<String, String> settings) {
     this.user = user;
     // A role may lack the right to set a parameter that the session set before it took that role.
     values =
@@ -36,7 +35,7 @@ final class SessionSettings {
             Comparator.comparing((String name) -> name.equals(ROLE)).thenComparing(name -> name));
     values.putAll(startupParameters);
     values.putAll(settings);
-    values.keySet().removeIf(SessionSettings::isTransient);
+    values.keySet().removeIf(ClientSettings::isTransient);
     StringBuilder key = new StringBuilder(user);
     values.forEach(
         (name, value) -> {
@@ -65,7 +64,7 @@ final class SessionSettings {
   }
 
   /** These settings with read-only transactions, for a command that the server commits itself. */
-  SessionSettings toReadOnly() {
-    return new SessionSettings(user, values, Map.of("default_transaction_read_only", "on"));
+  ClientSettings toReadOnly() {
+    return new ClientSettings(user, values, Map.of("default_transaction_read_only", "on"));
   }
 }

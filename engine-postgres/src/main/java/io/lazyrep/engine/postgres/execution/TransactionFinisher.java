@@ -1,0 +1,171 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.execution.SettingTracker.SessionChanges;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a transaction whose statements have succeeded, and builds its outcome.
+ *
+ * <p>The backend normally rolls it back. That would discard temporary tables and held cursors, so a
+ * transaction with only such effects commits locally. One that also has a writeset stays open, and
+ * {@link ApplyCoordinator} commits it as its version.
+ */
+final class TransactionFinisher {
+  private final PostgresTransaction transaction;
+  private final TransactionExecutor executor;
+  private final TransactionStart start;
+  private final PooledBackend backend;
+  private final OperationWriter writer;
+  private final long snapshotVersion;
+  private @Nullable CompletableFuture<CapturedChanges> extraction;
+  private @Nullable CompletableFuture<QueryResult> sessionProbe;
+  private @Nullable Map<String, String> newSettings;
+
+  TransactionFinisher(
+      PostgresTransaction transaction,
+      TransactionExecutor executor,
+      TransactionStart start,
+      PooledBackend backend,
+      OperationWriter writer,
+      long snapshotVersion) {
+    this.transaction = transaction;
+    this.executor = executor;
+    this.start = start;
+    this.backend = backend;
+    this.writer = writer;
+    this.snapshotVersion = snapshotVersion;
+  }
+
+  /** Adds the extraction to the last segment, and the ROLLBACK too if nothing can prevent it. */
+  void writeStatements(int operationCount) {
+    TransactionCapture capture = writer.getCapture();
+    extraction = capture == null ? null : capture.enqueueExtraction(backend.connection);
+    if (writer.hasSessionEffects()) {
+      sessionProbe = writer.getSettingTracker().enqueueProbe();
+    } else {
+      writer.writeCommand("ROLLBACK", operationCount);
+    }
+  }
+
+  /** Continues after that segment has succeeded. */
+  void finish() {
+    if (extraction == null) {
+      transaction.completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
+    } else {
+      transaction.continueAfter(extraction, this::finishWithChanges);
+    }
+  }
+
+  private void finishWithChanges(CapturedChanges changes) {
+    if (sessionProbe != null) {
+      SessionChanges session = writer.getSettingTracker().interpretProbe(sessionProbe.join());
+      newSettings = session.settings();
+      boolean changedLocalState =
+          session.wroteTemporaryTable() || !session.localObjects().equals(backend.localObjects);
+      if (changedLocalState || (start.isPinned() && changes.isEmpty())) {
+        keepLocalState(changes);
+        return;
+      }
+    }
+    if (newSettings == null && !transaction.hasChangedParameters()) {
+      submitChanges(changes);
+      return;
+    }
+    // The values that the session has after the commit are those of a backend with its settings.
+    ClientSettings committed =
+        newSettings == null
+            ? transaction.getSettings()
+            : executor.findSettings(start.state(), newSettings);
+    transaction.continueAfter(
+        backend.connection.executeScript("ROLLBACK"),
+        rolledBack ->
+            transaction.continueAfter(
+                backend.applySettings(committed), applied -> submitChanges(changes)));
+  }
+
+  /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */
+  private void submitChanges(CapturedChanges changes) {
+    Map<String, String> parameters = backend.connection.getReportedParameters();
+    transaction.releaseBackend();
+    transaction.continueAfter(
+        buildWriteset(changes),
+        writeset ->
+            transaction.completeRun(
+                new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
+  }
+
+  private void keepLocalState(CapturedChanges changes) {
+    if (!start.isPinned() && !executor.getPool().canPinSession()) {
+      transaction.abortWith(ExecutionErrors.TOO_MANY_PINNED_SESSIONS);
+      return;
+    }
+    if (changes.changesSchema()) {
+      transaction.abortWith(ExecutionErrors.SCHEMA_CHANGE_WITH_LOCAL_STATE);
+      return;
+    }
+    transaction.continueAfter(
+        buildWriteset(changes),
+        writeset -> {
+          if (writeset == null) {
+            commit(executor.getDatabase()::commitLocally);
+          } else {
+            executor.getApplyCoordinator().addPendingCommit(transaction, writeset.changes());
+            transaction.completeRun(new Outcome.Finished(writeset, newSettings, true, true));
+          }
+        });
+  }
+
+  private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
+    return changes.buildWriteset(snapshotVersion, List.of());
+  }
+
+  /** Commits in the backend with {@code action}, and returns the future of {@code action}. */
+  CompletableFuture<Void> commit(Function<BackendConnection, CompletableFuture<Void>> action) {
+    BooleanSupplier endCommit = transaction.beginCommit();
+    backend.settings = null;
+    backend.isRetired = true;
+    CompletableFuture<Void> committed = action.apply(backend.connection);
+    committed
+        .thenCompose(ignored -> writer.getSettingTracker().findLocalObjects())
+        .whenComplete(
+            (localObjects, failure) -> {
+              boolean isAwaited = endCommit.getAsBoolean();
+              if (failure == null && isAwaited) {
+                updatePin(localObjects);
+                transaction.completeRun(
+                    new Outcome.Finished(null, newSettings, !localObjects.isEmpty(), false));
+                return;
+              }
+              if (!committed.isCompletedExceptionally()) {
+                // The backend has effects of a transaction that the session takes for aborted.
+                updatePin("");
+              }
+              transaction.abortWith(
+                  failure == null
+                      ? ExecutionErrors.CANCELED
+                      : ExecutionErrors.convertFailure(failure));
+            });
+    return committed;
+  }
+
+  private void updatePin(String localObjects) {
+    backend.localObjects = localObjects;
+    if (localObjects.isEmpty()) {
+      executor.getPool().unpinSession(start.session());
+    } else {
+      executor.getPool().pinSession(start.session(), backend);
+    }
+  }
+}
