@@ -69,11 +69,10 @@ DECLARE
     is_schema_restricted boolean;
     result bytea;
 BEGIN
-    SELECT relowner, relacl, relforcerowsecurity, relnamespace, nspacl INTO STRICT saved
+    SELECT relowner, relacl, relforcerowsecurity, relchecks, relnamespace, nspacl INTO STRICT saved
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = table_id;
     is_table_restricted := saved.relforcerowsecurity
-        OR NOT coalesce(saved.relacl @> acldefault('r', saved.relowner), true)
-        AND NOT (has_table_privilege(saved.relowner, table_id, 'SELECT')
+        OR NOT (has_table_privilege(saved.relowner, table_id, 'SELECT')
             AND has_table_privilege(saved.relowner, table_id, 'INSERT')
             AND has_table_privilege(saved.relowner, table_id, 'UPDATE')
             AND has_table_privilege(saved.relowner, table_id, 'DELETE'));
@@ -86,7 +85,18 @@ BEGIN
         UPDATE pg_namespace SET nspacl = ARRAY[makeaclitem(saved.relowner, nspowner, 'USAGE', false)]
         WHERE oid = saved.relnamespace;
     END IF;
-    result := lazyrep_internal.run_as(saved.relowner, '{}', statement, argument, is_query);
+    BEGIN
+        result := lazyrep_internal.run_as(saved.relowner, '{}', statement, argument, is_query);
+    EXCEPTION WHEN OTHERS THEN
+        IF is_query OR saved.relchecks = 0 THEN
+            RAISE;
+        END IF;
+        -- The origin has accepted the rows. A CHECK whose function is wrongly declared immutable
+        -- can reject them here, so the second attempt runs without the table's checks.
+        UPDATE pg_class SET relchecks = 0 WHERE oid = table_id;
+        result := lazyrep_internal.run_as(saved.relowner, '{}', statement, argument, is_query);
+        UPDATE pg_class SET relchecks = saved.relchecks WHERE oid = table_id;
+    END;
     IF is_table_restricted THEN
         UPDATE pg_class SET relacl = saved.relacl, relforcerowsecurity = saved.relforcerowsecurity
         WHERE oid = table_id;
@@ -178,7 +188,7 @@ LANGUAGE plpgsql SET enable_seqscan = on AS $$
 DECLARE
     runner regprocedure;
 BEGIN
-    PERFORM lazyrep_internal.install_capture_triggers();
+    PERFORM lazyrep_internal.install_capture_triggers(-1);
     FOR runner IN
         SELECT oid FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'lazyrep_private'::regnamespace
             AND proowner NOT IN (SELECT oid FROM pg_authid)
@@ -190,4 +200,6 @@ BEGIN
     DELETE FROM lazyrep_internal.applied_shared_objects;
     INSERT INTO lazyrep_internal.applied_shared_objects
     VALUES (lazyrep_internal.read_shared_objects());
+    DELETE FROM lazyrep_internal.applied_locking_sql;
+    INSERT INTO lazyrep_internal.applied_locking_sql VALUES (lazyrep_internal.collect_locking_sql());
 END $$;

@@ -58,6 +58,11 @@ CREATE OR REPLACE VIEW lazyrep_internal.own_locks AS
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
     GROUP BY relation;
 
+-- The user relations that this transaction has locked. OFFSET keeps the lookup by index.
+CREATE OR REPLACE VIEW lazyrep_internal.own_tables AS
+    SELECT r.*, blocks_writers FROM lazyrep_internal.own_locks,
+        LATERAL (SELECT * FROM lazyrep_internal.user_relations WHERE oid = relation_id OFFSET 0) r;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.refuse(cause text, alternative text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN

@@ -8,7 +8,7 @@ BEGIN
     INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
     SELECT 'N'::"char", * FROM (
         SELECT r.oid, convert_to(nspname, 'UTF8') || decode('00', 'hex') || convert_to(relname, 'UTF8')
-        FROM lazyrep_internal.own_locks JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+        FROM lazyrep_internal.own_tables r
         WHERE relkind IN ('r', 'p', 'm')
         EXCEPT
         (SELECT DISTINCT ON (relation_id) relation_id, first_value FROM lazyrep_internal.own_events
@@ -161,8 +161,7 @@ DECLARE
 BEGIN
     FOR added IN
         SELECT attrelid, attname, atttypid, attmissingval::text AS missing_value, adbin
-        FROM lazyrep_internal.own_locks
-        JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+        FROM lazyrep_internal.own_tables r
         JOIN pg_attribute a ON attrelid = r.oid
         LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
         WHERE blocks_writers AND atthasmissing
@@ -221,7 +220,7 @@ BEGIN
 
     PERFORM lazyrep_internal.check_definitions(TG_TAG);
     PERFORM lazyrep_internal.check_time_constants(TG_TAG, source);
-    PERFORM lazyrep_internal.install_capture_triggers();
+    PERFORM lazyrep_internal.install_capture_triggers(start_id);
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks(md5(current_query()));
 

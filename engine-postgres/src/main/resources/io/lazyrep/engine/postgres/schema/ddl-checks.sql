@@ -60,7 +60,7 @@ BEGIN
         format('%s relation %s cannot be replicated',
             CASE relkind WHEN 'f' THEN 'foreign' ELSE 'unlogged' END, r.oid::regclass),
         'Use an ordinary or a temporary table.')
-    FROM lazyrep_internal.own_locks JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
+    FROM lazyrep_internal.own_tables r
     WHERE relkind = 'f' OR (relpersistence = 'u' AND relkind <> 'i');
 
     PERFORM lazyrep_internal.refuse(

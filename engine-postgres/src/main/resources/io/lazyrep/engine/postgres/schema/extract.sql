@@ -33,12 +33,14 @@ BEGIN
     RETURN false;
 END $$;
 
--- The SQL with a locking clause that this transaction can have run: the client's statements, and
--- the functions and views of the schema.
-CREATE OR REPLACE FUNCTION lazyrep_internal.collect_locking_sql(client_sql text) RETURNS text
+-- The result of collect_locking_sql at the applied version. The applier maintains it.
+CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_locking_sql (source text NOT NULL);
+
+-- The source of the functions and views that have a locking clause.
+CREATE OR REPLACE FUNCTION lazyrep_internal.collect_locking_sql() RETURNS text
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN lower(concat_ws(' ', client_sql,
+    RETURN lower(concat_ws(' ',
         (SELECT string_agg(source, ' ')
             FROM (SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc
                 WHERE oid >= 16384 AND pronamespace <> 'lazyrep_internal'::regnamespace
@@ -53,7 +55,7 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.can_reach_table(locking_sql text, table_id oid)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN locking_sql ~ '\mexecute\M' OR (locking_sql <> '' AND EXISTS (
+    RETURN locking_sql ~ '\mexecute\M' OR (btrim(locking_sql) <> '' AND EXISTS (
         WITH RECURSIVE reaching (relation_id) AS (
             SELECT table_id
             UNION
@@ -71,7 +73,7 @@ END $$;
 -- Returns the locks of this transaction as events. The rows that simple locking queries returned
 -- are known. Other locked rows are found by a scan, and a larger table counts as locked whole.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_locks(
-    client_sql text, known_tables oid[], known_rows tid[], known_kinds "char"[])
+    client_sql text, has_ddl boolean, known_tables oid[], known_rows tid[], known_kinds "char"[])
 RETURNS TABLE (kind "char", relation_id oid, image bytea) LANGUAGE plpgsql AS $$
 DECLARE
     max_scanned_bytes CONSTANT bigint := 16 * 1024 * 1024;
@@ -97,7 +99,11 @@ BEGIN
                 lazyrep_internal.get_image_expression(relation_id), relation_id::regclass)
             USING known_tables, known_rows, known_kinds, relation_id;
         END IF;
-        locking_sql := coalesce(locking_sql, lazyrep_internal.collect_locking_sql(client_sql));
+        IF locking_sql IS NULL THEN
+            locking_sql := lower(client_sql) || CASE WHEN has_ddl OR pg_my_temp_schema() <> 0
+                THEN lazyrep_internal.collect_locking_sql()
+                ELSE (SELECT source FROM lazyrep_internal.applied_locking_sql) END;
+        END IF;
         -- Foreign-key checks take the same table lock, and the row images cover them.
         CONTINUE WHEN NOT lazyrep_internal.can_reach_table(locking_sql, relation_id)
             AND (relation_id = ANY (known_tables) OR EXISTS (
@@ -157,7 +163,8 @@ BEGIN
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, l.image, NULL::bytea
     FROM lazyrep_internal.list_locks(
-        convert_from(client_sql, pg_client_encoding()), known_tables, known_rows, known_kinds) l;
+        convert_from(client_sql, pg_client_encoding()) || ' ', has_ddl,
+        known_tables, known_rows, known_kinds) l;
     IF has_ddl OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')) THEN
         RETURN QUERY SELECT 'F'::"char", 0::oid, last_command,
             convert_to(lazyrep_internal.hash_object_names(), 'UTF8'),

@@ -115,6 +115,12 @@ BEGIN
     IF new_state = old_state THEN
         RETURN;
     END IF;
+    PERFORM lazyrep_internal.refuse(
+        format('a stored default for %s would affect the sessions of the agent', setting_name),
+        'Use SET in the session.')
+    FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name
+    WHERE setting_name = 'local_preload_libraries'
+        OR (setrole = 0 AND setting_name IN ('transaction_timeout', 'default_table_access_method'));
     PERFORM lazyrep_internal.record_table_names();
     FOR statement IN
         SELECT CASE
