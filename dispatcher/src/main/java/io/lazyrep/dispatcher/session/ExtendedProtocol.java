@@ -13,6 +13,7 @@ import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.BindArguments;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.StatementKind;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
@@ -98,7 +99,10 @@ final class ExtendedProtocol {
     }
     if (statement.command() == null) {
       portals.put(
-          name, statement.readsClientData() ? new Portal(statement, null, false) : ENGINE_PORTAL);
+          name,
+          (statement.kind() == StatementKind.QUERY || statement.kind() == StatementKind.DML)
+              ? ENGINE_PORTAL
+              : new Portal(statement, null, false));
       pipeline.forward(new Operation.Bind(name, statement.statement(), arguments), statement);
     } else {
       portals.put(name, bindCommand(statement, BindArguments.decode(arguments)));
@@ -140,10 +144,8 @@ final class ExtendedProtocol {
     Portal portal = getPortal(name);
     runner.checkRunnable(portal.statement());
     if (portal.statement().command() == null) {
-      pipeline.forward(new Operation.Execute(name, Math.max(0, maxRows)), null);
-      if (portal.statement().readsClientData()) {
-        pipeline.runBatch();
-      }
+      runner.runAtEngine(
+          new Operation.Execute(name, Math.max(0, maxRows)), portal.statement(), false);
     } else {
       runner.runCommand(portal.statement(), portal.parameter());
     }

@@ -55,6 +55,7 @@ final class Pipeline implements ResultListener {
   private boolean commitsTransaction;
   private boolean discardsOutput;
   private boolean expectsCopyData;
+  private boolean isInScript;
   private boolean isClosed;
 
   Pipeline(ClusterAccess cluster, SessionContext context, ClientOutput output, Owner owner) {
@@ -66,6 +67,20 @@ final class Pipeline implements ResultListener {
 
   Transaction getTransaction() {
     return transaction;
+  }
+
+  /** Whether {@code BEGIN} or a Query message of several statements encloses the next statement. */
+  boolean isInBlock() {
+    return isInScript || transaction.isExplicit();
+  }
+
+  void setInScript(boolean inScript) {
+    isInScript = inScript;
+  }
+
+  /** Whether the transaction consists of just the statement that was added last. */
+  boolean hasSingleStatement() {
+    return !isInBlock() && !transaction.hasStarted() && batch.getStatementCount() == 1;
   }
 
   boolean isBusy() {

@@ -150,7 +150,11 @@ final class Session implements Pipeline.Owner {
       pipeline.runBatch();
     } else {
       try {
-        runner.runSimple(remaining.next());
+        String text = remaining.next();
+        if (remaining.hasNext()) {
+          pipeline.setInScript(true);
+        }
+        runner.runSimple(text);
       } catch (SqlErrorException exception) {
         pipeline.raise(exception.getError());
       }
@@ -254,6 +258,7 @@ final class Session implements Pipeline.Owner {
   private void writeReadyForQuery() {
     Transaction transaction = pipeline.getTransaction();
     script = null;
+    pipeline.setInScript(false);
     isIdle = !transaction.isExplicit();
     if (isIdle) {
       notifications.deliver(output);

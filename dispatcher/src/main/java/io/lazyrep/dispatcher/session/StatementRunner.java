@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
@@ -14,6 +15,7 @@ import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.FieldDescription;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -74,10 +76,7 @@ final class StatementRunner {
     ParsedStatement statement = ParsedStatement.parse(Statement.of(text));
     checkRunnable(statement);
     if (statement.command() == null) {
-      pipeline.forward(statement);
-      if (statement.readsClientData()) {
-        pipeline.runBatch();
-      }
+      runAtEngine(new Operation.Query(statement.statement()), statement, true);
       return;
     }
     if (statement.command() instanceof Command.ReturnsValue query) {
@@ -91,6 +90,7 @@ final class StatementRunner {
    */
   void runCommand(ParsedStatement statement, @Nullable String parameter) {
     Command command = Objects.requireNonNull(statement.command());
+    control.checkBlockRule(statement.blockRule());
     if (command instanceof Command.Commit commit) {
       control.commit(commit.chains());
     } else if (command instanceof Command.Savepoint savepoint) {
@@ -103,6 +103,22 @@ final class StatementRunner {
       pipeline.reply(EMPTY_QUERY_RESPONSE);
     } else {
       pipeline.runBatch(() -> runAfterBatch(statement, command, parameter));
+    }
+  }
+
+  /**
+   * Adds the operation that executes {@code statement}.
+   *
+   * @param isFirstUse false if a Bind has already added the statement to a batch
+   */
+  void runAtEngine(Operation operation, ParsedStatement statement, boolean isFirstUse) {
+    control.checkBlockRule(statement.blockRule());
+    pipeline.forward(operation, isFirstUse ? statement : null);
+    if (statement.readsClientData()) {
+      pipeline.runBatch();
+    } else if (statement.kind() == StatementKind.MAINTENANCE && pipeline.hasSingleStatement()) {
+      // VACUUM commits at once, so that the rest of a pipeline is a transaction of its own.
+      pipeline.commit(() -> {});
     }
   }
 
@@ -156,14 +172,12 @@ final class StatementRunner {
       pipeline.forward(statement);
       return;
     }
-    if (command.isLocal()) {
-      control.warnOutsideBlock("SET LOCAL");
-    }
+
     pipeline.reply(encodeTag(command.tag()));
   }
 
   private void discardAll() {
-    if (pipeline.getTransaction().isExplicit() || pipeline.getTransaction().hasStarted()) {
+    if (pipeline.isInBlock() || pipeline.getTransaction().hasStarted()) {
       throw new SqlErrorException("25001", "DISCARD ALL cannot run inside a transaction block");
     }
     statements.removeNamed();

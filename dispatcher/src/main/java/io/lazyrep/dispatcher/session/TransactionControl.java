@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.dispatcher.statement.BlockRule;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
@@ -37,7 +38,7 @@ final class TransactionControl {
 
   void setModes(Command.SetModes command) {
     if (!command.isSessionDefault()) {
-      warnOutsideBlock("SET TRANSACTION");
+
       setAccessMode(command.isReadOnly(), "SET");
     } else if (command.isReadOnly() == null) {
       pipeline.reply(StatementRunner.encodeTag("SET"));
@@ -94,9 +95,14 @@ final class TransactionControl {
         });
   }
 
-  void warnOutsideBlock(String commandName) {
-    if (!pipeline.getTransaction().isExplicit()) {
-      warn(NO_ACTIVE_TRANSACTION, describeMissingBlock(commandName));
+  /** Engines cannot check this, because they run every statement in a transaction block. */
+  void checkBlockRule(BlockRule rule) {
+    if (rule.isError() && !pipeline.isInBlock()) {
+      throw new SqlErrorException(
+          NO_ACTIVE_TRANSACTION, describeMissingBlock(rule.getCommandName()));
+    }
+    if (rule != BlockRule.NONE && !pipeline.isInBlock()) {
+      warn(NO_ACTIVE_TRANSACTION, describeMissingBlock(rule.getCommandName()));
     }
   }
 

@@ -25,7 +25,8 @@ public record ParsedStatement(
     @Nullable String shape,
     boolean touchesNoTable,
     boolean readsClientData,
-    FenceRequest fences) {
+    FenceRequest fences,
+    BlockRule blockRule) {
 
   /** A longer statement is not analyzed, and so waits for all tables. */
   private static final int MAX_TOKENS = 10_000;
@@ -63,7 +64,8 @@ public record ParsedStatement(
         isAnalyzed ? StatementShape.of(tokens).text() : null,
         touchesNoTable(kind, tokens),
         kind == StatementKind.COPY_IN && namesStandardInput(tokens),
-        FenceRequest.parse(kind, tokens));
+        FenceRequest.parse(kind, tokens),
+        BlockRule.find(kind, tokens));
   }
 
   public boolean isUpdate() {

@@ -54,6 +54,10 @@ public final class Batch {
     return needsSnapshot;
   }
 
+  public int getStatementCount() {
+    return statements.size();
+  }
+
   List<Operation> getOperations() {
     return operations;
   }

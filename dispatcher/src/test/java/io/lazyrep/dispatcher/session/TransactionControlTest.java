@@ -56,6 +56,25 @@ class TransactionControlTest {
   }
 
   @Test
+  void someStatementsNeedABlockOrAScript() {
+    assertThat(client.query("LOCK seats")).isEqualTo("E:25P01 Z:I");
+    assertThat(client.runPipeline("DECLARE c CURSOR FOR SELECT hold")).isEqualTo("1 2 E:25P01 Z:I");
+    assertThat(client.query("DECLARE c CURSOR WITH HOLD FOR SELECT 1")).isEqualTo("C:DECLARE Z:I");
+    assertThat(client.query("SET LOCAL lazyrep.tables = a")).isEqualTo("N:25P01 C:SET Z:I");
+    assertThat(client.query("SET TRANSACTION READ WRITE; LOCK seats"))
+        .isEqualTo("C:SET C:LOCK Z:I");
+    assertThat(client.query("DISCARD ALL; SELECT seats")).isEqualTo("E:25001 Z:I");
+  }
+
+  @Test
+  void vacuumIsATransactionOfItsOwnInAPipeline() {
+    long runCount = cluster.countRequests(ReplicaRequest.Run.class);
+    assertThat(client.runPipeline("VACUUM a", "VACUUM b"))
+        .isEqualTo("1 2 C:VACUUM 1 2 C:VACUUM Z:I");
+    assertThat(cluster.countRequests(ReplicaRequest.Run.class)).isEqualTo(runCount + 2);
+  }
+
+  @Test
   void aChainedTransactionKeepsItsAccessMode() {
     assertThat(client.query("COMMIT AND CHAIN")).isEqualTo("E:25P01 Z:I");
     client.query("BEGIN READ ONLY");
