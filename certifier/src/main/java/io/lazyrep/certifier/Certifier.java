@@ -1,5 +1,7 @@
 package io.lazyrep.certifier;
 
+import io.lazyrep.certifier.backup.BackupManager;
+import io.lazyrep.certifier.backup.BackupStore;
 import io.lazyrep.certifier.consensus.RaftConsensus;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.store.WritesetStore;
@@ -8,6 +10,7 @@ import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
@@ -24,11 +27,14 @@ public final class Certifier implements RunningNode {
   private final WritesetStore store;
   private final WorkerThread storeWorker = new WorkerThread("certifier-store");
   private final WorkerThread snapshotWorker = new WorkerThread("certifier-snapshot");
+  private final WorkerThread backupWorker = new WorkerThread("certifier-backup-files");
   private final StreamService stream;
   private final CertifierService service;
+  private final BackupManager backups;
+  private volatile ClusterConfig cluster;
 
   private Certifier(NodeContext context) throws IOException {
-    ClusterConfig cluster = context.cluster();
+    cluster = context.cluster();
     NodeConfig node = context.node();
     store =
         new WritesetStore(
@@ -49,6 +55,25 @@ public final class Certifier implements RunningNode {
                         snapshotWorker,
                         context.metrics()),
                 reactor)
+            .join();
+    Reactor backupReactor = context.transport().createReactor("certifier-backup");
+    // A backup may use half of the reserve, because it is what lets the log be truncated.
+    BackupStore backupStore =
+        new BackupStore(
+            node.dataDirectory().resolve("backups"),
+            new DiskQueue(backupWorker, backupReactor),
+            ((long) cluster.get(CertifierSettings.MIN_FREE_DISK_MB) << 20) / 2);
+    backups =
+        CompletableFuture.supplyAsync(
+                () ->
+                    new BackupManager(
+                        backupReactor,
+                        node.id(),
+                        () -> cluster,
+                        service,
+                        backupStore,
+                        context.metrics()),
+                backupReactor)
             .join();
     Gauge.builder("lazyrep.certifier.committed_version", () -> service.getView().committedVersion())
         .register(context.metrics());
@@ -76,7 +101,10 @@ public final class Certifier implements RunningNode {
   @Override
   public NodeStatus getStatus() {
     String detail =
-        Stream.of(service.getConsensus().getRecoveryDetail(), stream.getRecoveryDetail())
+        Stream.of(
+                service.getConsensus().getRecoveryDetail(),
+                stream.getRecoveryDetail(),
+                backups.getRecoveryDetail())
             .filter(Objects::nonNull)
             .collect(Collectors.joining("; "));
     CertifierService.View view = service.getView();
@@ -84,8 +112,14 @@ public final class Certifier implements RunningNode {
   }
 
   @Override
+  public void updateCluster(ClusterConfig newCluster) {
+    cluster = newCluster;
+  }
+
+  @Override
   public void close() {
     service.getConsensus().close();
+    backupWorker.close();
     snapshotWorker.close();
     storeWorker.close();
     try {

@@ -167,7 +167,7 @@ class CertifierClusterTest {
           public void onCommittedVersion(long version) {}
 
           @Override
-          public void onUnavailable(String reason) {
+          public void onUnavailable(String reason, boolean isOtherHistory) {
             result.completeExceptionally(new AssertionError(reason));
           }
         };

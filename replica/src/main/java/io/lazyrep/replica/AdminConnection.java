@@ -5,13 +5,11 @@ import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
-import io.lazyrep.replica.engine.EngineSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 
 /** Serves the operator commands of one link. */
 final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaAdminResponse> {
@@ -29,6 +27,9 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
     } else if (message instanceof ReplicaAdminRequest.HoldApply request) {
       holds.add(agent.holdApply(request.table()));
       link.send(new ReplicaAdminResponse.Accepted());
+    } else if (message instanceof ReplicaAdminRequest.Rebuild request) {
+      agent.requestRebuild(new RebuildCause(request.reason(), false));
+      link.send(new ReplicaAdminResponse.Accepted());
     } else {
       throw new IllegalStateException("unhandled request " + message.getClass());
     }
@@ -41,17 +42,13 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
 
   private void computeChecksums(
       Link<ReplicaAdminResponse> link, ReplicaAdminRequest.ComputeChecksums request) {
-    CompletableFuture<EngineSnapshot> snapshot = agent.openSnapshotAt(request.version());
-    agent
-        .getScheduler()
-        .schedule(
-            Duration.ofMillis(request.timeoutMs()),
-            () ->
-                snapshot.completeExceptionally(
-                    new TimeoutException(
-                        "version " + request.version() + " was not applied in time")));
     CompletableFuture<Map<String, String>> checksums =
-        snapshot.thenCompose(EngineSnapshot::computeChecksums);
+        agent
+            .openSnapshotAt(
+                request.version(),
+                Duration.ofMillis(request.timeoutMs()),
+                () -> CompletableFuture.completedFuture(null))
+            .thenCompose(snapshot -> snapshot.engineSnapshot().computeChecksums());
     Futures.continueOn(
         agent.getScheduler(),
         checksums,

@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +45,16 @@ final class Applier implements CertifierClient.StreamListener {
     void onCommittedVersion(long version);
 
     void onFailure(Throwable cause);
+
+    /** The log cannot bring the engine's data up to date. */
+    void onUnavailable(RebuildCause cause);
   }
 
-  private record SnapshotRequest(long version, CompletableFuture<EngineSnapshot> result) {}
+  /** An open snapshot and the state that it shows. */
+  record Snapshot(EngineSnapshot engineSnapshot, LogPosition position) {}
+
+  private record SnapshotRequest(
+      long version, Supplier<CompletableFuture<Void>> action, CompletableFuture<Snapshot> result) {}
 
   private final Scheduler scheduler;
   private final Engine engine;
@@ -62,6 +70,7 @@ final class Applier implements CertifierClient.StreamListener {
   private long queuedBytes;
   private long receivedVersion;
   private long startedVersion;
+  private long startedHash;
   private long nextBatchNanoTime;
   private boolean isStreamPaused;
   private boolean isEngineBusy;
@@ -87,6 +96,7 @@ final class Applier implements CertifierClient.StreamListener {
   void start(CertifierClient certifier, LogPosition position) {
     receivedVersion = position.version();
     startedVersion = position.version();
+    startedHash = position.hash();
     subscription = certifier.subscribe(position, this);
   }
 
@@ -102,15 +112,20 @@ final class Applier implements CertifierClient.StreamListener {
                 .completeExceptionally(new IllegalStateException("the engine stopped")));
   }
 
-  /** Opens a snapshot at exactly {@code version}. Cancelling the result withdraws the request. */
-  CompletableFuture<EngineSnapshot> openSnapshotAt(long version) {
+  /**
+   * Runs {@code action} and opens a snapshot at exactly {@code requestedVersion}, or if that is
+   * null after the current batch. Cancelling the result withdraws the request.
+   */
+  CompletableFuture<Snapshot> openSnapshotAt(
+      @Nullable Long requestedVersion, Supplier<CompletableFuture<Void>> action) {
+    long version = requestedVersion == null ? startedVersion : requestedVersion;
     if (version < startedVersion) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
               "version " + version + " is older than the applied version " + startedVersion));
     }
     snapshotRequests.removeIf(request -> request.result().isDone());
-    SnapshotRequest request = new SnapshotRequest(version, new CompletableFuture<>());
+    SnapshotRequest request = new SnapshotRequest(version, action, new CompletableFuture<>());
     snapshotRequests.add(request);
     advance();
     return request.result();
@@ -136,8 +151,8 @@ final class Applier implements CertifierClient.StreamListener {
   }
 
   @Override
-  public void onUnavailable(String reason) {
-    listener.onFailure(new IllegalStateException(reason));
+  public void onUnavailable(String reason, boolean isOtherHistory) {
+    listener.onUnavailable(new RebuildCause(reason, isOtherHistory));
   }
 
   /** Starts the next snapshot or batch if the engine is free and one is due. */
@@ -148,7 +163,7 @@ final class Applier implements CertifierClient.StreamListener {
     if (!isEngineBusy) {
       snapshotRequests.removeIf(request -> request.result().isDone());
       if (getNextSnapshotVersion() == startedVersion) {
-        openSnapshot(snapshotRequests.remove().result());
+        openSnapshot(snapshotRequests.remove());
       } else if (!queue.isEmpty()) {
         applyWhenDue();
       }
@@ -205,6 +220,7 @@ final class Applier implements CertifierClient.StreamListener {
     CommittedWriteset last = batch.get(batch.size() - 1);
     isEngineBusy = true;
     startedVersion = last.version();
+    startedHash = last.hash();
     nextBatchNanoTime = scheduler.getNanoTime() + intervalNanos;
     if (intervalTimer != null) {
       intervalTimer.cancel();
@@ -226,16 +242,19 @@ final class Applier implements CertifierClient.StreamListener {
         this::fail);
   }
 
-  private void openSnapshot(CompletableFuture<EngineSnapshot> result) {
+  private void openSnapshot(SnapshotRequest request) {
+    CompletableFuture<Snapshot> result = request.result();
     isEngineBusy = true;
-    CompletableFuture<EngineSnapshot> opened = engine.openSnapshot();
+    CompletableFuture<EngineSnapshot> opened =
+        request.action().get().thenCompose(ignored -> engine.openSnapshot());
     Futures.continueOn(
         scheduler,
         opened,
         () -> {
-          // The requester may have given up, and a snapshot is released only by using it.
-          if (!result.complete(opened.join())) {
-            opened.join().computeChecksums();
+          // The requester may have given up.
+          if (!result.complete(
+              new Snapshot(opened.join(), new LogPosition(startedVersion, startedHash)))) {
+            opened.join().release();
           }
           isEngineBusy = false;
           advance();

@@ -3,6 +3,8 @@ package io.lazyrep.replica;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.transport.NettyReactor;
@@ -20,6 +22,8 @@ public final class Replica implements RunningNode {
   private final CertifierClient certifier;
   private final Engine engine;
   private final ReplicaAgent agent;
+  private final WorkerThread imageWorker = new WorkerThread("image-files");
+  private volatile ClusterConfig cluster;
 
   private Replica(
       NodeContext context, NettyReactor reactor, Function<EngineContext, Engine> engineFactory) {
@@ -36,8 +40,14 @@ public final class Replica implements RunningNode {
                 certifier,
                 context.metrics(),
                 this::onEngineFailure));
-    agent = new ReplicaAgent(reactor, certifier, engine, context.cluster(), context.metrics());
+    cluster = context.cluster();
+    Rebuilder rebuilder =
+        new Rebuilder(reactor, context.node().id(), () -> cluster, directory, imageWorker);
+    agent =
+        new ReplicaAgent(
+            reactor, certifier, engine, rebuilder, context.cluster(), context.metrics());
     agent.start();
+    agent.serveImages(context.transport().createReactor("image-transfer"), imageWorker);
   }
 
   /** Returns at once, while the engine starts. {@code engineFactory} runs on the event loop. */
@@ -67,6 +77,11 @@ public final class Replica implements RunningNode {
   }
 
   @Override
+  public void updateCluster(ClusterConfig newCluster) {
+    cluster = newCluster;
+  }
+
+  @Override
   public void close() {
     CompletableFuture.runAsync(
             () -> {
@@ -75,6 +90,7 @@ public final class Replica implements RunningNode {
             },
             reactor)
         .join();
+    imageWorker.close();
     engine.close();
   }
 }

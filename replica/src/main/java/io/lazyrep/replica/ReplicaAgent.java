@@ -11,7 +11,6 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.engine.Engine;
-import io.lazyrep.replica.engine.EngineSnapshot;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,6 +21,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +43,14 @@ public final class ReplicaAgent {
   /** Also the time for attempts to arrive that a dispatcher sent before it knew of a drain. */
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** After this many failures without progress, the data is assumed to be damaged. */
+  private static final int FAILURES_BEFORE_REBUILD = 4;
+
   private final Reactor reactor;
   private final CertifierClient certifier;
   private final Engine engine;
+  private final Rebuilder rebuilder;
+  private final ImageService images = new ImageService(this);
   private final Duration applyInterval;
   private final DistributionSummary batchSizes;
   private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
@@ -53,6 +60,10 @@ public final class ReplicaAgent {
   private Cancellable catchUp = () -> {};
   private Duration restartDelay = MIN_RESTART_DELAY;
   private long schemaVersion;
+  private int failureCount;
+  private long failureVersion;
+  private boolean isHistoryVerified;
+  private boolean isFreshlyRebuilt;
   private boolean isStopped;
   private boolean isDraining;
   private volatile long committedVersion;
@@ -63,11 +74,13 @@ public final class ReplicaAgent {
       Reactor reactor,
       CertifierClient certifier,
       Engine engine,
+      Rebuilder rebuilder,
       ClusterConfig cluster,
       MeterRegistry metrics) {
     this.reactor = reactor;
     this.certifier = certifier;
     this.engine = engine;
+    this.rebuilder = rebuilder;
     applyInterval = cluster.get(ReplicaSettings.APPLY_INTERVAL);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
     Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
@@ -82,7 +95,13 @@ public final class ReplicaAgent {
     reactor.serve(ReplicaRequest.PROTOCOL, () -> new DispatcherConnection(this));
     reactor.serve(ReplicaAdminRequest.PROTOCOL, () -> new AdminConnection(this));
     reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::sendHeartbeats);
-    startEngine();
+    rebuilder.findUnfinishedRebuild(
+        cause -> cause.ifPresentOrElse(this::rebuildData, this::startEngine));
+  }
+
+  /** Lets other nodes copy this replica, with blocks read on {@code readWorker}. */
+  void serveImages(Reactor transferReactor, Executor readWorker) {
+    images.serve(transferReactor, readWorker);
   }
 
   /** Asks the dispatchers for no new attempts, and completes once the open ones have ended. */
@@ -113,7 +132,13 @@ public final class ReplicaAgent {
     long applied = appliedVersion.get();
     String progress = "applied version " + applied + " of " + Math.max(applied, committedVersion);
     String detail = isUp ? "" : lastFailure.isEmpty() ? progress : progress + "; " + lastFailure;
-    return new NodeStatus(isUp, detail, false, applied, engine.getProcessId());
+    String rebuildDetail = rebuilder.getDetail();
+    return new NodeStatus(
+        isUp,
+        rebuildDetail.isEmpty() ? detail : rebuildDetail,
+        false,
+        applied,
+        engine.getProcessId());
   }
 
   /** Takes the replica out of service and restarts the engine, unless it is already restarting. */
@@ -132,13 +157,31 @@ public final class ReplicaAgent {
     }
   }
 
+  private void rebuildData(RebuildCause cause) {
+    appliedVersion.set(0);
+    isFreshlyRebuilt = true;
+    rebuilder.rebuildData(cause, engine, this::startEngine);
+  }
+
+  /** If no peer serves either, the cause is likely a common one that new data would not remove. */
+  private void rebuildIfPeerServes() {
+    RebuildCause cause =
+        new RebuildCause("the engine keeps failing with \"" + lastFailure + "\"", false);
+    rebuilder.checkPeers(() -> rebuildData(cause), this::startEngine);
+  }
+
   private void scheduleRestart(Throwable cause) {
     if (isStopped) {
       return;
     }
     LOG.error("out of service; restarting the engine in {} ms", restartDelay.toMillis(), cause);
     lastFailure = String.valueOf(cause.getMessage());
-    reactor.schedule(restartDelay, this::startEngine);
+    if (appliedVersion.get() > failureVersion) {
+      failureVersion = appliedVersion.get();
+      failureCount = 0;
+    }
+    boolean suspectsData = ++failureCount >= FAILURES_BEFORE_REBUILD && !isFreshlyRebuilt;
+    reactor.schedule(restartDelay, suspectsData ? this::rebuildIfPeerServes : this::startEngine);
     restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
   }
 
@@ -151,8 +194,8 @@ public final class ReplicaAgent {
     applier =
         new Applier(
             reactor, engine, appliedVersion, heldTables, applyInterval, new ApplierEvents());
+    isHistoryVerified = false;
     applier.start(certifier, position);
-    awaitCatchUp();
   }
 
   /** Chases the committed version until one round takes less than {@link #CATCH_UP_LAG}. */
@@ -163,6 +206,8 @@ public final class ReplicaAgent {
             barrier -> {
               long deadline = reactor.getNanoTime() + CATCH_UP_LAG.toNanos();
               committedVersion = Math.max(committedVersion, barrier.committedVersion());
+              // The engine may hold schema changes that this process did not apply.
+              schemaVersion = Math.max(schemaVersion, barrier.schemaVersion());
               Runnable finishRound =
                   () -> {
                     if (reactor.getNanoTime() - deadline > 0) {
@@ -180,12 +225,15 @@ public final class ReplicaAgent {
     isServing = true;
     lastFailure = "";
     restartDelay = MIN_RESTART_DELAY;
+    failureCount = 0;
+    isFreshlyRebuilt = false;
     sendHeartbeats();
   }
 
   private void leaveService() {
     isServing = false;
     catchUp.cancel();
+    images.closeImages();
     if (applier != null) {
       applier.stop();
       applier = null;
@@ -227,10 +275,27 @@ public final class ReplicaAgent {
     };
   }
 
-  CompletableFuture<EngineSnapshot> openSnapshotAt(long version) {
-    return applier == null
-        ? CompletableFuture.failedFuture(new IllegalStateException("the engine is not running"))
-        : applier.openSnapshotAt(version);
+  /** As in {@link Applier#openSnapshotAt}, and fails after {@code timeout}. */
+  CompletableFuture<Applier.Snapshot> openSnapshotAt(
+      @Nullable Long version, Duration timeout, Supplier<CompletableFuture<Void>> action) {
+    if (applier == null) {
+      return CompletableFuture.failedFuture(new IllegalStateException("the engine is not running"));
+    }
+    CompletableFuture<Applier.Snapshot> snapshot = applier.openSnapshotAt(version, action);
+    reactor.schedule(
+        timeout,
+        () ->
+            snapshot.completeExceptionally(
+                new TimeoutException("version " + version + " was not applied in time")));
+    return snapshot;
+  }
+
+  /** Ignored unless the engine runs, because it is then already restarting or being rebuilt. */
+  void requestRebuild(RebuildCause cause) {
+    if (applier != null) {
+      leaveService();
+      rebuildData(cause);
+    }
   }
 
   Scheduler getScheduler() {
@@ -268,11 +333,21 @@ public final class ReplicaAgent {
     @Override
     public void onCommittedVersion(long version) {
       committedVersion = Math.max(committedVersion, version);
+      // The stream reports nothing until it has found the engine's position in the log.
+      if (!isHistoryVerified) {
+        isHistoryVerified = true;
+        awaitCatchUp();
+      }
     }
 
     @Override
     public void onFailure(Throwable cause) {
       onEngineFailure(cause);
+    }
+
+    @Override
+    public void onUnavailable(RebuildCause cause) {
+      requestRebuild(cause);
     }
   }
 }

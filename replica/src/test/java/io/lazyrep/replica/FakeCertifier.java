@@ -50,6 +50,7 @@ final class FakeCertifier implements CertifierClient {
   public Subscription subscribe(LogPosition position, StreamListener newListener) {
     listener = newListener;
     deliveredCount = (int) position.version();
+    scheduler.execute(() -> newListener.onCommittedVersion(log.size()));
     scheduler.execute(this::deliver);
     return new Subscription() {
       @Override

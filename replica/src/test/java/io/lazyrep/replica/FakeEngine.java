@@ -12,6 +12,7 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -91,6 +92,16 @@ final class FakeEngine implements Engine {
   public CompletableFuture<EngineSnapshot> openSnapshot() {
     Map<String, String> checksums = Map.of("version", Long.toString(position.version()));
     return CompletableFuture.completedFuture(() -> CompletableFuture.completedFuture(checksums));
+  }
+
+  @Override
+  public CompletableFuture<EngineImage> openImage() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

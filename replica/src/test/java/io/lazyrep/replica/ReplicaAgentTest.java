@@ -19,6 +19,7 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.writeset.LogPosition;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaAgentTest {
   private static final SessionState STATE = new SessionState("user", Map.of(), Map.of(), Map.of());
@@ -43,11 +45,14 @@ class ReplicaAgentTest {
   private Link<ReplicaAdminRequest> adminLink;
 
   @BeforeEach
-  void startAgent() {
+  void startAgent(@TempDir Path directory) {
     ClusterConfig cluster =
         new ClusterConfig(
             "cluster", "secret", EngineKind.EMBEDDED, "db", "user", "", List.of(), Map.of());
-    agent = new ReplicaAgent(reactor, certifier, engine, cluster, new SimpleMeterRegistry());
+    Rebuilder rebuilder =
+        new Rebuilder(reactor, "replica-1", () -> cluster, directory.resolve("engine"), reactor);
+    agent =
+        new ReplicaAgent(reactor, certifier, engine, rebuilder, cluster, new SimpleMeterRegistry());
     agent.start();
     client.connect(
         ReplicaRequest.PROTOCOL,

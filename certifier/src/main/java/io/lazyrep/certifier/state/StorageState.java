@@ -26,6 +26,10 @@ public record StorageState(
     return backup == null ? 1 : Math.max(1, backup.position().version());
   }
 
+  public @Nullable BackupInfo getLatestBackup() {
+    return candidate != null ? candidate : backup;
+  }
+
   public boolean isRefusingUpdates() {
     return !isQuorum(certifierCount - lowDiskNodes.size());
   }
@@ -41,7 +45,7 @@ public record StorageState(
 
   StorageState withBackup(Command.ReportBackup report) {
     BackupInfo reported = report.backup();
-    BackupInfo latest = candidate != null ? candidate : backup;
+    BackupInfo latest = getLatestBackup();
     boolean isCandidate = reported.equals(candidate);
     if (!isCandidate
         && latest != null

@@ -35,7 +35,7 @@ final class RecordingSubscriber implements CertifierClient.StreamListener {
   }
 
   @Override
-  public void onUnavailable(String reason) {
+  public void onUnavailable(String reason, boolean isOtherHistory) {
     unavailableReason = reason;
   }
 }

@@ -19,4 +19,7 @@ public sealed interface ReplicaAdminRequest {
    * the link closes. It simulates a lagging replica.
    */
   record HoldApply(String table) implements ReplicaAdminRequest {}
+
+  /** Takes the replica out of service, and replaces its data with a peer's or a backup. */
+  record Rebuild(String reason) implements ReplicaAdminRequest {}
 }

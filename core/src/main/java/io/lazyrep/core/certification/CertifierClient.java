@@ -41,7 +41,7 @@ public interface CertifierClient extends AutoCloseable {
     void onCommittedVersion(long version);
 
     /** The log no longer holds the next version, or holds another history. The stream has ended. */
-    void onUnavailable(String reason);
+    void onUnavailable(String reason, boolean isOtherHistory);
   }
 
   /** Answers with a state that includes every commit that preceded this call. */

@@ -45,7 +45,8 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
     } else {
       fail(
           "version %d is above the cluster's committed version %d"
-              .formatted(position.version(), barrier.committedVersion()));
+              .formatted(position.version(), barrier.committedVersion()),
+          true);
     }
   }
 
@@ -60,7 +61,7 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
         }
         boolean isNew = writeset.version() > position.version();
         if (isNew ? !writeset.follows(position) : writeset.hash() != position.hash()) {
-          fail("the log has another history at version " + writeset.version());
+          fail("the log has another history at version " + writeset.version(), true);
           return;
         }
         isPositionVerified = true;
@@ -90,12 +91,13 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
   public void onTruncated(long retainedVersion) {
     fail(
         "the log starts at version %d, after version %d"
-            .formatted(retainedVersion, position.version()));
+            .formatted(retainedVersion, position.version()),
+        false);
   }
 
-  private void fail(String reason) {
+  private void fail(String reason, boolean isOtherHistory) {
     cancel();
-    listener.onUnavailable(reason);
+    listener.onUnavailable(reason, isOtherHistory);
   }
 
   @Override

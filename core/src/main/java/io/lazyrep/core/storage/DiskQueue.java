@@ -1,6 +1,7 @@
 package io.lazyrep.core.storage;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -55,6 +56,16 @@ public record DiskQueue(Executor worker, Executor loop) {
 
   public void run(Action action, Runnable onCompletion, Consumer<Throwable> onFailure) {
     submit(toOperation(action), ignored -> onCompletion.run(), onFailure);
+  }
+
+  public <T> CompletableFuture<T> supply(Operation<T> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    submit(operation, result::complete, result::completeExceptionally);
+    return result;
+  }
+
+  public CompletableFuture<Void> perform(Action action) {
+    return supply(toOperation(action)).thenApply(ignored -> null);
   }
 
   private static Operation<Boolean> toOperation(Action action) {

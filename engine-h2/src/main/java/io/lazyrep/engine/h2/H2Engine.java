@@ -10,10 +10,12 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.h2.backup.CheckpointImage;
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.WritesetApplier;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -150,6 +152,20 @@ public final class H2Engine implements Engine {
   public CompletableFuture<EngineSnapshot> openSnapshot() {
     DatabaseState snapshot = getState();
     return runOn(Runnable::run, () -> () -> runOn(checkpointThread, snapshot::computeChecksums));
+  }
+
+  @Override
+  public CompletableFuture<EngineImage> openImage() {
+    return runOn(
+        Runnable::run, () -> new CheckpointImage(context, this::getState, checkpointThread));
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    startCount++;
+    state = null;
+    // A checkpoint that is being written must not reach the directory after its replacement.
+    return runOn(checkpointThread, () -> true).thenApply(ignored -> null);
   }
 
   @Override

@@ -5,13 +5,16 @@ import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.postgres.backup.PostgresImage;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -158,6 +161,19 @@ public final class PostgresEngine implements Engine {
   @Override
   public CompletableFuture<EngineSnapshot> openSnapshot() {
     return Objects.requireNonNull(run.database, "the engine has not started").openSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<EngineImage> openImage() {
+    Connector connector = Objects.requireNonNull(run.connector, "the engine has not started");
+    return PostgresImage.open(
+        connector, context.directory(), new DiskQueue(serverThread, context.reactor()));
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    run.close();
+    return new DiskQueue(serverThread, context.reactor()).perform(server::abort);
   }
 
   @Override

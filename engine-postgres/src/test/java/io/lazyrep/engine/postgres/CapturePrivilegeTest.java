@@ -46,10 +46,12 @@ class CapturePrivilegeTest {
         "CREATE TABLE t (id int CHECK (id < 0 OR is_open()))");
     PAIR.commit("SET LOCAL app.state = 'open'", "INSERT INTO t VALUES (1)");
     assertThat(PAIR.queryRows("TABLE t")).containsExactly("1");
-    assertThat(PAIR.queryRows("SELECT relchecks FROM pg_class WHERE relname = 't'")).containsExactly("1");
+    assertThat(PAIR.queryRows("SELECT relchecks FROM pg_class WHERE relname = 't'"))
+        .containsExactly("1");
   }
 
-  @Test void applierRunsClientCodeAsTheOwner() {
+  @Test
+  void applierRunsClientCodeAsTheOwner() {
     PAIR.commit(
         """
         CREATE FUNCTION get_users(int) RETURNS text IMMUTABLE LANGUAGE plpgsql

@@ -170,7 +170,8 @@ class DdlReplicationTest {
         "DO 'BEGIN CREATE TEMP TABLE x (); DROP TABLE x, t; END'",
         "DO 'BEGIN CREATE TEMP TABLE x (); CREATE TABLE y (LIKE x); END'",
         "DO 'BEGIN CREATE DOMAIN d int; ALTER DOMAIN d ADD CHECK (VALUE > 0) NOT VALID; END'",
-        "ALTER DATABASE lazyrep CONNECTION LIMIT 1", "ALTER DATABASE lazyrep SET local_preload_libraries = absent",
+        "ALTER DATABASE lazyrep CONNECTION LIMIT 1",
+        "ALTER DATABASE lazyrep SET local_preload_libraries = absent",
         "ALTER TRIGGER lazyrep_capture_row ON t RENAME TO other"
       })
   void refusesWhatReplicasCouldNotRepeat(String statement) {

@@ -51,6 +51,15 @@ public interface Engine extends AutoCloseable {
   /** Opens a snapshot of the applied version. The agent applies nothing until it is open. */
   CompletableFuture<EngineSnapshot> openSnapshot();
 
+  /** Begins a physical copy. Up to four may be open, and none outlives {@link #stop} or a start. */
+  CompletableFuture<EngineImage> openImage();
+
+  /**
+   * Stops the database without saving anything, so that the agent can replace its directory with
+   * the files of an {@link EngineImage}, or delete it, before the next {@link #start}. Idempotent.
+   */
+  CompletableFuture<Void> stop();
+
   /** The process id of a separate database server. May be called from any thread. */
   @Nullable Long getProcessId();
 

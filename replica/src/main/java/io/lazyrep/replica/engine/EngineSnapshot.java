@@ -10,4 +10,9 @@ public interface EngineSnapshot {
    * does not depend on row order, object ids or session settings.
    */
   CompletableFuture<Map<String, String>> computeChecksums();
+
+  /** Releases the snapshot unused. */
+  default void release() {
+    computeChecksums();
+  }
 }

@@ -30,7 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class PostgresServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresServer.class);
-  private static final String DATA = "data";
+
+  /** The name of the data directory, inside the engine's directory. */
+  public static final String DATA = "data";
+
   private static final String INCOMPLETE_DATA = "data.incomplete";
   private static final int STATUS_LINE_INDEX = 7;
   private static final long POLL_INTERVAL_MILLIS = 10;
@@ -117,8 +120,17 @@ public final class PostgresServer implements AutoCloseable {
   /** Shuts the server down with a checkpoint, or without one if that takes too long. */
   @Override
   public void close() {
+    stopUnlessInterrupted("INT");
+  }
+
+  /** Ends the server at once, without a checkpoint. */
+  public void abort() {
+    stopUnlessInterrupted("QUIT");
+  }
+
+  private void stopUnlessInterrupted(String signal) {
     try {
-      stop("INT");
+      stop(signal);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }

@@ -1,0 +1,138 @@
+package io.lazyrep.certifier.backup;
+
+import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.backup.ImageConnection;
+import io.lazyrep.core.backup.ImageDirectory;
+import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.backup.ImageRequest;
+import io.lazyrep.core.backup.ImageResponse;
+import io.lazyrep.core.backup.ImageTransferException;
+import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.storage.RecordFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The backups on this certifier's disk, one {@link ImageDirectory} for each id. It belongs to one
+ * event loop, and serves the complete ones to other nodes.
+ */
+public final class BackupStore implements ImageConnection.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupStore.class);
+
+  private final Path directory;
+  private final DiskQueue disk;
+  private final long reservedBytes;
+  private final Map<String, ImageDirectory> images = new LinkedHashMap<>();
+
+  /** Blocks. No backup is started that would leave less than {@code reservedBytes} free. */
+  public BackupStore(Path directory, DiskQueue disk, long reservedBytes) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.disk = disk;
+    this.reservedBytes = reservedBytes;
+    RecordFiles.syncPath(directory.resolve(".."));
+    for (Path entry : RecordFiles.listDirectory(directory)) {
+      Optional<ImageDirectory> image = ImageDirectory.open(entry);
+      if (image.isPresent()) {
+        images.put(image.get().getManifest().id(), image.get());
+      } else {
+        ImageDirectory.delete(entry);
+      }
+    }
+  }
+
+  DiskQueue getDisk() {
+    return disk;
+  }
+
+  @Nullable ImageDirectory findImage(String id) {
+    return images.get(id);
+  }
+
+  boolean holdsBackup(BackupInfo backup) {
+    ImageDirectory image = images.get(backup.id());
+    return image != null && image.isComplete();
+  }
+
+  List<ImageDirectory> listImages() {
+    return List.copyOf(images.values());
+  }
+
+  CompletableFuture<Long> fetchUsableBytes() {
+    return disk.supply(() -> Files.getFileStore(directory).getUsableSpace());
+  }
+
+  CompletableFuture<ImageDirectory> createImage(ImageManifest manifest) {
+    return fetchUsableBytes()
+        .thenCompose(
+            usableBytes -> {
+              if (usableBytes - manifest.getSizeBytes() < reservedBytes) {
+                throw new ImageTransferException(
+                    "the backup needs %d MB, and %s has %d MB free"
+                        .formatted(
+                            (manifest.getSizeBytes() + reservedBytes) >> 20,
+                            directory,
+                            usableBytes >> 20));
+              }
+              return disk.supply(
+                  () -> ImageDirectory.create(resolveImage(manifest.id()), manifest));
+            })
+        .thenApply(
+            image -> {
+              images.put(manifest.id(), image);
+              return image;
+            });
+  }
+
+  void deleteImage(String id) {
+    images.remove(id);
+    disk.run(
+        () -> ImageDirectory.delete(resolveImage(id)), () -> LOG.info("deleted backup {}", id));
+  }
+
+  /** Reads a block, and thereby checks it. A corrupt one makes the backup incomplete. */
+  CompletableFuture<ImageResponse.Block> readBlock(ImageDirectory image, long blockIndex) {
+    return disk.supply(() -> image.readBlock(blockIndex))
+        .whenComplete(
+            (block, failure) -> {
+              if (failure != null) {
+                LOG.error(
+                    "cannot read backup {}: {}", image.getManifest().id(), failure.toString());
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request) {
+    if (request instanceof ImageRequest.Describe) {
+      List<ImageManifest> backups =
+          images.values().stream()
+              .filter(ImageDirectory::isComplete)
+              .map(ImageDirectory::getManifest)
+              .toList();
+      return CompletableFuture.completedFuture(new ImageResponse.Offer(false, List.of(), backups));
+    } else if (request instanceof ImageRequest.Read read) {
+      ImageDirectory image = images.get(read.imageId());
+      if (image == null || read.blockIndex() >= image.getDurableBlocks()) {
+        throw new ImageTransferException("it does not hold backup " + read.imageId());
+      }
+      return readBlock(image, read.blockIndex());
+    } else if (request instanceof ImageRequest.Close) {
+      return CompletableFuture.completedFuture(new ImageResponse.Done());
+    }
+    throw new ImageTransferException("a certifier only serves stored backups");
+  }
+
+  private Path resolveImage(String id) {
+    return directory.resolve(UUID.fromString(id).toString());
+  }
+}

@@ -1,0 +1,176 @@
+package io.lazyrep.core.backup;
+
+import io.lazyrep.core.storage.CorruptFileException;
+import io.lazyrep.core.storage.RecordFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A local copy of an image, complete or not: the tree {@code files}, the checksum of each block in
+ * {@code checksums}, and the manifest with the number of durable blocks in {@code progress}. The
+ * methods that throw IOException block, and one thread calls them.
+ */
+public final class ImageDirectory {
+  /** The first {@code durableBlocks} blocks survive a crash. */
+  public record Progress(ImageManifest manifest, long durableBlocks) {}
+
+  private record State(Progress progress, BlockLayout layout) {
+    State(Progress progress) {
+      this(progress, new BlockLayout(progress.manifest().files()));
+    }
+  }
+
+  private static final String PROGRESS = "progress";
+  private static final String CHECKSUMS = "checksums";
+
+  private final Path directory;
+  private final Set<Path> unsyncedPaths = new LinkedHashSet<>();
+  private volatile State state;
+
+  private ImageDirectory(Path directory, Progress progress) {
+    this.directory = directory;
+    state = new State(progress);
+  }
+
+  /** Replaces whatever {@code directory} holds with a copy that has no blocks yet. */
+  public static ImageDirectory create(Path directory, ImageManifest manifest) throws IOException {
+    delete(directory);
+    ImageDirectory image = new ImageDirectory(directory, new Progress(manifest, 0));
+    image.unsyncedPaths.add(Files.createDirectories(image.getFilesDirectory()));
+    image.unsyncedPaths.add(Files.createFile(directory.resolve(CHECKSUMS)));
+    image.unsyncedPaths.add(directory.resolve(".."));
+    image.extendManifest(manifest);
+    return image;
+  }
+
+  /** Returns nothing if {@code directory} has no intact manifest. */
+  public static Optional<ImageDirectory> open(Path directory) throws IOException {
+    try {
+      return Optional.of(
+          new ImageDirectory(
+              directory, RecordFiles.readRecord(directory.resolve(PROGRESS), Progress.class)));
+    } catch (NoSuchFileException | CorruptFileException unusable) {
+      return Optional.empty();
+    }
+  }
+
+  /** An interrupted deletion leaves no manifest. */
+  public static void delete(Path directory) throws IOException {
+    if (Files.deleteIfExists(directory.resolve(PROGRESS))) {
+      RecordFiles.syncPath(directory);
+    }
+    RecordFiles.deleteTree(directory);
+  }
+
+  public Path getFilesDirectory() {
+    return directory.resolve("files");
+  }
+
+  public ImageManifest getManifest() {
+    return state.progress().manifest();
+  }
+
+  public long getDurableBlocks() {
+    return state.progress().durableBlocks();
+  }
+
+  public long getBlockCount() {
+    return state.layout().getBlockCount();
+  }
+
+  public boolean isComplete() {
+    State current = state;
+    return current.progress().manifest().position() != null
+        && current.progress().durableBlocks() == current.layout().getBlockCount();
+  }
+
+  /** {@code manifest} must begin with the files that are listed already. */
+  public void extendManifest(ImageManifest manifest) throws IOException {
+    for (ImageFile file : manifest.files()) {
+      Path path = resolveFile(file.path());
+      if (!Files.exists(path)) {
+        Files.createDirectories(file.isDirectory() ? path : path.resolveSibling("."));
+        if (!file.isDirectory()) {
+          Files.createFile(path);
+        }
+        unsyncedPaths.add(path.getParent());
+      }
+    }
+    saveProgress(new Progress(manifest, getDurableBlocks()));
+  }
+
+  public void writeBlock(long blockIndex, ImageResponse.Block content) throws IOException {
+    BlockLayout.Block block = state.layout().getBlock(blockIndex);
+    if (content.bytes().length != block.length() || !content.isIntact()) {
+      throw new ImageTransferException("block " + blockIndex + " was damaged in transit");
+    }
+    writeRange(resolveFile(block.path()), block.offset(), content.bytes());
+    writeRange(
+        directory.resolve(CHECKSUMS),
+        blockIndex * Integer.BYTES,
+        ByteBuffer.allocate(Integer.BYTES).putInt(content.checksum()).array());
+  }
+
+  /** The first {@code blockCount} blocks must have been written. */
+  public void syncBlocks(long blockCount) throws IOException {
+    saveProgress(new Progress(getManifest(), blockCount));
+  }
+
+  /** A corrupt block makes the copy incomplete from there on, so that a download repairs it. */
+  public ImageResponse.Block readBlock(long blockIndex) throws IOException {
+    BlockLayout.Block block = state.layout().getBlock(blockIndex);
+    Path file = resolveFile(block.path());
+    byte[] checksum =
+        readRange(directory.resolve(CHECKSUMS), blockIndex * Integer.BYTES, Integer.BYTES);
+    ImageResponse.Block content =
+        ImageResponse.Block.of(readRange(file, block.offset(), block.length()));
+    if (checksum.length < Integer.BYTES
+        || ByteBuffer.wrap(checksum).getInt() != content.checksum()) {
+      syncBlocks(Math.min(blockIndex, getDurableBlocks()));
+      throw new CorruptFileException(file, block.offset());
+    }
+    return content;
+  }
+
+  private static byte[] readRange(Path file, long offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return RecordFiles.readRange(channel, offset, length);
+    } catch (NoSuchFileException missing) {
+      return new byte[0];
+    }
+  }
+
+  private void writeRange(Path file, long offset, byte[] bytes) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      RecordFiles.writeFully(channel, ByteBuffer.wrap(bytes), offset);
+    }
+    unsyncedPaths.add(file);
+  }
+
+  private void saveProgress(Progress progress) throws IOException {
+    for (Path path : unsyncedPaths) {
+      RecordFiles.syncPath(path);
+    }
+    unsyncedPaths.clear();
+    RecordFiles.writeRecord(directory.resolve(PROGRESS), Progress.class, progress);
+    state = new State(progress);
+  }
+
+  private Path resolveFile(String relativePath) {
+    Path root = getFilesDirectory().normalize();
+    Path path = root.resolve(relativePath).normalize();
+    if (!path.startsWith(root)) {
+      throw new ImageTransferException("the path \"" + relativePath + "\" leaves the image");
+    }
+    return path;
+  }
+}

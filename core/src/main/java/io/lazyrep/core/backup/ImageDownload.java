@@ -1,0 +1,140 @@
+package io.lazyrep.core.backup;
+
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.storage.DiskQueue;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Copies the blocks that an {@link ImageDirectory} lacks, a fixed number at a time, so that the
+ * source's disk, the network and the local disk work at once and memory stays bounded.
+ */
+public final class ImageDownload {
+  static final int BLOCKS_IN_FLIGHT = 16;
+
+  /**
+   * How fast a download may be.
+   *
+   * @param syncIntervalBytes what an interruption can lose. Small syncs delay other writers of the
+   *     same disk less, and large ones are faster.
+   */
+  public record Pace(long bytesPerSecond, long syncIntervalBytes) {
+    public static final Pace UNLIMITED = new Pace(Long.MAX_VALUE, 64 << 20);
+  }
+
+  private final Scheduler scheduler;
+  private final DiskQueue disk;
+  private final ImageClient source;
+  private final ImageDirectory target;
+  private final Pace pace;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private long nextBlockIndex;
+  private long writtenBlocks;
+  private long unsyncedBytes;
+  private long nextRequestNanoTime;
+  private boolean isDelayed;
+
+  /** Confined to the disk thread. No block after a failed one may be recorded as durable. */
+  private boolean hasWriteFailed;
+
+  /** Passes the blocks to the disk queue in order. */
+  private CompletableFuture<Void> lastSubmission = CompletableFuture.completedFuture(null);
+
+  private ImageDownload(
+      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace) {
+    this.scheduler = scheduler;
+    this.disk = disk;
+    this.source = source;
+    this.target = target;
+    this.pace = pace;
+    nextBlockIndex = target.getDurableBlocks();
+    writtenBlocks = nextBlockIndex;
+    nextRequestNanoTime = scheduler.getNanoTime();
+  }
+
+  /** Completes once every listed block is durable. Closing {@code source} makes it fail. */
+  public static CompletableFuture<Void> copyBlocks(
+      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace) {
+    ImageDownload download = new ImageDownload(scheduler, disk, source, target, pace);
+    download.requestBlocks();
+    return download.result;
+  }
+
+  /** Returns text such as "12 of 300 MB". */
+  public static String describeProgress(ImageDirectory target) {
+    long totalMegabytes = target.getManifest().getSizeBytes() >> 20;
+    long copiedMegabytes =
+        totalMegabytes * target.getDurableBlocks() / Math.max(1, target.getBlockCount());
+    return copiedMegabytes + " of " + totalMegabytes + " MB";
+  }
+
+  private void requestBlocks() {
+    if (writtenBlocks == target.getBlockCount()) {
+      result.complete(null);
+    }
+    while (!result.isDone()
+        && !isDelayed
+        && nextBlockIndex < target.getBlockCount()
+        && nextBlockIndex - writtenBlocks < BLOCKS_IN_FLIGHT) {
+      long delayNanos = nextRequestNanoTime - scheduler.getNanoTime();
+      if (delayNanos > 0) {
+        isDelayed = true;
+        scheduler.schedule(
+            Duration.ofNanos(delayNanos),
+            () -> {
+              isDelayed = false;
+              requestBlocks();
+            });
+      } else {
+        requestBlock(nextBlockIndex++);
+      }
+    }
+  }
+
+  private void requestBlock(long blockIndex) {
+    var request = new ImageRequest.Read(target.getManifest().id(), blockIndex);
+    lastSubmission =
+        lastSubmission.thenAcceptBoth(
+            source.call(request, ImageResponse.Block.class),
+            (ignored, block) -> writeBlock(blockIndex, block));
+    lastSubmission.exceptionally(
+        failure -> {
+          result.completeExceptionally(failure);
+          return null;
+        });
+  }
+
+  private void writeBlock(long blockIndex, ImageResponse.Block block) {
+    int length = block.bytes().length;
+    long now = scheduler.getNanoTime();
+    nextRequestNanoTime =
+        now
+            + Math.max(0, nextRequestNanoTime - now)
+            + TimeUnit.SECONDS.toNanos(length) / pace.bytesPerSecond();
+    unsyncedBytes += length;
+    boolean isSyncDue =
+        unsyncedBytes >= pace.syncIntervalBytes() || blockIndex + 1 == target.getBlockCount();
+    unsyncedBytes = isSyncDue ? 0 : unsyncedBytes;
+    disk.run(
+        () -> writeOnDiskThread(blockIndex, block, isSyncDue),
+        () -> {
+          writtenBlocks++;
+          requestBlocks();
+        },
+        result::completeExceptionally);
+  }
+
+  private void writeOnDiskThread(long blockIndex, ImageResponse.Block block, boolean isSyncDue)
+      throws IOException {
+    if (!hasWriteFailed) {
+      hasWriteFailed = true;
+      target.writeBlock(blockIndex, block);
+      if (isSyncDue) {
+        target.syncBlocks(blockIndex + 1);
+      }
+      hasWriteFailed = false;
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.lazyrep.core.backup;
+
+import io.lazyrep.core.writeset.LogPosition;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of an image. Their contents, in order, are addressed as a sequence of blocks.
+ *
+ * @param position null while only the base files are listed
+ */
+public record ImageManifest(String id, List<ImageFile> files, @Nullable LogPosition position) {
+  public long getSizeBytes() {
+    return files.stream().mapToLong(ImageFile::sizeBytes).sum();
+  }
+
+  /** Appends the final files, which keeps the indexes of the base files' blocks. */
+  public ImageManifest withFinalFiles(List<ImageFile> finalFiles, LogPosition finalPosition) {
+    return new ImageManifest(
+        id, Stream.concat(files.stream(), finalFiles.stream()).toList(), finalPosition);
+  }
+}

@@ -1,0 +1,46 @@
+package io.lazyrep.core.backup;
+
+import io.lazyrep.core.runtime.Protocol;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests for the images that replicas make and certifiers store.
+ *
+ * <p>A replica's image is copied while it keeps applying, in the order {@link Open}, {@link Read}
+ * of the base files, {@link EndBaseCopy}, {@link Capture}, {@link CompleteManifest}, {@link Read}
+ * of the final files, and {@link Close}. Each step after the first may be repeated.
+ */
+public sealed interface ImageRequest {
+  Protocol<Call, ImageResponse.Reply> PROTOCOL =
+      new Protocol<>("image", Call.class, ImageResponse.Reply.class);
+
+  /** A request and the id that its reply repeats. */
+  record Call(long callId, ImageRequest request) {}
+
+  /** Answered with an {@link ImageResponse.Offer}. */
+  record Describe() implements ImageRequest {}
+
+  /** Without files, the image serves only to compare checksums. */
+  record Open(boolean hasFiles) implements ImageRequest {}
+
+  record Read(String imageId, long blockIndex) implements ImageRequest {}
+
+  record EndBaseCopy(String imageId) implements ImageRequest {}
+
+  /**
+   * Fixes the state of the image. It is refused if the replica is past {@code version} or does not
+   * reach it soon.
+   *
+   * @param version null for the applied version, at which checksums are then unavailable
+   */
+  record Capture(String imageId, @Nullable Long version) implements ImageRequest {}
+
+  record ComputeChecksums(String imageId) implements ImageRequest {}
+
+  record CompleteManifest(String imageId) implements ImageRequest {}
+
+  record Close(String imageId) implements ImageRequest {}
+
+  /** Takes a replica whose checksums differ from the majority's out of service and rebuilds it. */
+  record Rebuild(String reason) implements ImageRequest {}
+}

@@ -1,0 +1,49 @@
+package io.lazyrep.core.backup;
+
+import io.lazyrep.core.storage.RecordFiles;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Replies to {@link ImageRequest}. */
+public sealed interface ImageResponse {
+  /** With {@link #HEARTBEAT_CALL_ID}, it only shows that the sender is alive. */
+  record Reply(long callId, ImageResponse response) {
+    public static final long HEARTBEAT_CALL_ID = 0;
+    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+  }
+
+  /**
+   * @param canOpen whether the sender is a replica in service, with room for another image
+   * @param openImageIds the images that a replica has open
+   * @param backups the complete backups that a certifier stores
+   */
+  record Offer(boolean canOpen, List<String> openImageIds, List<ImageManifest> backups)
+      implements ImageResponse {
+    public boolean holdsImage(String imageId) {
+      return openImageIds.contains(imageId)
+          || backups.stream().anyMatch(backup -> backup.id().equals(imageId));
+    }
+  }
+
+  record Manifest(ImageManifest manifest) implements ImageResponse {}
+
+  /** {@code checksum} is the CRC32C of {@code bytes} when they were first read from the engine. */
+  record Block(byte[] bytes, int checksum) implements ImageResponse {
+    public static Block of(byte[] bytes) {
+      return new Block(bytes, RecordFiles.computeChecksum(ByteBuffer.wrap(bytes)));
+    }
+
+    public boolean isIntact() {
+      return checksum == of(bytes).checksum();
+    }
+  }
+
+  /** Checksums by table name. */
+  record Checksums(Map<String, String> checksums) implements ImageResponse {}
+
+  record Done() implements ImageResponse {}
+
+  record Refused(String reason) implements ImageResponse {}
+}

@@ -1,0 +1,23 @@
+package io.lazyrep.core.backup;
+
+import java.util.concurrent.CompletionException;
+
+/** An expected failure of a backup or a rebuild, after which it is tried again. */
+public final class ImageTransferException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public ImageTransferException(String message) {
+    super(message, null, false, false);
+  }
+
+  /** Returns one line for a log or a status, without the wrapper that futures add. */
+  public static String describeFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return cause instanceof ImageTransferException
+        ? String.valueOf(cause.getMessage())
+        : cause.toString();
+  }
+}

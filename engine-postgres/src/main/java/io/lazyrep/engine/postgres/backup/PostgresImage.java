@@ -1,0 +1,191 @@
+package io.lazyrep.engine.postgres.backup;
+
+import io.lazyrep.core.backup.ImageFile;
+import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.replica.engine.EngineImage;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A physical base backup through PostgreSQL's low-level backup functions.
+ *
+ * <p>The data files are read while they change, and the WAL from the start of the backup repairs
+ * them during the first start. That WAL is cut off at the captured position, so recovery ends at
+ * exactly the captured version, and apply waits only for one query. A temporary replication slot
+ * retains the WAL until the connection closes.
+ */
+public final class PostgresImage implements EngineImage {
+  private static final String DATA = PostgresServer.DATA + "/";
+  private static final String WAL = DATA + "pg_wal/";
+  private static final String CONTROL_FILE = DATA + "global/pg_control";
+
+  private static final String RESERVE_WAL =
+      "SELECT pg_create_physical_replication_slot('lazyrep_image_' || pg_backend_pid(), true, true)";
+
+  /** The file name of a position at a segment boundary depends on the release, so add one byte. */
+  private static final String LIST_SEGMENTS =
+      """
+      SELECT pg_walfile_name('0/1'::pg_lsn + start), size, least(size, $2::bigint - start)
+      FROM (SELECT setting::bigint AS size FROM pg_settings WHERE name = 'wal_segment_size') AS s,
+        generate_series($1::bigint / size * size, $2::bigint - 1, size) AS start""";
+
+  private final Path directory;
+  private final DiskQueue disk;
+  private final BackendConnection connection;
+  private final Map<String, byte[]> memoryFiles = new ConcurrentHashMap<>();
+
+  /** How much of each WAL segment precedes the captured position. */
+  private final Map<String, Long> segmentLengths = new ConcurrentHashMap<>();
+
+  private List<ImageFile> baseFiles = List.of();
+  private long startLsn;
+  private long capturedLsn;
+
+  private PostgresImage(Path directory, DiskQueue disk, BackendConnection connection) {
+    this.directory = directory;
+    this.disk = disk;
+    this.connection = connection;
+  }
+
+  /** {@code directory} is the engine's. */
+  public static CompletableFuture<EngineImage> open(
+      Connector connector, Path directory, DiskQueue disk) {
+    return connector
+        .connectAsSuperuser(Map.of())
+        .thenCompose(connection -> new PostgresImage(directory, disk, connection).startBackup());
+  }
+
+  private CompletableFuture<EngineImage> startBackup() {
+    return connection
+        .query(RESERVE_WAL)
+        .thenCompose(ignored -> queryLsn("pg_backup_start('lazyrep', fast => true)"))
+        .thenCompose(
+            lsn -> {
+              startLsn = lsn;
+              return disk.supply(() -> DataFiles.listFiles(directory, directory.resolve(DATA)));
+            })
+        .<EngineImage>thenApply(
+            files -> {
+              baseFiles = files;
+              return this;
+            })
+        .whenComplete(
+            (image, failure) -> {
+              if (failure != null) {
+                close();
+              }
+            });
+  }
+
+  @Override
+  public List<ImageFile> getBaseFiles() {
+    return baseFiles;
+  }
+
+  @Override
+  public CompletableFuture<Void> endBaseCopy() {
+    return disk.perform(() -> memoryFiles.put(CONTROL_FILE, readControlFile()))
+        .thenCompose(
+            ignored ->
+                connection.query("SELECT labelfile FROM pg_backup_stop(wait_for_archive => false)"))
+        .thenAccept(
+            result ->
+                memoryFiles.put(
+                    DATA + "backup_label",
+                    result.getOnlyRow().getString(0).getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** A read can overlap the server's write of this file, which no WAL record repairs. */
+  private byte[] readControlFile() throws IOException {
+    byte[] previous;
+    byte[] current = {};
+    do {
+      previous = current;
+      current = Files.readAllBytes(directory.resolve(CONTROL_FILE));
+    } while (!Arrays.equals(previous, current));
+    return current;
+  }
+
+  @Override
+  public CompletableFuture<Void> capture() {
+    return queryLsn("pg_current_wal_insert_lsn()").thenAccept(lsn -> capturedLsn = lsn);
+  }
+
+  @Override
+  public CompletableFuture<List<ImageFile>> listFinalFiles() {
+    // The switch writes everything before it to the segment files.
+    return connection
+        .query("SELECT pg_switch_wal()")
+        .thenCompose(ignored -> connection.query(LIST_SEGMENTS, startLsn, capturedLsn))
+        .thenApply(
+            segments -> {
+              List<ImageFile> files = new ArrayList<>();
+              for (Row segment : segments.rows()) {
+                files.add(new ImageFile(WAL + segment.getString(0), false, segment.getLong(1)));
+                segmentLengths.put(WAL + segment.getString(0), segment.getLong(2));
+              }
+              memoryFiles.forEach(
+                  (path, bytes) -> files.add(new ImageFile(path, false, bytes.length)));
+              return files;
+            });
+  }
+
+  @Override
+  public byte[] readRange(String path, long offset, int length) throws IOException {
+    byte[] content = memoryFiles.get(path);
+    if (content != null) {
+      return Arrays.copyOfRange(content, (int) offset, (int) offset + length);
+    }
+    Long segmentLength = segmentLengths.get(path);
+    byte[] bytes =
+        segmentLength == null
+            ? readDataFile(path, offset, length)
+            : readSegment(
+                path, offset, (int) Math.max(0, Math.min(length, segmentLength - offset)));
+    return bytes.length == length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
+  /** The file may have been truncated or deleted, which recovery repeats. */
+  private byte[] readDataFile(String path, long offset, int length) throws IOException {
+    try (FileChannel file = FileChannel.open(directory.resolve(path))) {
+      return RecordFiles.readRange(file, offset, length);
+    } catch (NoSuchFileException deleted) {
+      return new byte[0];
+    }
+  }
+
+  /** Recycling renames a segment, so one that still exists after the read was intact. */
+  private byte[] readSegment(String path, long offset, int length) throws IOException {
+    byte[] bytes = readDataFile(path, offset, length);
+    if (bytes.length < length || !Files.exists(directory.resolve(path))) {
+      throw new IOException("WAL segment " + path + " was removed during the copy");
+    }
+    return bytes;
+  }
+
+  private CompletableFuture<Long> queryLsn(String expression) {
+    return connection
+        .query("SELECT (" + expression + " - '0/0')::bigint")
+        .thenApply(result -> result.getOnlyRow().getLong(0));
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}
