@@ -33,7 +33,7 @@ public final class RaftNode implements PeerNetwork.Handler {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
   static {
-    RaftOptionsFactory.limitThreadPools();
+    RaftOptionsFactory.limitThreadPool();
   }
 
   private record Started(NodeImpl node, LeaderMonitor leaderMonitor, RequestHandler handler) {}

@@ -20,11 +20,8 @@ final class RaftOptionsFactory {
 
   private RaftOptionsFactory() {}
 
-  /** Must precede any other use of JRaft, which sizes its global pools by the number of cores. */
-  static void limitThreadPools() {
-    for (String timer : List.of("election", "vote", "step_down", "snapshot")) {
-      System.setProperty("jraft.timer.global_" + timer + "_timer_workers", "1");
-    }
+  /** Must precede any other use of JRaft, which sizes its global pool by the number of cores. */
+  static void limitThreadPool() {
     System.setProperty("jraft.rpc.closure.threadpool.size.min", "1");
   }
 
@@ -46,12 +43,6 @@ final class RaftOptionsFactory {
     options.setRpcDefaultTimeout((int) Duration.ofMinutes(1).toMillis());
     options.setRpcInstallSnapshotTimeout((int) Duration.ofHours(1).toMillis());
 
-    // The timers that are not shared each wake up every millisecond.
-    options.setSharedElectionTimer(true);
-    options.setSharedVoteTimer(true);
-    options.setSharedStepDownTimer(true);
-    options.setSharedSnapshotTimer(true);
-    options.setTimerPoolSize(1);
     options.setRpcProcessorThreadPoolSize(3);
     options.setAppendEntriesExecutors(UNUSED_EXECUTORS);
 
