@@ -15,4 +15,5 @@ record ExecutionServices(
     Executor workers,
     Supplier<DatabaseState> snapshots,
     SequenceAllocator sequences,
-    ThreadLocal<Planner> planners) {}
+    ThreadLocal<Planner> planners,
+    HeapGuard heapGuard) {}

@@ -54,6 +54,8 @@ public final class H2Engine implements Engine {
       Executors.newSingleThreadExecutor(createThreadFactory("apply"));
   private final ScheduledExecutorService checkpointThread =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("checkpoint"));
+  private final ScheduledExecutorService heapThread =
+      Executors.newSingleThreadScheduledExecutor(createThreadFactory("heap"));
   private final ExecutionServices services;
   private volatile @Nullable DatabaseState state;
 
@@ -74,7 +76,13 @@ public final class H2Engine implements Engine {
             workers,
             this::getState,
             new SequenceAllocator(context.reactor(), context.certifier()),
-            ThreadLocal.withInitial(() -> new Planner(cluster.database())));
+            ThreadLocal.withInitial(() -> new Planner(cluster.database())),
+            new HeapGuard());
+    heapThread.scheduleWithFixedDelay(
+        services.heapGuard()::checkHeap,
+        0,
+        HeapGuard.CHECK_INTERVAL.toMillis(),
+        TimeUnit.MILLISECONDS);
     long intervalMs = Math.max(1, cluster.get(H2Settings.CHECKPOINT_INTERVAL).toMillis());
     // The random phase keeps the replicas of one machine from writing at the same time.
     checkpointThread.scheduleWithFixedDelay(
@@ -178,6 +186,7 @@ public final class H2Engine implements Engine {
   public void close() {
     workers.shutdownNow();
     applyThread.shutdownNow();
+    heapThread.shutdownNow();
     checkpointThread.shutdown();
     checkpointer.saveState(() -> state);
     state = null;

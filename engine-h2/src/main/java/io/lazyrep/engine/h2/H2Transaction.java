@@ -83,7 +83,11 @@ final class H2Transaction implements EngineTransaction {
   private void resume() {
     if (isWaitingToResume && !isAborted) {
       isWaitingToResume = false;
-      services.workers().execute(() -> reportLater(runner.advance(false)));
+      services
+          .workers()
+          .execute(
+              () ->
+                  reportLater(services.heapGuard().runGuarded(state, () -> runner.advance(false))));
     }
   }
 }

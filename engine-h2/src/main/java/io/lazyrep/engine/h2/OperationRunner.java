@@ -61,6 +61,8 @@ final class OperationRunner {
   private @Nullable Portal sendingPortal;
 
   private int sentRowCount;
+  private @Nullable Portal copyPortal;
+  private ByteBuf copyData = Unpooled.EMPTY_BUFFER;
 
   /** The output up to this index consists of whole messages. */
   private int completeOutputLength;
@@ -98,6 +100,9 @@ final class OperationRunner {
         }
         completeOutputLength = output.writerIndex();
       }
+      if (copyPortal != null) {
+        return complete(output, new Outcome.CopyIn());
+      }
       Outcome outcome =
           finish
               ? finishTransaction()
@@ -111,6 +116,7 @@ final class OperationRunner {
         unsentOutput = takeOutput(output);
         return new Progress.Suspended(NO_BYTES);
       }
+      endCopy();
       byte[] response = WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error));
       return complete(output, new Outcome.Failed(operationIndex, error.sqlState(), response));
     } finally {
@@ -129,13 +135,13 @@ final class OperationRunner {
       BackendMessages.writeBindComplete(output);
     } else if (operation instanceof Operation.Execute execute) {
       if (sendingPortal == null) {
-        startSending(getPortal(execute.portal()));
+        startPortal(getPortal(execute.portal()), output);
       }
       return sendRows(output, execute.maxRows());
     } else if (operation instanceof Operation.Query query) {
       if (sendingPortal == null) {
         Portal portal = createPortal(query.statement(), NO_ARGUMENTS);
-        startSending(portal);
+        startPortal(portal, output);
         if (portal.returnsRows()) {
           portal.writeDescription(output);
         }
@@ -159,14 +165,15 @@ final class OperationRunner {
     } else if (operation instanceof Operation.ReportParameters) {
       initialSettings.state().startupParameters().forEach(Parameters::normalizeValue);
       reportedSettings = null;
+    } else if (copyPortal != null) {
+      continueCopy(copyPortal, operation, output);
     }
-    // PostgreSQL also ignores the messages of a COPY that has not started.
+
     return true;
   }
 
   private Portal createPortal(Statement statement, BindArguments arguments) {
-    return new Portal(
-        statement, transaction.findPlan(statement).getSignature(), arguments, transaction::getZone);
+    return new Portal(statement, transaction.findPlan(statement), arguments, transaction::getZone);
   }
 
   private Portal getPortal(String name) {
@@ -177,15 +184,52 @@ final class OperationRunner {
     return portal;
   }
 
-  private void startSending(Portal portal) {
-    portal.executeOnce(transaction);
-    sendingPortal = portal;
-    sentRowCount = 0;
+  private void startPortal(Portal portal, ByteBuf output) {
+    if (portal.needsCopyData()) {
+      transaction.checkWritable("COPY FROM");
+      copyPortal = portal;
+      copyData = Unpooled.buffer();
+    } else {
+      portal.executeOnce(transaction);
+      sendingPortal = portal;
+      sentRowCount = 0;
+    }
+    portal.writeCopyResponse(output);
+  }
+
+  /** The data is collected and inserted as one statement, which a writeset must hold anyway. */
+  private void continueCopy(Portal portal, Operation operation, ByteBuf output) {
+    if (operation instanceof Operation.CopyData chunk) {
+      if ((long) copyData.readableBytes() + chunk.data().length > Writeset.MAX_BYTES) {
+        throw new SqlErrorException(
+            SqlError.PROGRAM_LIMIT_EXCEEDED,
+            "the data of COPY exceeds " + Writeset.MAX_BYTES + " bytes");
+      }
+      copyData.writeBytes(chunk.data());
+    } else if (operation instanceof Operation.CopyFail fail) {
+      throw new SqlErrorException(
+          SqlError.QUERY_CANCELED,
+          "COPY from stdin failed: " + WireFormat.decodeUtf8(fail.message()));
+    } else {
+      transaction.requireWorker();
+      portal.setCopyData(ByteBufUtil.getBytes(copyData));
+      endCopy();
+      portal.executeOnce(transaction);
+      BackendMessages.writeCommandComplete(output, portal.getCommandTag(0));
+    }
+  }
+
+  private void endCopy() {
+    copyPortal = null;
+    copyData = Unpooled.EMPTY_BUFFER;
   }
 
   private boolean sendRows(ByteBuf output, int maxRows) {
-    Portal portal = Objects.requireNonNull(sendingPortal);
-    int limit = maxRows > 0 ? maxRows : Integer.MAX_VALUE;
+    Portal portal = sendingPortal;
+    if (portal == null) {
+      return true;
+    }
+    int limit = maxRows > 0 && !portal.isCopyOut() ? maxRows : Integer.MAX_VALUE;
     for (; sentRowCount < limit && portal.hasNextRow(); sentRowCount++) {
       if (isFull(output)) {
         return false;
@@ -195,6 +239,9 @@ final class OperationRunner {
     if (sentRowCount == limit) {
       BackendMessages.writePortalSuspended(output);
     } else {
+      if (portal.isCopyOut()) {
+        WireFormat.writeEmptyMessage(output, 'c');
+      }
       BackendMessages.writeCommandComplete(output, portal.getCommandTag(sentRowCount));
     }
     sendingPortal = null;

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2;
 
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.h2.dialect.CopyPlan;
 import io.lazyrep.engine.h2.dialect.DmlPlan;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.Plan;
@@ -83,6 +84,7 @@ final class Planner {
         switch (kind) {
           case QUERY -> new QueryPlan(scope, tokens, statement.parameterTypes());
           case DML -> new DmlPlan(scope, tokens, statement.parameterTypes());
+          case COPY_IN, COPY_OUT -> new CopyPlan(scope, tokens);
           default -> UtilityStatements.planStatement(kind, tokens, scope);
         };
     plans.put(new PlanKey(Objects.requireNonNull(activeKey), statement), plan);
@@ -93,6 +95,14 @@ final class Planner {
       oldestFirst.remove();
     }
     return plan;
+  }
+
+  /** H2 retains the results of a plan's subqueries and views, which are large after a long run. */
+  void releaseResults(Statement statement) {
+    if (plans.remove(new PlanKey(Objects.requireNonNull(activeKey), statement)) != null) {
+      cachedTextLength -= statement.text().length();
+    }
+    Objects.requireNonNull(activeScope).session().clearViewIndexCache();
   }
 
   private NameScope createScope(Catalog catalog, SessionLocal session, SessionSettings settings) {

@@ -3,6 +3,7 @@ package io.lazyrep.engine.h2;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.h2.dialect.CopyPlan;
 import io.lazyrep.engine.h2.dialect.Plan;
 import io.lazyrep.engine.h2.types.BinaryFormat;
 import io.lazyrep.engine.h2.types.PgType;
@@ -14,6 +15,7 @@ import io.lazyrep.pgwire.FieldDescription;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.h2.value.Value;
 import org.h2.value.ValueNull;
+import org.h2.value.ValueVarbinary;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement, and after its execution the rows that remain to be sent. */
@@ -32,12 +35,11 @@ final class Portal {
   private final Supplier<ZoneId> zone;
   private Plan.@Nullable Result result;
   private int nextRowIndex;
+  private final @Nullable CopyPlan copy;
 
-  Portal(
-      Statement statement,
-      Plan.Signature signature,
-      BindArguments arguments,
-      Supplier<ZoneId> zone) {
+  Portal(Statement statement, Plan plan, BindArguments arguments, Supplier<ZoneId> zone) {
+    Plan.Signature signature = plan.getSignature();
+    copy = plan instanceof CopyPlan copyPlan ? copyPlan : null;
     this.statement = statement;
     this.zone = zone;
     List<PgType> types = signature.parameterTypes();
@@ -72,8 +74,33 @@ final class Portal {
         throw new SqlErrorException(
             SqlError.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
       }
-      result = transaction.executePlan(plan, parameters);
+      result = transaction.executePlan(statement, plan, parameters);
     }
+  }
+
+  /** Whether it is a {@code COPY FROM STDIN} that has not received its data. */
+  boolean needsCopyData() {
+    return copy != null && copy.isInput() && parameters.isEmpty();
+  }
+
+  void setCopyData(byte[] data) {
+    parameters.add(ValueVarbinary.getNoCopy(data));
+  }
+
+  /** Writes CopyInResponse or CopyOutResponse, if the statement is a {@code COPY}. */
+  void writeCopyResponse(ByteBuf output) {
+    if (copy != null) {
+      int lengthIndex = WireFormat.beginMessage(output, copy.isInput() ? 'G' : 'H');
+      output
+          .writeByte(0)
+          .writeShort(copy.getColumnCount())
+          .writeZero(Short.BYTES * copy.getColumnCount());
+      WireFormat.endMessage(output, lengthIndex);
+    }
+  }
+
+  boolean isCopyOut() {
+    return copy != null && !copy.isInput();
   }
 
   boolean returnsRows() {
@@ -116,6 +143,10 @@ final class Portal {
 
   void writeNextRow(ByteBuf output) {
     Value[] row = Objects.requireNonNull(result).rows().get(nextRowIndex++);
+    if (copy != null) {
+      WireFormat.writeCopyData(output, row[0].getString().getBytes(StandardCharsets.UTF_8));
+      return;
+    }
     int messageIndex = WireFormat.beginMessage(output, 'D');
     output.writeShort(isColumnBinary.length);
     for (int i = 0; i < isColumnBinary.length; i++) {
@@ -136,13 +167,7 @@ final class Portal {
       ByteBufUtil.writeUtf8(output, TextOutput.formatValue(value, column.type(), zone));
     }
     if (column.type() == PgType.BPCHAR) {
-      // H2 stores character(n) without its padding.
-      String text = value.getString();
-      int paddingLength =
-          column.modifier()
-              - Plan.ResultColumn.MODIFIER_OFFSET
-              - text.codePointCount(0, text.length());
-      ByteBufUtil.writeAscii(output, " ".repeat(Math.max(0, paddingLength)));
+      ByteBufUtil.writeAscii(output, column.getPadding(value));
     }
   }
 }

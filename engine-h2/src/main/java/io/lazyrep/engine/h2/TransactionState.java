@@ -48,10 +48,11 @@ final class TransactionState implements FunctionContext {
   /** The longest statement that the event loop parses itself. */
   static final int MAX_INLINE_TEXT_LENGTH = 4096;
 
-  /** A statement that runs longer on the event loop is rolled back and repeated on a worker. */
+  /** After this time on the event loop, a run repeats its current statement on a worker. */
   private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long SLEEP_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int BULK_PARAMETER_COUNT = 100;
   private static final int MAX_NOTIFICATION_BYTES = 8000;
   private static final String LAST_VALUE_KEY = "lastval";
 
@@ -79,7 +80,7 @@ final class TransactionState implements FunctionContext {
   private @Nullable NameScope scope;
   private boolean isInline;
   private long deadlineNanos;
-  private boolean isCancelRequested;
+  private @Nullable SqlError interruption;
   private @Nullable SessionLocal runningSession;
 
   TransactionState(ExecutionServices services, SessionState state, boolean isReadOnly) {
@@ -105,6 +106,7 @@ final class TransactionState implements FunctionContext {
 
   void setInline(boolean newIsInline) {
     isInline = newIsInline;
+    deadlineNanos = System.nanoTime() + INLINE_TIMEOUT_NANOS;
   }
 
   /** Must follow any use of plans, before the thread does other work. */
@@ -132,15 +134,23 @@ final class TransactionState implements FunctionContext {
   }
 
   /** Runs the plan that {@link #findPlan} has just returned. A failure leaves no effect. */
-  Plan.Result executePlan(Plan plan, List<Value> parameters) {
-    if (plan.getWriteCommand() != null) {
-      checkWritable(plan.getWriteCommand());
+  Plan.Result executePlan(Statement statement, Plan plan, List<Value> parameters) {
+    String writeCommand = plan.getWriteCommand();
+    if (writeCommand != null) {
+      checkWritable(writeCommand);
+      if (writeCommand.equals("INSERT") || writeCommand.equals("COPY FROM")) {
+        services.heapGuard().checkRowsCanBeAdded();
+      }
     }
     String timeout = settings.findRawValue("statement_timeout");
     long timeoutNanos =
         timeout == null ? 0 : TimeUnit.MILLISECONDS.toNanos(Parameters.parseMillis(timeout));
-    timeoutNanos = isInline ? INLINE_TIMEOUT_NANOS : timeoutNanos;
-    deadlineNanos = timeoutNanos == 0 ? 0 : System.nanoTime() + timeoutNanos;
+    long startNanos = System.nanoTime();
+    if (!isInline) {
+      deadlineNanos = timeoutNanos == 0 ? 0 : startNanos + timeoutNanos;
+    } else if (startNanos - deadlineNanos > 0) {
+      requireWorker();
+    }
     Workspace.Mark mark = getWorkspace().createMark();
     SessionSettings oldSettings = settings;
     Map<String, String> oldVariables = changedVariables;
@@ -158,6 +168,11 @@ final class TransactionState implements FunctionContext {
       throw failure;
     } finally {
       setRunningSession(null);
+      // Planning a long multi-row INSERT again would cost more than running it.
+      boolean isBulkInsert = parameters.size() > BULK_PARAMETER_COUNT;
+      if (!isInline && !isBulkInsert && System.nanoTime() - startNanos > INLINE_TIMEOUT_NANOS) {
+        services.planners().get().releaseResults(statement);
+      }
     }
   }
 
@@ -171,21 +186,25 @@ final class TransactionState implements FunctionContext {
     return new DdlRunner(ddlScope, getWorkspace(), scopeListener).runStatement(tokens);
   }
 
-  synchronized void requestCancel() {
-    isCancelRequested = true;
+  void requestCancel() {
+    interrupt(SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request"));
+  }
+
+  /** Makes the current run fail with {@code error}. */
+  synchronized void interrupt(SqlError error) {
+    interruption = error;
     if (runningSession != null) {
       runningSession.cancel();
     }
   }
 
   synchronized void clearCancel() {
-    isCancelRequested = false;
+    interruption = null;
   }
 
   synchronized void checkCancel() {
-    if (isCancelRequested) {
-      throw new SqlErrorException(
-          SqlError.QUERY_CANCELED, "canceling statement due to user request");
+    if (interruption != null) {
+      throw new SqlErrorException(interruption);
     }
   }
 
@@ -271,7 +290,7 @@ final class TransactionState implements FunctionContext {
     settings = settings.resetAll();
   }
 
-  private void checkWritable(String command) {
+  void checkWritable(String command) {
     if (settings.isReadOnly()) {
       throw new SqlErrorException(
           "25006", "cannot execute " + command + " in a read-only transaction");
@@ -340,6 +359,11 @@ final class TransactionState implements FunctionContext {
 
   private Map<String, String> getVariables() {
     return changedVariables != null ? changedVariables : settings.state().variables();
+  }
+
+  @Override
+  public @Nullable String findRelationName(String name) {
+    return getScope().findRelationName(ObjectName.parse(name));
   }
 
   @Override

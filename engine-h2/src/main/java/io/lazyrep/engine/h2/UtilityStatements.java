@@ -153,8 +153,7 @@ final class UtilityStatements {
     List<String> items = new ArrayList<>();
     do {
       String item = (cursor.accept("-") ? "-" : "") + cursor.next().value();
-      boolean needsQuotes = name.equals("search_path") && !item.matches("[a-z_][a-z0-9_]*");
-      items.add(needsQuotes ? TokenCursor.quoteIdentifier(item) : item);
+      items.add(name.equals("search_path") ? TokenCursor.quoteIfNeeded(item) : item);
     } while (cursor.accept(","));
     return String.join(", ", items);
   }

@@ -30,7 +30,8 @@ final class WarmUp {
             shared.workers(),
             () -> empty,
             shared.sequences(),
-            shared.planners());
+            shared.planners(),
+            new HeapGuard());
     TransactionState transaction =
         new TransactionState(services, new SessionState("", Map.of(), Map.of(), Map.of()), false);
     OperationRunner runner = new OperationRunner(transaction);

@@ -47,6 +47,7 @@ record Reply(byte[] messages, Completion completion) {
     List<String> fields = new ArrayList<>();
     switch (type) {
       case 'C' -> fields.add(WireFormat.readString(body));
+      case 'd' -> fields.add(body.toString(StandardCharsets.UTF_8));
       case 'D' ->
           WireFormat.readValues(body)
               .forEach(

@@ -84,7 +84,16 @@ final class Arithmetic extends Operation2 {
     }
     Expression result = new BinaryOperation(operator, left, right).optimize(session);
     type = result.getType();
-    return result;
+    return Conversions.isFloat(type.getValueType())
+        ? new CheckedValue(result, Arithmetic::checkFinite).optimize(session)
+        : result;
+  }
+
+  /** PostgreSQL fails on an overflow, which H2 does not distinguish from an infinite operand. */
+  private static void checkFinite(Value value, SessionLocal session) {
+    if (Double.isInfinite(value.getDouble())) {
+      throw Refusals.create("floating-point arithmetic with an infinite result");
+    }
   }
 
   /** Gives an untyped parameter or a string literal the type of the other, numeric, operand. */

@@ -27,7 +27,7 @@ final class Cast extends Operation1 {
 
   @Override
   public Value getValue(SessionLocal session) {
-    return Conversions.prepareValue(arg.getValue(session), type, session).castTo(type, session);
+    return Conversions.castValue(arg.getValue(session), type, session);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +60,7 @@ final class ColumnNames {
     return names;
   }
 
-  private static List<List<Token>> findSelectItems(List<Token> query) {
+  static List<List<Token>> findSelectItems(List<Token> query) {
     TokenCursor cursor = new TokenCursor(query);
     if (cursor.isAt("(")) {
       return findSelectItems(cursor.readGroup());
@@ -74,7 +75,7 @@ final class ColumnNames {
     return TokenCursor.splitAtCommas(cursor.readUntil(SELECT_LIST_ENDS));
   }
 
-  private static boolean isAsterisk(List<Token> item) {
+  static boolean isAsterisk(List<Token> item) {
     return item.isEmpty() || item.get(item.size() - 1).isSymbol("*");
   }
 
@@ -133,5 +134,45 @@ final class ColumnNames {
   private static String correctName(List<Token> item, String h2Name) {
     Token last = item.get(item.size() - 1);
     return last.isIdentifier() && last.value().equals(h2Name) ? h2Name : deriveName(item);
+  }
+
+  /**
+   * For a name that is both a column and an alias, PostgreSQL groups by the former and H2 by the
+   * latter.
+   */
+  static void checkGroupingNames(List<Token> query) {
+    TokenCursor cursor = new TokenCursor(query);
+    for (cursor.readUntil("select"); !cursor.isAtEnd(); cursor.readUntil("select")) {
+      cursor.next();
+      List<List<Token>> items = TokenCursor.splitAtCommas(cursor.readUntil(SELECT_LIST_ENDS));
+      cursor.readUntil("group", "select");
+      if (cursor.accept("group", "by")) {
+        for (List<Token> key : TokenCursor.splitAtCommas(cursor.readUntil(SELECT_LIST_ENDS))) {
+          if (key.size() == 1
+              && key.get(0).isIdentifier()
+              && items.stream().anyMatch(item -> redefinesName(item, key.get(0).value()))) {
+            throw Refusals.create(
+                "GROUP BY a name that is both a column and an alias",
+                "Choose another alias, or group by position.");
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean redefinesName(List<Token> item, String name) {
+    int aliasIndex = item.size() - 1;
+    if (aliasIndex < 1 || !item.get(aliasIndex).value().equals(name)) {
+      return false;
+    }
+    TokenCursor expression = new TokenCursor(item.subList(0, aliasIndex));
+    boolean usesColumn = false;
+    boolean isComputed = false;
+    while (!expression.isAtEnd()) {
+      Token token = expression.next();
+      usesColumn |= token.isIdentifier() && token.value().equals(name) && !expression.isAt("(");
+      isComputed |= !token.isIdentifier() && !token.isSymbol(".");
+    }
+    return usesColumn && isComputed;
   }
 }

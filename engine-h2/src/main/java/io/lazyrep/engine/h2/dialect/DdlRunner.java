@@ -18,7 +18,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.h2.result.Row;
-import org.h2.schema.Schema;
 import org.h2.table.Table;
 import org.h2.util.StringUtils;
 import org.h2.value.Value;
@@ -52,6 +51,9 @@ public final class DdlRunner {
     } else if (cursor.accept("create", "sequence")) {
       createSequence(cursor);
       return "CREATE SEQUENCE";
+    } else if (cursor.accept("alter", "sequence")) {
+      restartSequence(cursor);
+      return "ALTER SEQUENCE";
     } else if (cursor.accept("create", "schema")) {
       String condition = cursor.accept("if", "not", "exists") ? "IF NOT EXISTS " : "";
       String name = cursor.readIdentifier();
@@ -134,8 +136,7 @@ public final class DdlRunner {
     workspace.beginStatement(scope.session(), Workspace.RowLockMode.NONE);
     for (Value[] values : rows) {
       Row row = Row.get(Arrays.copyOf(values, table.getColumns().length), 0);
-      table.convertInsertRow(scope.session(), row, null);
-      table.addRow(scope.session(), row);
+      table.insertRow(scope.session(), row);
     }
     return "SELECT " + rows.size();
   }
@@ -211,6 +212,15 @@ public final class DdlRunner {
     }
   }
 
+  private void restartSequence(TokenCursor cursor) {
+    SchemaDefinition.Sequence old = scope.getSequence(ObjectName.read(cursor));
+    cursor.expect("restart");
+    cursor.accept("with");
+    SchemaDefinition.Sequence restarted = SequenceOptions.restartAt(old, cursor.readInteger());
+    cursor.expectEnd();
+    applyEdit(edit -> edit.getSequences().set(edit.getSequences().indexOf(old), restarted));
+  }
+
   private void dropObjects(TokenCursor cursor, String kind) {
     cursor.accept("concurrently");
     boolean allowsMissing = cursor.accept("if", "exists");
@@ -259,13 +269,12 @@ public final class DdlRunner {
     if (kind.equals("schema")) {
       return scope.session().getDatabase().findSchema(name.name()) == null ? null : name.toSql();
     } else if (kind.equals("index")) {
-      for (String schemaName : scope.getCandidateSchemas(name)) {
-        Schema schema = scope.session().getDatabase().findSchema(schemaName);
-        if (schema != null && schema.findIndex(scope.session(), name.name()) != null) {
-          return new ObjectName(schemaName, name.name()).toSql();
-        }
-      }
-      return null;
+      return scope.getCandidateSchemas(name).stream()
+          .map(schema -> new ObjectName(schema, name.name()))
+          .filter(scope::hasIndex)
+          .map(ObjectName::toSql)
+          .findFirst()
+          .orElse(null);
     } else if (kind.equals("sequence")) {
       SchemaDefinition.Sequence sequence = scope.findSequence(name);
       if (sequence != null

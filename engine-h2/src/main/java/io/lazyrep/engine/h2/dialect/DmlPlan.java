@@ -114,6 +114,7 @@ public final class DmlPlan implements Plan {
         "INSERT INTO "
             + table.getSQL(HasSQL.DEFAULT_SQL_FLAGS)
             + " "
+            + listImplicitColumns(source)
             + translator.translate(source);
     if (!cursor.accept("on", "conflict")) {
       return sql;
@@ -136,6 +137,22 @@ public final class DmlPlan implements Plan {
     }
     cursor.expectEnd();
     return sql + " ON CONFLICT DO NOTHING";
+  }
+
+  /** Without a column list, PostgreSQL fills the first columns, and H2 requires all of them. */
+  private String listImplicitColumns(List<Token> source) {
+    TokenCursor cursor = new TokenCursor(source);
+    List<List<Token>> items =
+        cursor.accept("values")
+            ? TokenCursor.splitAtCommas(cursor.readGroup())
+            : cursor.isAt("select") ? ColumnNames.findSelectItems(source) : List.of();
+    if (items.isEmpty()
+        || items.size() >= table.getColumns().length
+        || items.stream().anyMatch(ColumnNames::isAsterisk)) {
+      return "";
+    }
+    return TableElements.formatColumns(
+        Arrays.stream(table.getColumns()).limit(items.size()).map(Column::getName).toList());
   }
 
   private int @Nullable [] readArbiter(TokenCursor cursor) {

@@ -8,6 +8,8 @@ import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.engine.h2.types.TextInput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.h2.command.Prepared;
 import org.h2.command.query.Query;
 import org.h2.command.query.Select;
@@ -18,6 +20,7 @@ import org.h2.expression.Expression;
 import org.h2.expression.ExpressionVisitor;
 import org.h2.expression.Parameter;
 import org.h2.expression.ValueExpression;
+import org.h2.expression.condition.CompareLike;
 import org.h2.expression.condition.Comparison;
 import org.h2.expression.function.CastSpecification;
 import org.h2.expression.function.CoalesceFunction;
@@ -87,7 +90,11 @@ final class ExpressionAdapter {
           || function.isEverything(ExpressionVisitor.DETERMINISTIC_VISITOR)) {
         typedSteps.add(() -> checkTextOperands((Expression) node));
       }
-    } else if (node instanceof MathFunction function && function.getName().equals("ROUND")) {
+    } else if (node instanceof CompareLike like) {
+      if (isReplaceable && !like.isWhenConditionOperand()) {
+        guardWildcard(like);
+      }
+    } else if (node instanceof MathFunction function) {
       typedSteps.add(() -> checkRounding(function));
     } else if (node.getClass().getPackage().equals(Comparison.class.getPackage())
         || node instanceof CoalesceFunction) {
@@ -141,9 +148,36 @@ final class ExpressionAdapter {
     }
   }
 
+  /**
+   * In H2, an underscore matches one UTF-16 code unit. Other patterns keep their use of indexes.
+   */
+  private static void guardWildcard(CompareLike like) {
+    Expression pattern = like.getSubexpression(1);
+    if (isStringLiteral(pattern) && !pattern.getValue(null).getString().contains("_")) {
+      return;
+    }
+    H2Internals.setLikeOperand(
+        like,
+        new CheckedValue(
+            like.getSubexpression(0),
+            (value, session) -> {
+              String text = value.getString();
+              if (text.codePointCount(0, text.length()) != text.length()
+                  && String.valueOf(like.getSubexpression(1).getValue(session).getString())
+                      .contains("_")) {
+                throw Refusals.create("the LIKE wildcard _ on characters above U+FFFF");
+              }
+            }));
+  }
+
   private static void checkRounding(MathFunction function) {
-    if (Conversions.isFloat(getValueType(function.getSubexpression(0)))) {
-      throw Refusals.create("round() of a floating-point value", "Cast the argument to numeric.");
+    int type = getValueType(function.getSubexpression(0));
+    String name = function.getName().toLowerCase(Locale.ROOT);
+    // PostgreSQL rounds a float's ties to even, and converts an integer to another type.
+    if ((name.equals("round") && Conversions.isFloat(type))
+        || (Set.of("round", "floor", "ceil", "ceiling").contains(name)
+            && Conversions.isInteger(type))) {
+      throw Refusals.create(name + "() of this type", "Cast the argument to numeric.");
     }
   }
 

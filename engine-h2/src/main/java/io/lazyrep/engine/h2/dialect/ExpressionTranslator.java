@@ -61,13 +61,10 @@ public final class ExpressionTranslator {
           "floor",
           "ceil",
           "round",
-          "lower",
-          "upper",
           "replace",
           "concat",
           "concat_ws",
           "trim",
-          "repeat",
           "random",
           "gen_random_uuid");
 
@@ -162,6 +159,9 @@ public final class ExpressionTranslator {
     TokenCursor cursor = new TokenCursor(tokens);
     StringBuilder sql = new StringBuilder();
     while (!cursor.isAtEnd()) {
+      if (cursor.isAt("group", "by")) {
+        ColumnNames.checkGroupingNames(tokens);
+      }
       sql.append(translateElement(cursor)).append(' ');
     }
     depth--;
@@ -306,7 +306,21 @@ public final class ExpressionTranslator {
       return "(sum(%s) / CAST(count(%s) AS %s))"
           .formatted(argument, argument, PgType.NUMERIC.getH2Name());
     } else if (name.equals("generate_series")) {
-      return translateSeries(cursor);
+      // As the only item of a SELECT without FROM, it is the same as a scan of the series.
+      boolean isSelectItem = cursor.peek(-2).isWord("select");
+      String series = translateSeries(cursor);
+      if (isSelectItem && !cursor.isAtEnd()) {
+        throw Refusals.create("generate_series() in a select list", "Move it to FROM.");
+      }
+      return isSelectItem ? "* FROM " + series : series;
+    } else if (name.equals("pg_sleep") && cursor.peek(-2).isWord("from")) {
+      return "(SELECT "
+          + SqlFunctions.getH2Name(name)
+          + "("
+          + translate(cursor.readGroup())
+          + ") AS pg_sleep)";
+    } else if (name.equals("setval")) {
+      throw Refusals.create("setval()", "Use ALTER SEQUENCE name RESTART WITH value.");
     } else if (name.equals("nextval") && cursor.peek(1).type() == Token.Type.STRING) {
       TokenCursor argument = new TokenCursor(cursor.readGroup());
       String sequence = scope.getSequence(ObjectName.parse(argument.next().value())).name();

@@ -12,6 +12,8 @@ import org.h2.command.Prepared;
 import org.h2.command.Token;
 import org.h2.engine.SessionLocal;
 import org.h2.expression.BinaryOperation;
+import org.h2.expression.Expression;
+import org.h2.expression.condition.CompareLike;
 import org.h2.message.DbException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ public final class H2Internals {
   private static final Method PARSE;
   private static final Field CANCEL_DEADLINE;
   private static final Field OPERATION_TYPE;
+  private static final Field LIKE_OPERAND;
   private static final Field CURRENT_TOKEN_TYPE;
   private static final Field END_OF_INPUT;
 
@@ -28,6 +31,7 @@ public final class H2Internals {
       PARSE = Parser.class.getDeclaredMethod("parse", String.class, ArrayList.class);
       CANCEL_DEADLINE = SessionLocal.class.getDeclaredField("cancelAtNs");
       OPERATION_TYPE = BinaryOperation.class.getDeclaredField("opType");
+      LIKE_OPERAND = CompareLike.class.getDeclaredField("left");
       CURRENT_TOKEN_TYPE = ParserBase.class.getDeclaredField("currentTokenType");
       END_OF_INPUT = Token.class.getDeclaredField("END_OF_INPUT");
     } catch (ReflectiveOperationException exception) {
@@ -35,7 +39,7 @@ public final class H2Internals {
     }
     AccessibleObject.setAccessible(
         new AccessibleObject[] {
-          PARSE, CANCEL_DEADLINE, OPERATION_TYPE, CURRENT_TOKEN_TYPE, END_OF_INPUT
+          PARSE, CANCEL_DEADLINE, OPERATION_TYPE, LIKE_OPERAND, CURRENT_TOKEN_TYPE, END_OF_INPUT
         },
         true);
   }
@@ -70,6 +74,10 @@ public final class H2Internals {
 
   static BinaryOperation.OpType getOperationType(BinaryOperation operation) {
     return (BinaryOperation.OpType) Objects.requireNonNull(readField(OPERATION_TYPE, operation));
+  }
+
+  static void setLikeOperand(CompareLike like, Expression operand) {
+    writeField(LIKE_OPERAND, like, operand);
   }
 
   static @Nullable Object readField(Field field, Object owner) {

@@ -62,6 +62,37 @@ public record NameScope(
     return null;
   }
 
+  /**
+   * Returns the name of a table, view, index or sequence, qualified if the search path lacks it.
+   */
+  public @Nullable String findRelationName(ObjectName name) {
+    String schema = findRelationSchema(name);
+    if (schema == null) {
+      return null;
+    }
+    boolean isVisible = schema.equals(findRelationSchema(new ObjectName(null, name.name())));
+    return (isVisible ? "" : TokenCursor.quoteIfNeeded(schema) + ".")
+        + TokenCursor.quoteIfNeeded(name.name());
+  }
+
+  private @Nullable String findRelationSchema(ObjectName name) {
+    return getCandidateSchemas(name).stream()
+        .filter(
+            schema -> {
+              ObjectName qualified = new ObjectName(schema, name.name());
+              return findRelation(qualified) != null
+                  || findSequence(qualified) != null
+                  || hasIndex(qualified);
+            })
+        .findFirst()
+        .orElse(null);
+  }
+
+  boolean hasIndex(ObjectName qualifiedName) {
+    Schema schema = session.getDatabase().findSchema(qualifiedName.schema());
+    return schema != null && schema.findIndex(session, qualifiedName.name()) != null;
+  }
+
   public StoredTable getTable(ObjectName name) {
     Table relation = findRelation(name);
     if (relation == null) {

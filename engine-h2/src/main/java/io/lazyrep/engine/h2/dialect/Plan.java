@@ -17,6 +17,16 @@ public interface Plan {
     /** The bytes that PostgreSQL adds to every modifier. */
     public static final int MODIFIER_OFFSET = 4;
 
+    /** H2 stores {@code character(n)} without its trailing spaces. */
+    public String getPadding(Value value) {
+      if (type != PgType.BPCHAR) {
+        return "";
+      }
+      String text = value.getString();
+      return " "
+          .repeat(Math.max(0, modifier - MODIFIER_OFFSET - text.codePointCount(0, text.length())));
+    }
+
     String formatH2Type() {
       int declared = modifier - MODIFIER_OFFSET;
       return type == PgType.NUMERIC && modifier >= 0

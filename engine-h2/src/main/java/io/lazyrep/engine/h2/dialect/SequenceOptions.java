@@ -53,4 +53,20 @@ final class SequenceOptions {
     return new SchemaDefinition.Sequence(
         name.toSql(), UUID.randomUUID().toString(), first, increment, lowest, highest, isOwned);
   }
+
+  /** A new counter makes every replica discard its block. */
+  static SchemaDefinition.Sequence restartAt(SchemaDefinition.Sequence old, long start) {
+    if (start < old.minimum() || start > old.maximum()) {
+      throw new SqlErrorException(
+          "22023", "RESTART value " + start + " must be between MINVALUE and MAXVALUE");
+    }
+    return new SchemaDefinition.Sequence(
+        old.name(),
+        UUID.randomUUID().toString(),
+        start,
+        old.increment(),
+        old.minimum(),
+        old.maximum(),
+        old.isOwned());
+  }
 }

@@ -50,6 +50,10 @@ public final class TokenCursor {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
+  public static String quoteIfNeeded(String name) {
+    return name.matches("[a-z_][a-z0-9_]*") ? name : quoteIdentifier(name);
+  }
+
   public static String quoteString(String text) {
     return "'" + text.replace("'", "''") + "'";
   }

@@ -19,6 +19,9 @@ public interface FunctionContext {
   /** Returns the session's last value of a sequence, or of any if {@code sequenceName} is null. */
   long getLastSequenceValue(@Nullable String sequenceName);
 
+  /** Returns the text of {@code to_regclass(name)}. */
+  @Nullable String findRelationName(String name);
+
   void sleep(Duration duration);
 
   void addNotification(String channel, String payload);

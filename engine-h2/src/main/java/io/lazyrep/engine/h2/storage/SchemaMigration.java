@@ -74,13 +74,13 @@ public final class SchemaMigration {
     rewrites.forEach(rewrite -> workspace.truncateTable(rewrite.oldTable()));
     workspace.replaceCatalog(newCatalog);
     RowWriter writer = workspace.beginStatement(session, Workspace.RowLockMode.NONE);
-    rewrites.forEach(rewrite -> rewriteRows(rewrite, writer));
+    rewrites.forEach(this::rewriteRows);
     writer.finishStatement();
     workspace.beginStatement(session, Workspace.RowLockMode.NONE);
     oldByKeptTable.forEach((table, oldTable) -> validateNewConstraints(table, oldTable, writer));
   }
 
-  private void rewriteRows(Rewrite rewrite, RowWriter writer) {
+  private void rewriteRows(Rewrite rewrite) {
     StoredTable table = rewrite.newTable();
     Column[] sources =
         Arrays.stream(table.getColumns())
@@ -100,9 +100,7 @@ public final class SchemaMigration {
                   row.setValue(i, oldRow[sources[i].getColumnId()]);
                 }
               }
-              table.convertInsertRow(session, row, true);
-              table.fireBeforeRow(session, null, row);
-              writer.insertRow(table, table.toStoredRow(row));
+              table.insertRow(session, row);
             });
   }
 

@@ -15,31 +15,58 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The PostgreSQL functions that H2 lacks or evaluates differently. H2 calls them by reflection. */
 public final class SqlFunctions {
   private static final Map<String, String> VOLATILE_METHODS =
       Map.of(
-          "now", "getTransactionTime",
-          "clock_timestamp", "getClockTime",
-          "current_setting", "getSetting",
-          "set_config", "changeSetting",
-          "nextval", "drawSequenceValue",
-          "currval", "getSequenceValue",
-          "lastval", "getLastSequenceValue",
-          "pg_sleep", "sleep",
-          "pg_notify", "addNotification");
+          "now",
+          "getTransactionTime",
+          "clock_timestamp",
+          "getClockTime",
+          "current_setting",
+          "getSetting",
+          "set_config",
+          "changeSetting",
+          "nextval",
+          "drawSequenceValue",
+          "currval",
+          "getSequenceValue",
+          "lastval",
+          "getLastSequenceValue",
+          "pg_sleep",
+          "sleep",
+          "to_regclass",
+          "findRelationName",
+          "pg_notify",
+          "addNotification");
 
   private static final Map<String, String> IMMUTABLE_METHODS =
       Map.of(
-          "length", "countCharacters",
-          "md5", "computeMd5",
-          "substring", "getSubstring",
-          "left", "getPrefix",
-          "right", "getSuffix",
-          "strpos", "findSubstring",
-          "starts_with", "hasPrefix");
+          "length",
+          "countCharacters",
+          "md5",
+          "computeMd5",
+          "substring",
+          "getSubstring",
+          "left",
+          "getPrefix",
+          "right",
+          "getSuffix",
+          "lower",
+          "toLowerCase",
+          "upper",
+          "toUpperCase",
+          "repeat",
+          "repeatText",
+          "strpos",
+          "findSubstring",
+          "starts_with",
+          "hasPrefix");
+
+  private static final int MAX_REPEATED_LENGTH = 16 << 20;
 
   private SqlFunctions() {}
 
@@ -123,6 +150,35 @@ public final class SqlFunctions {
         .addNotification(
             Objects.requireNonNullElse(channel, ""), Objects.requireNonNullElse(payload, ""));
     return "";
+  }
+
+  public static @Nullable String findRelationName(@Nullable String name) {
+    return name == null ? null : getContext().findRelationName(name);
+  }
+
+  public static @Nullable String repeatText(@Nullable String text, int count) {
+    if (text != null && (long) text.length() * count > MAX_REPEATED_LENGTH) {
+      throw new SqlErrorException(
+          "54000", "the result of repeat() exceeds " + MAX_REPEATED_LENGTH + " characters");
+    }
+    return text == null ? null : text.repeat(Math.max(count, 0));
+  }
+
+  public static @Nullable String toLowerCase(@Nullable String text) {
+    return mapCharacters(text, Character::toLowerCase);
+  }
+
+  public static @Nullable String toUpperCase(@Nullable String text) {
+    return mapCharacters(text, Character::toUpperCase);
+  }
+
+  /** As in the C.UTF-8 locale, each character maps to exactly one. */
+  private static @Nullable String mapCharacters(@Nullable String text, IntUnaryOperator mapping) {
+    if (text == null) {
+      return null;
+    }
+    int[] codePoints = text.codePoints().map(mapping).toArray();
+    return new String(codePoints, 0, codePoints.length);
   }
 
   public static @Nullable Integer countCharacters(@Nullable String text) {

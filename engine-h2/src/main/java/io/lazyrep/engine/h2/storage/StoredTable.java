@@ -121,6 +121,13 @@ public final class StoredTable extends TableBase {
     invalidate();
   }
 
+  /** Converts, checks and inserts a row in which absent values take their defaults. */
+  public void insertRow(SessionLocal session, Row row) {
+    convertInsertRow(session, row, true);
+    fireBeforeRow(session, null, row);
+    addRow(session, row);
+  }
+
   @Override
   public void convertInsertRow(SessionLocal session, Row row, @Nullable Boolean overridingSystem) {
     for (Column column : columns) {
@@ -154,7 +161,7 @@ public final class StoredTable extends TableBase {
       }
       if (value != null && (fillsDefaults || column.isGenerated())) {
         row.setValue(
-            column.getColumnId(), Conversions.prepareValue(value, column.getType(), session));
+            column.getColumnId(), Conversions.prepareAssignment(value, column.getType(), session));
       }
     }
   }
@@ -210,10 +217,10 @@ public final class StoredTable extends TableBase {
     return row;
   }
 
-  /** Differs for each statement, so that H2 reuses a subquery's result only within a statement. */
+  /** Rows never change within a statement, and {@link Workspace} expires results between them. */
   @Override
   public long getMaxDataModificationId() {
-    return isSealed() ? Workspace.getCurrent().getStatementId() : Long.MAX_VALUE;
+    return 0;
   }
 
   @Override

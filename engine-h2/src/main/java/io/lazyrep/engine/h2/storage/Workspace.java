@@ -4,6 +4,8 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.Writeset;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Workspace {
   private static final ThreadLocal<Workspace> CURRENT = new ThreadLocal<>();
+
+  private static final VarHandle SNAPSHOT_ID = findSnapshotIdField();
 
   /** The lock that a statement's locking clause takes. */
   public enum RowLockMode {
@@ -52,7 +56,6 @@ public final class Workspace {
 
   private @Nullable RowWriter writer;
   private RowLockMode rowLockMode = RowLockMode.NONE;
-  private long statementId;
 
   public Workspace(DatabaseState snapshot, FunctionContext functionContext) {
     this.functionContext = functionContext;
@@ -81,7 +84,9 @@ public final class Workspace {
   public RowWriter beginStatement(SessionLocal session, RowLockMode lockMode) {
     visibleTables = latestTables;
     rowLockMode = lockMode;
-    statementId = session.getDatabase().getNextModificationDataId();
+    // H2 reuses a subquery's result unless this id is newer. A table's own id would not suffice:
+    // a view caches the ids of its tables across threads.
+    SNAPSHOT_ID.set(session, session.getDatabase().getNextModificationDataId());
     writer = new RowWriter(this, session);
     return writer;
   }
@@ -199,11 +204,16 @@ public final class Workspace {
     return Objects.requireNonNull(writer);
   }
 
-  long getStatementId() {
-    return statementId;
-  }
-
   public FunctionContext getFunctionContext() {
     return functionContext;
+  }
+
+  private static VarHandle findSnapshotIdField() {
+    try {
+      return MethodHandles.privateLookupIn(SessionLocal.class, MethodHandles.lookup())
+          .findVarHandle(SessionLocal.class, "snapshotDataModificationId", long.class);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("this version of H2 is not supported", exception);
+    }
   }
 }

@@ -11,7 +11,9 @@ import org.h2.util.JSR310Utils;
 import org.h2.value.DataType;
 import org.h2.value.TypeInfo;
 import org.h2.value.Value;
+import org.h2.value.ValueChar;
 import org.h2.value.ValueDouble;
+import org.h2.value.ValueNull;
 import org.h2.value.ValueNumeric;
 import org.h2.value.ValueVarchar;
 
@@ -27,6 +29,8 @@ public final class Conversions {
       return true;
     } else if (to == Value.NUMERIC) {
       return target.getScale() == PgType.UNLIMITED_SCALE && !isFloat(from);
+    } else if (hasLengthLimit(target)) {
+      return false;
     } else if (from == to || from == Value.UNKNOWN) {
       return true;
     } else if (DataType.isCharacterStringType(to)) {
@@ -64,8 +68,47 @@ public final class Conversions {
     return valueType == Value.SMALLINT || valueType == Value.INTEGER || valueType == Value.BIGINT;
   }
 
-  /** Does the part of a cast or an assignment that H2 would do differently. H2 does the rest. */
-  public static Value prepareValue(Value value, TypeInfo target, SessionLocal session) {
+  /** H2 counts a length in UTF-16 code units, and would cut a character in two. */
+  public static Value castValue(Value value, TypeInfo target, SessionLocal session) {
+    Value prepared = prepareValue(value, target, session);
+    if (!hasLengthLimit(target) || prepared instanceof ValueNull) {
+      return prepared.castTo(target, session);
+    }
+    String text = prepared.getString();
+    long length = Math.min(text.codePointCount(0, text.length()), target.getPrecision());
+    String prefix = text.substring(0, text.offsetByCodePoints(0, (int) length));
+    return target.getValueType() == Value.CHAR
+        ? ValueChar.get(TextInput.stripTrailingSpaces(prefix))
+        : ValueVarchar.get(prefix);
+  }
+
+  /** Does the part of an assignment to a column that H2 would do differently. */
+  public static Value prepareAssignment(Value value, TypeInfo target, SessionLocal session) {
+    Value prepared = prepareValue(value, target, session);
+    if (hasLengthLimit(target)
+        && !(prepared instanceof ValueNull)
+        && prepared.getString().length() > target.getPrecision()) {
+      String text = TextInput.stripTrailingSpaces(prepared.getString());
+      if (text.codePointCount(0, text.length()) <= target.getPrecision()) {
+        if (text.length() > target.getPrecision()) {
+          throw Refusals.create(
+              "this string, which exceeds the length "
+                  + target.getPrecision()
+                  + " in UTF-16 code units only",
+              "Use the type text.");
+        }
+        return ValueVarchar.get(prepared.getString().substring(0, (int) target.getPrecision()));
+      }
+    }
+    return prepared;
+  }
+
+  private static boolean hasLengthLimit(TypeInfo type) {
+    return DataType.isCharacterStringType(type.getValueType())
+        && type.getPrecision() < PgType.UNLIMITED_LENGTH;
+  }
+
+  private static Value prepareValue(Value value, TypeInfo target, SessionLocal session) {
     int from = value.getValueType();
     int to = target.getValueType();
     if (from == Value.NULL || (from == to && to != Value.NUMERIC && to != Value.TIMESTAMP_TZ)) {

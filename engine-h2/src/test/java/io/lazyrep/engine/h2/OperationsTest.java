@@ -1,0 +1,158 @@
+package io.lazyrep.engine.h2;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.pgwire.BindArguments;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OperationsTest extends EngineTest {
+  @Test
+  void infersParameterTypesThatH2ReportsAsVarchar() {
+    Statement statement =
+        Statement.of(
+            "SELECT n + $1 AS a, $2::date AS b, $3 AS c FROM t WHERE id BETWEEN $4 AND $5 LIMIT $6");
+    assertThat(run(new Operation.DescribeStatement(statement)))
+        .isEqualTo("$23,$1082,$25,$23,$23,$20 | a:23,b:1082,c:25");
+  }
+
+  @Test
+  void convertsBetweenTextAndBinaryFormatsAsPostgresDoes() {
+    checkBinaryFormat(16, "t", "01");
+    checkBinaryFormat(17, "\\x00ff", "00ff");
+    checkBinaryFormat(21, "-2", "fffe");
+    checkBinaryFormat(20, "4294967296", "0000000100000000");
+    checkBinaryFormat(701, "1.5", "3ff8000000000000");
+    checkBinaryFormat(1700, "-12345.670", "0003000140000003000109291a2c");
+    checkBinaryFormat(1700, "0.00001", "0001fffe0000000503e8");
+    checkBinaryFormat(1700, "10000", "00010001000000000001");
+    checkBinaryFormat(1082, "1999-12-31", "ffffffff");
+    checkBinaryFormat(1083, "00:00:01", "00000000000f4240");
+    checkBinaryFormat(1114, "2000-01-01 00:00:00.000001", "0000000000000001");
+    checkBinaryFormat(1184, "1999-12-31 23:59:59.999999+00", "ffffffffffffffff");
+  }
+
+  private void checkBinaryFormat(int oid, String text, String hex) {
+    Statement statement = new Statement("SELECT $1", List.of(oid));
+    byte[] binary = HexFormat.of().parseHex(hex);
+    assertThat(run(bind(statement, true, false, binary), new Operation.Execute("", 0)))
+        .isEqualTo("<2> | " + text + " | SELECT 1");
+    Reply reply =
+        database
+            .begin(false)
+            .run(
+                List.of(
+                    bind(statement, false, true, text.getBytes(StandardCharsets.UTF_8)),
+                    new Operation.Execute("", 0)),
+                true);
+    assertThat(HexFormat.of().formatHex(reply.messages()))
+        .contains("0001%08x%s43".formatted(binary.length, hex));
+  }
+
+  @Test
+  void suspendsAPortalAtItsRowLimit() {
+    TestEngine.Client client = database.begin(false);
+    List<Operation> first =
+        List.of(bind(Statement.of("SELECT id FROM t"), false, false), new Operation.Execute("", 1));
+    assertThat(client.run(first, false).formatLastResult()).isEqualTo("<2> | 1 | <s>");
+    assertThat(client.run(List.of(new Operation.Execute("", 5)), true).formatLastResult())
+        .isEqualTo("2 | SELECT 1");
+  }
+
+  @Test
+  void producesNoOutputWhilePaused() {
+    TestEngine.Client client = database.begin(false);
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    client.outputListener = () -> client.transaction.setOutputPaused(paused.complete(null));
+    CompletableFuture<Reply> reply =
+        client.startRun(TestEngine.toQueries("SELECT * FROM generate_series(1, 50000)"), true);
+    TestEngine.waitFor(paused);
+    database.executeSuccessfully("SELECT pg_sleep(0.1)");
+    assertThat(client.output.size()).isLessThan(2 * TransactionListener.OUTPUT_CHUNK_BYTES);
+    database.runOnLoop(() -> client.transaction.setOutputPaused(false));
+    assertThat(getRows(TestEngine.waitFor(reply).formatLastResult()))
+        .isEqualTo(IntStream.rangeClosed(1, 50000).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
+  void servesOthersDuringALongStatementAndCancelsIt() {
+    TestEngine.Client client = database.begin(false);
+    CompletableFuture<Reply> reply =
+        client.startRun(
+            TestEngine.toQueries(
+                "SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b WHERE a + b = 0"),
+            true);
+    database.executeSuccessfully("UPDATE t SET n = 1; SELECT pg_sleep(0.1)");
+    assertThat(reply).isNotDone();
+    database.runOnLoop(client.transaction::cancel);
+    assertThat(TestEngine.waitFor(reply).formatLastResult()).isEqualTo("ERROR 57014");
+  }
+
+  @Test
+  void runsAStatementOnceWhenItMovesToAWorker() {
+    assertThat(
+            database.execute(
+                "UPDATE t SET n = n + 1; INSERT INTO t SELECT i, 1 FROM generate_series(3, 50000) i"))
+        .isEqualTo("INSERT 0 49998");
+    assertThat(getRows(database.execute("SELECT sum(n) FROM t"))).containsExactly("50000");
+  }
+
+  @Test
+  void refusesDeepNesting() {
+    assertThat(database.execute("SELECT " + "(".repeat(5000) + "1" + ")".repeat(5000)))
+        .isEqualTo("ERROR 54001");
+  }
+
+  @Test
+  void copiesTextInAndCsvOut() {
+    database.executeSuccessfully("CREATE TABLE u (a int, b text, c int DEFAULT 7)");
+    assertThat(copyIn("COPY u (a, b) FROM STDIN", "1\ta\\tb\\\\\r\n2\t\\", "N\r\n3\t\r\n\\.\r\n"))
+        .isEqualTo("COPY 3");
+    assertThat(copyIn("COPY u FROM STDIN WITH (FORMAT csv, HEADER)", "a,b,c\n4,\"x,\"\"\ny\","))
+        .isEqualTo("COPY 1");
+    assertThat(copyIn("COPY u FROM STDIN", "5\tshort\n")).isEqualTo("ERROR 22P04");
+    assertThat(database.execute("COPY u TO STDOUT CSV HEADER"))
+        .isEqualTo(
+            "<H> | a,b,c\\n | 1,a\tb\\,7\\n | 2,,7\\n | 3,\"\",7\\n | 4,\"x,\"\"\\ny\",\\n | <c> | COPY 4");
+    assertThat(database.execute("COPY (SELECT b, NULL FROM u WHERE a = 1) TO STDOUT"))
+        .isEqualTo("<H> | a\\tb\\\\\t\\N\\n | <c> | COPY 1");
+    assertThat(database.execute("COPY u TO '/output'")).isEqualTo("refused");
+  }
+
+  private String copyIn(String sql, String... chunks) {
+    TestEngine.Client client = database.begin(false);
+    assertThat(client.query(sql)).isEqualTo("<G>");
+    for (String chunk : chunks) {
+      Reply reply =
+          client.run(
+              List.of(new Operation.CopyData(chunk.getBytes(StandardCharsets.UTF_8))), false);
+      assertThat(reply.completion().outcome()).isInstanceOf(Outcome.CopyIn.class);
+    }
+    Reply reply = client.run(List.of(new Operation.CopyDone()), true);
+    if (reply.completion().outcome() instanceof Outcome.Finished) {
+      database.apply(reply.getWriteset());
+    }
+    return reply.formatLastResult();
+  }
+
+  private String run(Operation... operations) {
+    return database.begin(false).run(List.of(operations), true).formatLastResult();
+  }
+
+  private static Operation bind(
+      Statement statement, boolean hasBinaryValues, boolean hasBinaryResults, byte[]... values) {
+    return new Operation.Bind(
+        "",
+        statement,
+        new BindArguments(List.of(hasBinaryValues), List.of(values), List.of(hasBinaryResults))
+            .encode());
+  }
+}
