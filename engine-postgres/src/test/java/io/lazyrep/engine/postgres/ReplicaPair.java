@@ -102,7 +102,7 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
       } finally {
         execute("ROLLBACK");
       }
-      return server.await(() -> changes.buildWriteset(version, List.of()));
+      return server.await(() -> changes.buildWriteset(version));
     }
 
     Map<String, String> computeChecksums() {

@@ -38,7 +38,9 @@ public final class StatementAnalyzer {
 
   private record Key(StatementShape shape, List<Integer> parameterTypes, String parsingKey) {}
 
-  private static final long NEXTVAL_OID = 1574;
+  /** The OID that sequences.sql gives its replacement of {@code nextval}. */
+  private static final long NEXTVAL_OID = 9574;
+
   private static final int MAX_CACHED_CHARS = 8 << 20;
   private static final int ENTRY_OVERHEAD_CHARS = 256;
 

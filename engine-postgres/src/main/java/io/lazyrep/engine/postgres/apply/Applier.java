@@ -143,7 +143,9 @@ public final class Applier {
         .thenCompose(
             steps -> {
               recordRewrites(steps, getCatalog(), writeset.version());
-              return commit.get();
+              List<Step> bounds =
+                  steps.stream().filter(Step.SequenceBound.class::isInstance).toList();
+              return commit.get().thenCompose(committed -> runRowSteps(planner, bounds, 0));
             })
         .thenRun(() -> position = writeset.getPosition());
   }
@@ -323,7 +325,7 @@ public final class Applier {
   }
 
   private static boolean isRowStep(Step step) {
-    return step instanceof Step.Rows || step instanceof Step.Truncate;
+    return !(step instanceof Step.Ddl || step instanceof Step.AgentStatement);
   }
 
   private CompletableFuture<Void> runRowSteps(

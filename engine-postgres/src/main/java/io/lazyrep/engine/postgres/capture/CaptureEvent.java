@@ -41,6 +41,12 @@ record CaptureEvent(
 
   static final char AGENT_STATEMENT = 'Q';
 
+  /** The channel and the payload. */
+  static final char NOTIFICATION = 'n';
+
+  /** The {@code schema.name} of a sequence that the transaction created or reset. */
+  static final char SEQUENCE_RESET = 'S';
+
   /** A table that is locked against writers at the end of the transaction. */
   static final char TABLE_LOCK = 'X';
 

@@ -9,11 +9,14 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Futures;
+import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +33,12 @@ public final class CapturedChanges {
   private final Map<String, Long> statementVersions;
   private final List<CaptureEvent> events = new ArrayList<>();
   private @Nullable CaptureEvent schemaHash;
+  private final CallEffects callEffects;
   private long byteCount;
 
-  CapturedChanges(CaptureContext context, Map<String, Long> statementVersions) {
+  CapturedChanges(
+      CaptureContext context, Map<String, Long> statementVersions, CallEffects callEffects) {
+    this.callEffects = callEffects;
     this.context = context;
     this.statementVersions = statementVersions;
   }
@@ -55,7 +61,7 @@ public final class CapturedChanges {
    * returns null if only temporary objects changed.
    */
   public boolean isEmpty() {
-    return events.isEmpty();
+    return events.isEmpty() && callEffects.getSequenceBounds().isEmpty();
   }
 
   /** Whether the writeset will be a schema change, whose transaction cannot commit in place. */
@@ -72,8 +78,7 @@ public final class CapturedChanges {
    * end without waiting for the result, because a schema change is first applied as a trial. The
    * future fails with {@link SqlErrorException} if the transaction cannot commit.
    */
-  public CompletableFuture<@Nullable Writeset> buildWriteset(
-      long snapshotVersion, List<Notification> notifications) {
+  public CompletableFuture<@Nullable Writeset> buildWriteset(long snapshotVersion) {
     Catalog catalog = context.applier().getCatalog();
     boolean isCatalogNewer = context.applier().getSchemaVersion() > snapshotVersion;
     CompletableFuture<@Nullable Writeset> result = new CompletableFuture<>();
@@ -86,7 +91,7 @@ public final class CapturedChanges {
                 draft
                     .keys()
                     .deriveKeyRecords(context.keyDeriver(), draft.imagesToDerive())
-                    .thenCompose(derived -> finishDraft(draft, snapshotVersion, notifications)))
+                    .thenCompose(derived -> finishDraft(draft, snapshotVersion)))
         .whenComplete(
             (writeset, failure) -> {
               if (failure != null) {
@@ -95,7 +100,7 @@ public final class CapturedChanges {
                 boolean hasEffect =
                     writeset.changes().length > 0
                         || !writeset.tables().isEmpty()
-                        || !notifications.isEmpty();
+                        || !writeset.notifications().isEmpty();
                 result.complete(hasEffect ? writeset : null);
               }
             });
@@ -129,16 +134,15 @@ public final class CapturedChanges {
     }
     ConflictKeyBuilder keys =
         new ConflictKeyBuilder(catalog, events, changesSchema, snapshotVersion, statementVersions);
-    return new Draft(steps.build(), changesSchema, keys, keys.listImagesToDerive());
+    List<Step> allSteps = new ArrayList<>(steps.build().steps());
+    allSteps.addAll(callEffects.getSequenceBounds());
+    return new Draft(new Changes(allSteps), changesSchema, keys, keys.listImagesToDerive());
   }
 
-  private CompletableFuture<Writeset> finishDraft(
-      Draft draft, long snapshotVersion, List<Notification> notifications) {
+  private CompletableFuture<Writeset> finishDraft(Draft draft, long snapshotVersion) {
     CompletableFuture<Writeset> writeset =
         Futures.compute(
-            byteCount,
-            context.eventLoop(),
-            () -> encodeWriteset(draft, snapshotVersion, notifications));
+            byteCount, context.eventLoop(), () -> encodeWriteset(draft, snapshotVersion));
     if (!draft.changesSchema()) {
       return writeset;
     }
@@ -152,10 +156,20 @@ public final class CapturedChanges {
                 .thenApply(passed -> encoded));
   }
 
-  private static Writeset encodeWriteset(
-      Draft draft, long snapshotVersion, List<Notification> notifications) {
-    List<TableAccess> tables = draft.keys().build();
+  private Writeset encodeWriteset(Draft draft, long snapshotVersion) {
+    // PostgreSQL delivers equal notifications of one transaction once.
+    Set<Notification> notifications = new LinkedHashSet<>(0);
+    Set<String> resetSequences = new LinkedHashSet<>(0);
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.NOTIFICATION) {
+        notifications.add(new Notification(event.getText(0), event.getText(1)));
+      } else if (event.kind() == CaptureEvent.SEQUENCE_RESET) {
+        resetSequences.add(event.getText(0));
+      }
+    }
     byte[] changes = draft.changes().encode();
+    List<TableAccess> tables = new ArrayList<>(draft.keys().build());
+    tables.addAll(callEffects.listAccesses(resetSequences, snapshotVersion, changes.length > 0));
     long size = changes.length;
     for (TableAccess table : tables) {
       size += (long) Long.BYTES * (table.exclusiveKeys().length + table.sharedKeys().length);
@@ -163,6 +177,7 @@ public final class CapturedChanges {
     if (size > Writeset.MAX_BYTES) {
       throw CaptureErrors.createSizeError();
     }
-    return new Writeset(snapshotVersion, draft.changesSchema(), tables, notifications, changes);
+    return new Writeset(
+        snapshotVersion, draft.changesSchema(), tables, List.copyOf(notifications), changes);
   }
 }

@@ -48,6 +48,7 @@ public final class TransactionCapture {
   private final CaptureContext context;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
   private final LockedRows lockedRows = new LockedRows();
+  private final CallEffects callEffects = new CallEffects();
   private String lockingSql = "";
   private boolean hasOnlyPlainDml = true;
   private @Nullable String unrecordedDdl;
@@ -93,6 +94,10 @@ public final class TransactionCapture {
     lockedRows.add(new String(lockColumn, StandardCharsets.US_ASCII));
   }
 
+  public CallEffects getCallEffects() {
+    return callEffects;
+  }
+
   /** Must follow a DDL statement in its pipeline segment. */
   public void enqueueAfterStatement(BackendConnection connection) {
     if (unrecordedDdl != null) {
@@ -112,7 +117,7 @@ public final class TransactionCapture {
       // If this fails, the extraction is skipped with the same error.
       connection.enqueue("SET CONSTRAINTS ALL IMMEDIATE");
     }
-    CapturedChanges changes = new CapturedChanges(context, statementVersions);
+    CapturedChanges changes = new CapturedChanges(context, statementVersions, callEffects);
     Consumer<Row> consumer = row -> changes.addEvent(CaptureEvent.read(row));
     CompletableFuture<QueryResult> extraction =
         hasOnlyPlainDml

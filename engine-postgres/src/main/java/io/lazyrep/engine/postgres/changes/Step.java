@@ -26,4 +26,7 @@ public sealed interface Step {
 
   /** SQL that the capture functions generated, which runs as the superuser. */
   record AgentStatement(String sql) implements Step {}
+
+  /** The last value that was drawn from the certifier counter of a sequence. */
+  record SequenceBound(String counterName, long value) implements Step {}
 }

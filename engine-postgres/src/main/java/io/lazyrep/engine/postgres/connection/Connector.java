@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,6 +28,7 @@ public final class Connector {
 
   private final Bootstrap bootstrap;
   private final SocketAddress address;
+  private final Path socketDirectory;
   private final String database;
   private final Set<Channel> channels = new HashSet<>();
   private boolean isClosed;
@@ -46,6 +48,12 @@ public final class Connector {
             ? UnixDomainSocketAddress.of(socket)
             : new DomainSocketAddress(socket.toString());
     this.database = database;
+    socketDirectory = Objects.requireNonNull(socket.getParent());
+  }
+
+  /** A directory that only the agent and the server can enter. */
+  public Path getSocketDirectory() {
+    return socketDirectory;
   }
 
   /** Connects to the replicated database as {@link #SUPERUSER}. */

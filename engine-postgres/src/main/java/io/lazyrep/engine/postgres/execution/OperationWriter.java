@@ -7,6 +7,8 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.calls.NotifyStatements;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
@@ -15,6 +17,7 @@ import io.lazyrep.engine.postgres.execution.ReplyCollector.Filter;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -191,6 +194,7 @@ final class OperationWriter {
           SqlError.ofUnsupported(
               "this command is supported only as a statement of its own",
               "Remove the semicolons before it.");
+      case DDL, PROCEDURAL -> NotifyStatements.findRefusal(profile.statement().text());
       case PREPARE ->
           variables.hasCapacity(profile.statement().text().length())
               ? null
@@ -301,6 +305,13 @@ final class OperationWriter {
     }
     if (profile.settingChange() != null) {
       getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
+    } else if (profile.kind() == StatementKind.NOTIFY) {
+      NotifyStatements.writeCapture(
+          profile.statement().text(), connection, createHiddenHandler(index));
+    } else if (profile.kind() == StatementKind.DISCARD
+        && SqlLexer.tokenize(profile.statement().text()).stream()
+            .anyMatch(token -> token.isWord("sequences"))) {
+      variables.update(index, TransactionCalls::discardSequences);
     } else if (profile.readsStandardInput()) {
       copyHandler = handler;
       replies.awaitCopyStart();

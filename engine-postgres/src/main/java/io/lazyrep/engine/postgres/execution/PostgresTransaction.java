@@ -3,9 +3,12 @@ package io.lazyrep.engine.postgres.execution;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
@@ -31,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Plain reads and {@code VACUUM} run without {@code BEGIN}. All else runs in a transaction
  * block, which {@link TransactionFinisher} ends.
  */
-final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCollector.Listener {
+final class PostgresTransaction
+    implements EngineTransaction, Borrower, ReplyCollector.Listener, TransactionCalls.Listener {
   private enum State {
     /** Waits for the next run. */
     IDLE,
@@ -58,6 +62,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   private State state = State.IDLE;
   private @Nullable PooledBackend backend;
   private @Nullable OperationWriter writer;
+  private @Nullable TransactionCalls calls;
   private long snapshotVersion;
   private boolean isInteractive;
   private boolean isMaintenance;
@@ -325,6 +330,10 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
     reportedParameters = parameters;
     byte[] output = replies.takeOutput();
     replies.clearError();
+    if (calls != null) {
+      Map<String, String> newVariables = calls.takeNewVariables();
+      variables.update(operations.size(), all -> all.putAll(newVariables));
+    }
     operations = List.of();
     if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
       state = State.AWAITING_VERDICT;
@@ -347,9 +356,44 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
     boolean isDebugOutput =
         (notice.getSeverity().equals("DEBUG") || notice.getSeverity().equals("LOG"))
             && !"exec_stmt_raise".equals(notice.fields().get('R'));
-    if (!isDebugOutput) {
+    if (TransactionCalls.isCall(notice)) {
+      handleCall(notice);
+    } else if (!isDebugOutput) {
       replies.addNotice(message);
     }
+  }
+
+  private void handleCall(ErrorFields notice) {
+    TransactionCapture capture = getWriter().getCapture();
+    if (backend == null) {
+      return;
+    }
+    if (capture == null) {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+      return;
+    }
+    if (calls == null) {
+      calls =
+          new TransactionCalls(
+              executor.getAgentCalls(),
+              backend.connection.getProcessId(),
+              capture.getCallEffects(),
+              variables::getAll,
+              this);
+    }
+    calls.handleCall(notice);
+  }
+
+  @Override
+  public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+    if (listener != null) {
+      listener.onLockCall(call, resultCallback);
+    }
+  }
+
+  @Override
+  public void onCallFailure(SqlError error) {
+    abortWith(error);
   }
 
   @Override
@@ -429,6 +473,9 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
     if (released != null) {
       if (writer != null) {
         writer.cleanUp();
+      }
+      if (calls != null) {
+        calls.close();
       }
       released.release();
     }

@@ -16,20 +16,16 @@ import io.lazyrep.engine.postgres.analysis.SchemaFacts;
 import io.lazyrep.engine.postgres.analysis.StatementAnalyzer;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.calls.AgentCalls;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
-import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,6 +50,7 @@ public final class TransactionExecutor {
   private final BlockerResolver blockerResolver;
   private final ApplyCoordinator applyCoordinator;
   private final StatementAnalyzer analyzer;
+  private final AgentCalls agentCalls;
   private final ProfileCache profiles = new ProfileCache();
   private final Cache<SettingsKey, ClientSettings> settingsCache =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_SETTINGS).build();
@@ -73,6 +70,7 @@ public final class TransactionExecutor {
     this.catalogConnection = catalogConnection;
     this.schemaFacts = schemaFacts;
     scheduler = context.reactor();
+    agentCalls = new AgentCalls(scheduler, context.certifier(), connector.getSocketDirectory());
     monitor =
         new ServerMonitor(
             monitorConnection,
@@ -88,19 +86,16 @@ public final class TransactionExecutor {
             (oids, writes) -> database.getCatalog().findTableSet(oids, writes), schemaFacts);
   }
 
-  /** Installs the session functions if {@code database} lacks them, and reads the schema. */
+  /** Opens its connections and reads the schema. */
   public static CompletableFuture<TransactionExecutor> open(
       EngineContext context,
       Connector connector,
       ReplicatedDatabase database,
       Consumer<Throwable> failureHandler) {
-    // In replica mode, the event triggers do not take the installation for a client's DDL.
+
     CompletableFuture<BackendConnection> catalog =
         connector.connectAsSuperuser(Map.of("session_replication_role", "replica"));
-    CompletableFuture<SchemaFacts> facts =
-        catalog
-            .thenCompose(TransactionExecutor::installFunctions)
-            .thenCompose(ignored -> SchemaFacts.load(catalog.join()));
+    CompletableFuture<SchemaFacts> facts = catalog.thenCompose(SchemaFacts::load);
     return connector
         .connectAsSuperuser(Map.of())
         .thenCombine(
@@ -116,22 +111,8 @@ public final class TransactionExecutor {
                     failureHandler));
   }
 
-  private static CompletableFuture<QueryResult> installFunctions(BackendConnection connection) {
-    return connection
-        .query("SELECT to_regproc('lazyrep_raise') IS NULL")
-        .thenCompose(
-            result ->
-                result.getOnlyRow().getBoolean(0)
-                    ? connection.executeScript(readScript())
-                    : CompletableFuture.completedFuture(result));
-  }
-
-  private static String readScript() {
-    try (InputStream input = TransactionExecutor.class.getResourceAsStream("session.sql")) {
-      return new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+  AgentCalls getAgentCalls() {
+    return agentCalls;
   }
 
   public EngineTransaction begin(TransactionStart start, TransactionListener listener) {

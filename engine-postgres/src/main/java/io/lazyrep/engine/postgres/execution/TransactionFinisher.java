@@ -2,13 +2,11 @@ package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.execution.SettingTracker.SessionChanges;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -100,7 +98,7 @@ final class TransactionFinisher {
     Map<String, String> parameters = backend.connection.getReportedParameters();
     transaction.releaseBackend();
     transaction.continueAfter(
-        buildWriteset(changes),
+        changes.buildWriteset(snapshotVersion),
         writeset ->
             transaction.completeRun(
                 new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
@@ -116,7 +114,7 @@ final class TransactionFinisher {
       return;
     }
     transaction.continueAfter(
-        buildWriteset(changes),
+        changes.buildWriteset(snapshotVersion),
         writeset -> {
           if (writeset == null) {
             commit(executor.getDatabase()::commitLocally);
@@ -125,10 +123,6 @@ final class TransactionFinisher {
             transaction.completeRun(new Outcome.Finished(writeset, newSettings, true, true));
           }
         });
-  }
-
-  private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
-    return changes.buildWriteset(snapshotVersion, List.of());
   }
 
   /** Commits in the backend with {@code action}, and returns the future of {@code action}. */

@@ -31,6 +31,10 @@ public final class SchemaInstaller {
           "apply.sql",
           "activate.sql");
 
+  /** They rename built-in functions, so they run once for each database. */
+  private static final List<String> BUILT_IN_REPLACEMENTS =
+      List.of("session.sql", "agent-calls.sql", "sequences.sql");
+
   /** The events table is mostly dead rows, so its statistics would suggest a sequential scan. */
   private static final String EVENT_PLANNER_SETTINGS = "SET enable_seqscan = off SET jit = off";
 
@@ -72,13 +76,19 @@ public final class SchemaInstaller {
             .map(entry -> "SET " + entry.getKey() + " = " + SqlText.quoteLiteral(entry.getValue()))
             .collect(Collectors.joining(" ", "SET search_path = pg_catalog, pg_temp ", ""));
     String script =
-        SCRIPTS.stream()
-            .map(SchemaInstaller::readScript)
-            .collect(Collectors.joining("\n"))
+        readScripts(SCRIPTS)
             .replace("@OUTPUT_SETTINGS@", outputSettings)
             .replace("@EVENT_PLANNER_SETTINGS@", EVENT_PLANNER_SETTINGS)
             .replace("'@SECRET_HASH@'", "pg_catalog.decode('" + hashSecret(secret) + "', 'hex')");
-    return connection.executeScript(script).thenAccept(result -> {});
+    return connection
+        .executeScript(script)
+        .thenCompose(result -> connection.query("SELECT to_regproc('lazyrep_raise') IS NULL"))
+        .thenCompose(
+            result ->
+                result.getOnlyRow().getBoolean(0)
+                    ? connection.executeScript(readScripts(BUILT_IN_REPLACEMENTS))
+                    : CompletableFuture.completedFuture(result))
+        .thenAccept(result -> {});
   }
 
   private static String hashSecret(byte[] secret) {
@@ -87,6 +97,10 @@ public final class SchemaInstaller {
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("every Java platform has SHA-256", exception);
     }
+  }
+
+  private static String readScripts(List<String> names) {
+    return names.stream().map(SchemaInstaller::readScript).collect(Collectors.joining("\n"));
   }
 
   private static String readScript(String name) {

@@ -69,7 +69,8 @@ BEGIN
         RETURN;
     END IF;
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgisinternal
-        AND tgname <> trigger_name AND tgfoid = trigger_function)
+        AND tgname <> trigger_name AND tgfoid = trigger_function
+        AND (tgtype & 1 = 1) = (level = 'ROW'))
     THEN
         PERFORM lazyrep_internal.refuse(format('trigger %I cannot be renamed', trigger_name),
             'Replication depends on it. Leave it unchanged.');
@@ -102,6 +103,7 @@ BEGIN
     LOOP
         PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_truncate',
             'AFTER TRUNCATE', 'STATEMENT', 'lazyrep_internal.capture_truncate');
+        PERFORM lazyrep_internal.install_identity_triggers(relation.oid, relation.relkind = 'r');
         CONTINUE WHEN relation.relkind = 'p';
         PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_row',
             'AFTER INSERT OR UPDATE OR DELETE', 'ROW',

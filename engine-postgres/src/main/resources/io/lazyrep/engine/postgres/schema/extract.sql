@@ -152,6 +152,9 @@ DECLARE
 BEGIN
     IF is_writer THEN
         PERFORM lazyrep_internal.capture_shared_objects();
+        IF lazyrep_internal.may_have_written('pg_class') THEN
+            PERFORM lazyrep_internal.capture_private_sequences();
+        END IF;
         has_ddl := EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('[', 'Q'));
     END IF;
     IF has_ddl THEN

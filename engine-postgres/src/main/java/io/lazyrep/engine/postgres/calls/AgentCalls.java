@@ -1,0 +1,59 @@
+package io.lazyrep.engine.postgres.calls;
+
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.runtime.Scheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the calls of all transactions share during one run of the server. See agent-calls.sql. */
+public final class AgentCalls {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentCalls.class);
+
+  private final Path socketDirectory;
+  private final SequenceAllocator sequences;
+
+  public AgentCalls(Scheduler scheduler, CertifierClient certifier, Path socketDirectory) {
+    this.socketDirectory = socketDirectory;
+    sequences = new SequenceAllocator(scheduler, certifier);
+  }
+
+  SequenceAllocator getSequences() {
+    return sequences;
+  }
+
+  /**
+   * The file is readable by all, because the server can run as another user. Its directory is not.
+   */
+  void writeReply(int processId, String token, String reply) throws IOException {
+    Path temporary = socketDirectory.resolve("reply.new");
+    Files.writeString(
+        temporary,
+        token + reply,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        LinkOption.NOFOLLOW_LINKS);
+    Files.getFileAttributeView(temporary, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+        .setPermissions(PosixFilePermissions.fromString("rw-r--r--"));
+    Files.move(temporary, getReplyFile(processId), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  void deleteReply(int processId) {
+    try {
+      Files.deleteIfExists(getReplyFile(processId));
+    } catch (IOException exception) {
+      LOG.warn("cannot delete the reply to backend {}", processId, exception);
+    }
+  }
+
+  private Path getReplyFile(int processId) {
+    return socketDirectory.resolve("reply." + processId);
+  }
+}

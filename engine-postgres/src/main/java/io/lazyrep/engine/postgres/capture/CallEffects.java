@@ -1,0 +1,71 @@
+package io.lazyrep.engine.postgres.capture;
+
+import io.lazyrep.core.Hashing;
+import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.engine.postgres.changes.Step;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What a transaction's calls to the agent add to its writeset. A savepoint undoes none of it. */
+public final class CallEffects {
+  /** No client can create a table in this schema. */
+  private static final String ADVISORY_LOCK_TABLE = "lazyrep_internal.advisory_locks";
+
+  private final Map<String, Step.SequenceBound> boundsBySequence = new LinkedHashMap<>(0);
+  private final Set<Long> exclusiveLockKeys = new LinkedHashSet<>(0);
+  private final Set<Long> sharedLockKeys = new LinkedHashSet<>(0);
+
+  /** Records the latest value of the sequence {@code schema.name}. */
+  public void setSequenceBound(String sequence, Step.SequenceBound bound) {
+    boundsBySequence.put(sequence, bound);
+  }
+
+  /** Code that takes a lock and then reads must not commit from before the last holder's commit. */
+  public void addAdvisoryLock(LockName.Advisory name, boolean isShared) {
+    long seed = Hashing.hash(name.isPair() ? 1 : 0, ADVISORY_LOCK_TABLE);
+    (isShared ? sharedLockKeys : exclusiveLockKeys).add(Hashing.combine(seed, name.key()));
+  }
+
+  Collection<Step.SequenceBound> getSequenceBounds() {
+    return boundsBySequence.values();
+  }
+
+  /**
+   * A draw conflicts with a reset, whose origin would not include the drawn value. Advisory locks
+   * matter only to a transaction that changes something.
+   */
+  List<TableAccess> listAccesses(
+      Set<String> resetSequences, long snapshotVersion, boolean hasChanges) {
+    List<TableAccess> accesses = new ArrayList<>();
+    long[] noKeys = new long[0];
+    for (String sequence : resetSequences) {
+      accesses.add(
+          new TableAccess(sequence, TableAccess.Mode.EXCLUSIVE, snapshotVersion, noKeys, noKeys));
+    }
+    for (String sequence : boundsBySequence.keySet()) {
+      if (!resetSequences.contains(sequence)) {
+        accesses.add(new TableAccess(sequence, TableAccess.Mode.REFERENCE, 0, noKeys, noKeys));
+      }
+    }
+    if (hasChanges && !(exclusiveLockKeys.isEmpty() && sharedLockKeys.isEmpty())) {
+      accesses.add(
+          new TableAccess(
+              ADVISORY_LOCK_TABLE,
+              TableAccess.Mode.WRITE,
+              0,
+              toArray(exclusiveLockKeys),
+              toArray(sharedLockKeys)));
+    }
+    return accesses;
+  }
+
+  private static long[] toArray(Set<Long> keys) {
+    return keys.stream().mapToLong(Long::longValue).toArray();
+  }
+}

@@ -1,0 +1,91 @@
+-- Built-in functions whose effect must reach the whole cluster are replaced by functions that call
+-- the agent. The request is a notice, which the agent accepts only if its context names
+-- send_to_agent. The reply is a file in the private socket directory, because a snapshot would hide
+-- a row.
+
+CREATE FUNCTION lazyrep_internal.send_to_agent(request text, reply_token text DEFAULT '')
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'LZ100', MESSAGE = request, DETAIL = reply_token;
+END $$;
+
+CREATE FUNCTION lazyrep_internal.call_agent(request text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  token text := gen_random_uuid();
+  path text := current_setting('unix_socket_directories') || '/reply.' || pg_backend_pid();
+  reply text;
+  poll_count int := 0;
+BEGIN
+  PERFORM lazyrep_internal.send_to_agent(request, token);
+  LOOP
+    reply := pg_read_file(path, 0, 200, true);
+    EXIT WHEN starts_with(reply, token);
+    poll_count := poll_count + 1;
+    -- The shortest sleep is 1 ms, and the agent often answers sooner.
+    IF poll_count > 20 THEN
+      PERFORM pg_sleep(CASE WHEN poll_count < 200 THEN 0.001 ELSE 0.01 END);
+    END IF;
+  END LOOP;
+  RETURN substr(reply, length(token) + 1);
+END $$;
+
+-- Names travel as hexadecimal UTF-8, which no client encoding changes.
+CREATE FUNCTION lazyrep_internal.encode_name(relation regclass) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT encode(convert_to(nspname || '.' || relname, 'UTF8'), 'hex')
+        FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE pg_class.oid = relation);
+
+REVOKE ALL ON FUNCTION lazyrep_internal.send_to_agent, lazyrep_internal.call_agent FROM PUBLIC;
+
+-- Advisory locks --------------------------------------------------------------------------------
+
+CREATE FUNCTION pg_catalog.lazyrep_call_lock(
+  is_release boolean, is_shared boolean, is_transaction_level boolean, waits boolean,
+  is_pair boolean, key bigint)
+RETURNS boolean LANGUAGE sql STRICT SECURITY DEFINER
+RETURN lazyrep_internal.call_agent(concat_ws(
+  ' ', CASE WHEN is_release THEN 'unlock' ELSE 'lock' END,
+  key, is_pair, is_shared, is_transaction_level, waits)) = 'true';
+
+DO $$
+DECLARE
+  target record;
+BEGIN
+  FOR target IN
+    SELECT oid::regprocedure::text AS signature, proname, pronargs = 2 AS is_pair,
+           pg_get_function_arguments(oid) AS arguments, pg_get_function_result(oid) AS result
+    FROM pg_proc
+    WHERE proname ~ '^pg_(try_)?advisory_' AND pronargs > 0
+      AND pronamespace = 'pg_catalog'::regnamespace
+  LOOP
+    EXECUTE format('ALTER FUNCTION %s RENAME TO %I', target.signature, 'lazyrep_' || target.proname);
+    EXECUTE format(
+      'CREATE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql STRICT'
+      ' SET search_path = pg_catalog, pg_temp AS %L',
+      target.proname, target.arguments, target.result,
+      format('BEGIN %s lazyrep_call_lock(%L, %L, %L, %L, %L, %s); END',
+             CASE WHEN target.result = 'void' THEN 'PERFORM' ELSE 'RETURN' END,
+             target.proname ~ 'unlock', target.proname ~ 'shared', target.proname ~ 'xact',
+             target.proname !~ 'try', target.is_pair,
+             CASE WHEN target.is_pair THEN '($1::bigint << 32) | ($2 & 4294967295)' ELSE '$1' END));
+  END LOOP;
+END $$;
+
+ALTER FUNCTION pg_catalog.pg_advisory_unlock_all() RENAME TO lazyrep_pg_advisory_unlock_all;
+CREATE FUNCTION pg_catalog.pg_advisory_unlock_all() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM lazyrep_internal.call_agent('unlock_all');
+END $$;
+
+-- Notifications ---------------------------------------------------------------------------------
+
+ALTER FUNCTION pg_catalog.pg_notify(text, text) RENAME TO lazyrep_pg_notify;
+CREATE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  -- The original validates the arguments. No backend listens.
+  PERFORM lazyrep_pg_notify($1, $2);
+  INSERT INTO lazyrep_internal.events (kind, first_value)
+  VALUES ('n', lazyrep_internal.encode_fields($1, $2));
+END $$;
