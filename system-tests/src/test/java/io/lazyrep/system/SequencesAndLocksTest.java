@@ -122,9 +122,8 @@ class SequencesAndLocksTest {
 
   @Test
   void checksSequencePrivileges() throws SQLException {
-    execute(
-        first,
-        "CREATE SEQUENCE guarded; CREATE ROLE stranger; GRANT stranger TO lazyrep; SET ROLE stranger");
+    execute(first, "CREATE SEQUENCE guarded; CREATE ROLE stranger; GRANT stranger TO lazyrep");
+    execute(first, "SET ROLE stranger");
     assertFails(first, "SELECT nextval('guarded')", "42501");
     assertFails(first, "SELECT setval('guarded', 9)", "42501");
     assertThat(queryValue(second, "SELECT nextval('guarded')")).isEqualTo("1");

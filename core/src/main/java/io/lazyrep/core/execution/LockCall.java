@@ -14,4 +14,10 @@ public sealed interface LockCall {
   record Release(LockName.Advisory name, boolean shared) implements LockCall {}
 
   record ReleaseAll() implements LockCall {}
+
+  /**
+   * Takes no lock. It makes this attempt the only one, before it draws sequence values that a
+   * duplicate would waste.
+   */
+  record Claim() implements LockCall {}
 }

@@ -59,6 +59,10 @@ final class LockCallHandler implements Cancellable {
       tryAcquire(attempt, acquire);
       return;
     }
+    if (call instanceof LockCall.Claim) {
+      attempt.answerLockCall(true);
+      return;
+    }
     caller.forbidRetry();
     if (call instanceof LockCall.Release release) {
       locks.releaseOnce(new LockMode(release.name(), release.shared()), attempt::answerLockCall);

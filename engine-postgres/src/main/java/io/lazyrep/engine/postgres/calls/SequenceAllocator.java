@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class SequenceAllocator {
   private static final Duration BLOCK_LIFETIME = Duration.ofMillis(20);
   private static final long MAX_SPARE_COUNT = 1024;
+
+  /**
+   * The first few blocks in a row get no spare values, because a short burst is not a high rate.
+   */
+  private static final long MIN_SPARE_COUNT = 31;
+
   private static final int MAX_BLOCK_COUNT = 10_000;
 
   private static final class Block {
@@ -36,6 +42,12 @@ final class SequenceAllocator {
   SequenceAllocator(Scheduler scheduler, CertifierClient certifier) {
     this.scheduler = scheduler;
     this.certifier = certifier;
+  }
+
+  /** Whether the sequence is so busy that its blocks have spare values, and so has gaps anyway. */
+  boolean isBusy(SequenceDefinition sequence) {
+    Block block = blocks.getIfPresent(sequence.counterName());
+    return block != null && block.spareCount >= MIN_SPARE_COUNT;
   }
 
   /**
@@ -64,10 +76,10 @@ final class SequenceAllocator {
         }
       }
     }
-    // One transaction that draws twice in a row is not a high rate.
+
     Block next = new Block();
     next.spareCount = spareCount;
-    long reservedCount = count + (spareCount < 7 ? 0 : spareCount);
+    long reservedCount = count + (spareCount < MIN_SPARE_COUNT ? 0 : spareCount);
     return certifier.reserveBlock(
         sequence.counterName(),
         reservedCount,

@@ -58,6 +58,7 @@ public final class TransactionCalls {
   private final Map<String, Lease> leasesByOid = new HashMap<>();
   private final Map<String, String> newVariables = new HashMap<>();
   private Cancellable pendingLease = () -> {};
+  private boolean isClaimed;
 
   /** The token of the call that the backend waits for. A cancelled call must get no late reply. */
   private String token = "";
@@ -137,6 +138,17 @@ public final class TransactionCalls {
             Long.parseLong(fields[7]),
             Long.parseLong(fields[8]),
             isTrue(fields[9]));
+    if (!isClaimed && !shared.getSequences().isBusy(definition)) {
+      listener.onLockCall(
+          new LockCall.Claim(),
+          result -> {
+            isClaimed = true;
+            if (callToken.equals(token)) {
+              leaseValues(fields, callToken);
+            }
+          });
+      return;
+    }
     Lease lease =
         leasesByOid.computeIfAbsent(fields[1], oid -> new Lease(decodeName(fields[2]), definition));
     String sessionValue = getVariable(VARIABLE_PREFIX + lease.sequence);
