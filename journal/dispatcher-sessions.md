@@ -75,3 +75,10 @@ An on/off gate on the lag would release its whole queue at once and cause the ne
 the rate of updates falls by 30% every 20 ms while the lag exceeds its target and does not shrink,
 and rises by 10% while the lag is within the target. The lag is that of the replica at the first
 quartile, so slow replicas do not count. The floor is 250 updates per second for each loop.
+
+## Writers that meet a fence
+
+At first an interactive transaction that was fenced got 40001 at once. Under 2,000 on-sale
+transactions per second (3 PostgreSQL replicas, a busy machine), five DDL statements and one update of
+10,000 seats caused 253 such errors, and one client used up its 10 attempts. A fence is no conflict,
+so the dispatcher now submits the same writeset under a new id until the fence is gone.

@@ -100,10 +100,9 @@ public final class BatchExecution
 
   /** Handles a CancelRequest. A commit that has begun completes. */
   public void cancel() {
-    if (completion != null) {
-      return;
-    }
-    if (attempt == null || isFirstBatch) {
+    if (certification != null) {
+      certification.cancel();
+    } else if (attempt == null || isFirstBatch || completion != null) {
       fail(ClusterErrors.CANCELED);
     } else {
       stopWaiting();
@@ -271,7 +270,7 @@ public final class BatchExecution
         && !getFreshness().checkResult(source, result.snapshotVersion())) {
       onReplicaAbort(source, ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Finished finished) {
-      commit(source, finished.writeset());
+      commit(source, finished);
     } else if (outcome instanceof Outcome.Failed failure) {
       onOperationFailed(failure);
     } else {
@@ -321,22 +320,18 @@ public final class BatchExecution
     }
   }
 
-  private void commit(Attempt source, @Nullable Writeset writeset) {
+  private void commit(Attempt source, Outcome.Finished finished) {
     TransactionId revealedId = transaction.getRevealedId();
-    if (writeset == null && (revealedId == null || !transaction.isExplicit())) {
+    if (finished.writeset() == null && (revealedId == null || !transaction.isExplicit())) {
       source.abort();
       onCommitted();
       return;
     }
-    Writeset submitted =
-        writeset == null
-            ? new Writeset(
-                cluster.versions().getCommittedVersion(), false, List.of(), List.of(), new byte[0])
-            : writeset;
     awaitAdmission(
         () -> {
-          TransactionId id = revealedId == null ? cluster.ids().createTransactionId() : revealedId;
-          certification = new Certification(cluster, session, source, id, submitted, this);
+          certification =
+              new Certification(cluster, session, source, revealedId, finished, retryPolicy, this);
+          certification.submit();
         });
   }
 
@@ -361,7 +356,8 @@ public final class BatchExecution
         || abort.cause() == Verdict.Cause.REFUSED) {
       fail(error);
     } else if (abort.cause() == Verdict.Cause.FENCED) {
-      awaitForeignFence();
+      renewStartDeadline(cluster.getNanoTime());
+      retry(retryPolicy.recordWait());
     } else if (!retryAfterLoss(getFinished().writeset())) {
       fail(error);
     }
@@ -370,19 +366,6 @@ public final class BatchExecution
   @Override
   public void onUnresolved(SqlError error) {
     fail(error);
-  }
-
-  private void awaitForeignFence() {
-    long nowNanos = cluster.getNanoTime();
-    WaitLimit limit = LockLimits.create(cluster, session, arrivalNanos, false);
-    if (limit != null && limit.hasExpired(nowNanos)) {
-      fail(limit.error());
-      return;
-    }
-    // The owner of that fence may be waiting for one of this session's.
-    session.getLocks().releaseFences(() -> {});
-    renewStartDeadline(nowNanos);
-    retry(retryPolicy.recordWait());
   }
 
   /** Returns false if the transaction has lost too often. */

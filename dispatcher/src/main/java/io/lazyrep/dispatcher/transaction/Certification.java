@@ -11,6 +11,8 @@ import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.cluster.Attempt;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.ClusterErrors;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submits one writeset, and ends with its verdict or with an unknown outcome, never with a guess.
@@ -22,37 +24,58 @@ final class Certification implements Attempt.Listener {
 
     void onAborted(Verdict.Aborted abort);
 
-    /** {@code error} is 08007, or 57P03 if no certifier can have received the writeset. */
+    /** {@code error} is 08007, or another code if the transaction has certainly not committed. */
     void onUnresolved(SqlError error);
   }
 
   /** A large writeset gets more time, as if it were replicated at 10 MB/s. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 100;
 
+  /** A larger writeset is not submitted again and again while a fence is held. */
+  private static final int MAX_RESUBMITTED_BYTES = 64 << 10;
+
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final Attempt attempt;
-  private final TransactionId id;
-  private final Listener listener;
-  private final long deadlineNanos;
-  private final CertifierClient.Submission submission;
+  private final @Nullable TransactionId revealedId;
+  private final Writeset writeset;
   private final boolean awaitsVerdict;
+  private final RetryPolicy retryPolicy;
+  private final Listener listener;
+  private TransactionId id;
+  private CertifierClient.@Nullable Submission submission;
+  private long deadlineNanos;
   private boolean isCommitted;
+  private boolean isCancelled;
 
-  /** Submits {@code writeset}. An {@code attempt} that has not ended awaits the verdict. */
+  /**
+   * Prepares the submission of what {@code attempt} has finished with. Without a writeset it
+   * submits an empty one, which gives {@code revealedId} a verdict.
+   */
   Certification(
       ClusterAccess cluster,
       SessionContext session,
       Attempt attempt,
-      TransactionId id,
-      Writeset writeset,
+      @Nullable TransactionId revealedId,
+      Outcome.Finished finished,
+      RetryPolicy retryPolicy,
       Listener listener) {
     this.cluster = cluster;
     this.session = session;
     this.attempt = attempt;
-    this.id = id;
+    this.revealedId = revealedId;
+    this.retryPolicy = retryPolicy;
     this.listener = listener;
-    awaitsVerdict = !attempt.hasEnded();
+    id = revealedId == null ? cluster.ids().createTransactionId() : revealedId;
+    awaitsVerdict = finished.awaitsVerdict();
+    writeset =
+        finished.writeset() != null
+            ? finished.writeset()
+            : new Writeset(
+                cluster.versions().getCommittedVersion(), false, List.of(), List.of(), new byte[0]);
+  }
+
+  void submit() {
     deadlineNanos =
         cluster.getNanoTime()
             + cluster.timeouts().commitNanos()
@@ -74,6 +97,9 @@ final class Certification implements Attempt.Listener {
     }
     if (isCommitted) {
       commitWithoutSessionState();
+    } else if (submission == null) {
+      id = cluster.ids().createTransactionId();
+      submit();
     } else if (submission.abandon()) {
       reportUnknownOutcome();
     } else {
@@ -82,9 +108,16 @@ final class Certification implements Attempt.Listener {
     }
   }
 
+  /** Ends a wait for a fence. A submitted writeset still gets its verdict. */
+  void cancel() {
+    isCancelled = true;
+  }
+
   /** Stops waiting, because the client has gone. */
   void abandon() {
-    submission.abandon();
+    if (submission != null) {
+      submission.abandon();
+    }
   }
 
   @Override
@@ -125,9 +158,31 @@ final class Certification implements Attempt.Listener {
         // On one server too, a session loses such a lock only together with its connection.
         session.setFatalError(SessionContext.createLossError("its advisory locks were revoked"));
       }
-      listener.onAborted(abort);
+      if (abort.cause() == Verdict.Cause.FENCED) {
+        onFenced(abort);
+      } else {
+        listener.onAborted(abort);
+      }
     } else {
       reportUnknownOutcome();
+    }
+  }
+
+  /** A fence is no conflict, so the same writeset can still pass under a new id once it is gone. */
+  private void onFenced(Verdict.Aborted abort) {
+    SqlError waitError =
+        isCancelled ? ClusterErrors.CANCELED : retryPolicy.findExpiredTimeout(session);
+    // The owner of that fence may be waiting for one of this session's.
+    session.getLocks().releaseFences(() -> {});
+    if (waitError != null) {
+      listener.onUnresolved(waitError);
+    } else if (revealedId != null
+        || awaitsVerdict
+        || writeset.changes().length > MAX_RESUBMITTED_BYTES) {
+      listener.onAborted(abort);
+    } else {
+      submission = null;
+      deadlineNanos = cluster.getNanoTime() + retryPolicy.recordWait().toNanos();
     }
   }
 

@@ -5,6 +5,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
@@ -53,6 +54,12 @@ final class RetryPolicy {
       return null;
     }
     return lossCount == 1 ? Duration.ZERO : cluster.computeBackoff(lossCount, MAX_BACKOFF);
+  }
+
+  /** Returns the error of the session's lock_timeout or statement_timeout, if one has expired. */
+  @Nullable SqlError findExpiredTimeout(SessionContext session) {
+    WaitLimit limit = LockLimits.create(cluster, session, startNanos, false);
+    return limit != null && limit.hasExpired(cluster.getNanoTime()) ? limit.error() : null;
   }
 
   /** Returns the delay before a retry after another session's fence or an unavailable replica. */

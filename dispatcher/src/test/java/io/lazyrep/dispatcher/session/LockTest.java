@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LockTest {
@@ -91,6 +92,31 @@ class LockTest {
     assertThat(other.receiveForMillis(1000)).isEmpty();
     assertThat(owner.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
     assertThat(other.awaitReady()).isEqualTo("C:UPDATE Z:I");
+  }
+
+  @Test
+  void aFencedCommitWaitsForTheOutcomeOfTheOwner() {
+    Map.of("ROLLBACK", "C:COMMIT Z:I", "COMMIT", "E:40001 Z:I")
+        .forEach(
+            (ending, expected) -> {
+              other.query("BEGIN; UPDATE seats");
+              owner.query("BEGIN; TRUNCATE seats");
+              other.startQuery("COMMIT");
+              assertThat(other.receiveForMillis(1000)).isEmpty();
+              owner.query(ending);
+              assertThat(other.awaitReady()).isEqualTo(expected);
+            });
+    assertThat(cluster.certifier.submittedIds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFencedCommitCanBeCancelled() {
+    owner.query("BEGIN; TRUNCATE seats");
+    other.startQuery("UPDATE seats");
+    cluster.runForMillis(100);
+    other.requestCancel(0);
+    assertThat(other.awaitReady()).isEqualTo("E:57014 Z:I");
+    assertThat(cluster.certifier.committedVersion).isZero();
   }
 
   @Test
