@@ -28,7 +28,10 @@ public final class TransactionCalls {
 
   private static final String LAST_VALUE_VARIABLE = VARIABLE_PREFIX;
 
-  /** A lease is a quarter of what the transaction has drawn, which bounds the gap after it. */
+  /**
+   * A lease is a quarter of what the transaction has drawn, which bounds the gap after it. A cycle
+   * has no room for gaps.
+   */
   private static final int LEASE_DIVISOR = 4;
 
   /** The transaction's side of the calls. */
@@ -157,7 +160,7 @@ public final class TransactionCalls {
             .getSequences()
             .lease(
                 definition,
-                1 + lease.leasedCount / LEASE_DIVISOR,
+                definition.cycles() ? 1 : 1 + lease.leasedCount / LEASE_DIVISOR,
                 sessionValue.isEmpty() ? null : Long.valueOf(sessionValue),
                 range -> {
                   if (range == null) {
