@@ -20,9 +20,9 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Shows every node, within 3 s whatever is down.")
 final class StatusCommand implements Callable<Integer> {
   /** Counted from the start of this JVM. The remainder of the 3 s is for printing and exiting. */
-  private static final long DEADLINE_MS = 2400;
+  private static final long DEADLINE_MS = 2600;
 
-  /** An overloaded machine makes the command late instead of reporting live nodes as down. */
+  /** The first handshakes load many classes, so a shorter timeout would miss live nodes. */
   private static final long MIN_TIMEOUT_MS = 1000;
 
   private static final String ROW_FORMAT = "%-14s %-12s %-8s %-22s %-10s %s";
@@ -39,8 +39,7 @@ final class StatusCommand implements Callable<Integer> {
     ClusterStatus status;
     try (ClusterClient client =
         new ClusterClient(local == null ? location.readConfig() : local.getConfig())) {
-      long uptimeMs = ManagementFactory.getRuntimeMXBean().getUptime();
-      Duration timeout = Duration.ofMillis(Math.max(MIN_TIMEOUT_MS, DEADLINE_MS - uptimeMs));
+      Duration timeout = computeTimeout(ManagementFactory.getRuntimeMXBean().getUptime());
       status =
           local == null
               ? ClusterStatus.collect(client, timeout, node -> true)
@@ -48,6 +47,12 @@ final class StatusCommand implements Callable<Integer> {
     }
     System.out.println(isJson ? status.toJson().toPrettyString() : formatTable(status));
     return 0;
+  }
+
+  /** On a machine that is too overloaded to meet the deadline, the answer is late but right. */
+  private static Duration computeTimeout(long uptimeMs) {
+    long remainingMs = DEADLINE_MS - uptimeMs;
+    return Duration.ofMillis(remainingMs >= MIN_TIMEOUT_MS ? remainingMs : uptimeMs);
   }
 
   private static String formatTable(ClusterStatus status) {

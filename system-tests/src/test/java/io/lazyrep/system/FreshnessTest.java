@@ -1,14 +1,14 @@
 package io.lazyrep.system;
 
-import java.time.Duration;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -55,17 +55,24 @@ class FreshnessTest {
   @ParameterizedTest
   @EnumSource(EngineKind.class)
   void aReadWaitsUntilItsReplicaHasAppliedTheTable(EngineKind engine) throws Exception {
-TestCluster cluster = createTables(engine);
-try (Connection connection = cluster.connect(2)) {
-Sql.execute(connection, "SET lazyrep.replica = 'replica-1'");
-FutureTask<String> read = new FutureTask<>(() -> Sql.queryValue(connection, READ_SEAT));
-try (AutoCloseable ignored = cluster.holdApply("replica-1", "public.seats")) {
-cluster.execute("UPDATE seats SET revision = 1");
-new Thread(read).start();
-assertThat(read).failsWithin(Duration.ofMillis(500)).withThrowableOfType(TimeoutException.class); }
-assertThat(read.get()).isEqualTo("1"); } }
+    TestCluster cluster = createTables(engine);
+    try (Connection connection = cluster.connect(2)) {
+      Sql.execute(connection, "SET lazyrep.replica = 'replica-1'");
+      FutureTask<String> read = new FutureTask<>(() -> Sql.queryValue(connection, READ_SEAT));
+      try (AutoCloseable ignored = cluster.holdApply("replica-1", "public.seats")) {
+        cluster.execute("UPDATE seats SET revision = 1");
+        new Thread(read).start();
+        assertThat(read)
+            .failsWithin(Duration.ofMillis(500))
+            .withThrowableOfType(TimeoutException.class);
+      }
+      assertThat(read.get()).isEqualTo("1");
+    }
+  }
 
-@ParameterizedTest @EnumSource(EngineKind.class) void withoutAFreshReplicaAReadIsRefusedAndNeverStale(EngineKind engine) throws Exception {
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void withoutAFreshReplicaAReadIsRefusedAndNeverStale(EngineKind engine) throws Exception {
     TestCluster cluster = createTables(engine);
     try (AutoCloseable ignoredFirst = cluster.holdApply("replica-1", "public.seats");
         AutoCloseable ignoredSecond = cluster.holdApply("replica-2", "public.seats")) {

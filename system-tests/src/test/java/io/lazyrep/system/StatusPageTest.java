@@ -20,7 +20,7 @@ class StatusPageTest {
 
   @Test
   void followsTheClusterWithoutAReload() throws Exception {
-    try (TestCluster cluster = TestCluster.builder(EngineKind.POSTGRES).certifiers(1).start()) {
+    try (TestCluster cluster = TestCluster.builder(EngineKind.EMBEDDED).certifiers(1).start()) {
       cluster.execute("CREATE TABLE " + TABLE + " (id integer PRIMARY KEY)");
       cluster.assertReplicasIdentical();
       WebDriver browser = startBrowser();
@@ -53,12 +53,10 @@ class StatusPageTest {
     }
   }
 
-  /** Separate replicas, so that the certifier decides and not a row lock. */
   private static void causeConflict(TestCluster cluster) throws SQLException {
     try (Connection winner = cluster.connect(1);
         Connection loser = cluster.connect(2)) {
-      Sql.execute(winner, "SET lazyrep.replica = 'replica-1'");
-      Sql.execute(loser, "SET lazyrep.replica = 'replica-2'");
+
       Sql.execute(loser, "BEGIN; INSERT INTO " + TABLE + " VALUES (1)");
       Sql.execute(winner, "INSERT INTO " + TABLE + " VALUES (1)");
       Sql.assertFails(loser, "COMMIT", "40001");

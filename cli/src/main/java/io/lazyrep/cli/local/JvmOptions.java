@@ -20,10 +20,24 @@ final class JvmOptions {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
           "-XX:MaxRAMPercentage=50",
-          "-XX:CICompilerCount=2");
-  private static final List<String> SMALL_HEAP = List.of("-XX:+UseSerialGC", "-Xms96m", "-Xmn48m");
+          "-XX:CICompilerCount=2",
+          // Loading classes would otherwise trigger a full collection.
+          "-XX:MetaspaceSize=128m",
+          "-XX:MaxTenuringThreshold=1");
+
+  /** The shortest pauses and the least memory while little data is live. */
+  private static final List<String> SMALL_HEAP = List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m");
+
+  /** Nodes that hold the same data would all run their full collections at the same time. */
   private static final List<String> LARGE_HEAP =
-      List.of("-XX:+UseG1GC", "-Xms96m", "-XX:ParallelGCThreads=4", "-XX:MaxGCPauseMillis=10");
+      List.of(
+          "-XX:+UseG1GC",
+          "-Xms128m",
+          "-XX:MaxNewSize=64m",
+          "-XX:G1HeapRegionSize=4m",
+          "-XX:GCTimeRatio=3",
+          "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
+          "-XX:MaxGCPauseMillis=10");
 
   private JvmOptions() {}
 
@@ -35,8 +49,9 @@ final class JvmOptions {
     List<String> options = new ArrayList<>(COMMON);
     // The JVM refuses two collectors, so the operator's choice replaces ours.
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(
-          role == Role.REPLICA && engine == EngineKind.EMBEDDED ? LARGE_HEAP : SMALL_HEAP);
+      boolean holdsData =
+          role == Role.CERTIFIER || (role == Role.REPLICA && engine == EngineKind.EMBEDDED);
+      options.addAll(holdsData ? LARGE_HEAP : SMALL_HEAP);
     }
     options.addAll(extra);
     return options;
