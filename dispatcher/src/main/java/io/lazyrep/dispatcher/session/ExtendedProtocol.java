@@ -81,7 +81,7 @@ final class ExtendedProtocol {
     statements.add(name, statement);
     pipeline.addUndoAction(() -> statements.replace(name, null));
     if (statement.command() == null) {
-      pipeline.forward(new Operation.Parse(statement.statement()), null);
+      pipeline.forwardParse(statement);
     } else {
       pipeline.reply(PARSE_COMPLETE);
     }

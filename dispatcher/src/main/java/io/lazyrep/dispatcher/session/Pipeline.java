@@ -101,12 +101,20 @@ final class Pipeline implements ResultListener {
 
   /** Adds an operation. {@code statement} is the one that it starts to execute, if any. */
   void forward(Operation operation, @Nullable ParsedStatement statement) {
+    if (statement != null) {
+      context.onStatement(statement);
+    }
     batch.add(operation, statement);
   }
 
   /** Adds {@code statement} as a simple query. */
   void forward(ParsedStatement statement) {
     batch.add(new Operation.Query(statement.statement()), statement);
+  }
+
+  void forwardParse(ParsedStatement statement) {
+    context.onStatement(statement);
+    batch.add(new Operation.Parse(statement.statement()), null);
   }
 
   /** Sends {@code messages} after the results of the operations so far. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param shape the key of its analysis, or null if it is not analyzed
  * @param touchesNoTable whether it neither reads a table nor changes how later names resolve
  * @param readsClientData whether it is {@code COPY ... FROM STDIN}
+ * @param usesObjectIds whether it may read or pass object ids, which differ between replicas
  */
 public record ParsedStatement(
     Statement statement,
@@ -25,6 +26,7 @@ public record ParsedStatement(
     @Nullable String shape,
     boolean touchesNoTable,
     boolean readsClientData,
+    boolean usesObjectIds,
     FenceRequest fences,
     BlockRule blockRule) {
 
@@ -32,6 +34,9 @@ public record ParsedStatement(
   private static final int MAX_TOKENS = 10_000;
 
   private static final int MAX_ANALYZED_BYTES = 256 << 10;
+
+  /** PostgreSQL's lowest object id that is not built in. */
+  private static final int FIRST_USER_OBJECT_ID = 16_384;
 
   /** The first words after {@code SET} of the settings that change what a name means. */
   private static final Set<String> RESOLUTION_WORDS =
@@ -64,6 +69,7 @@ public record ParsedStatement(
         isAnalyzed ? StatementShape.of(tokens).text() : null,
         touchesNoTable(kind, tokens),
         kind == StatementKind.COPY_IN && namesStandardInput(tokens),
+        usesObjectIds(statement, tokens),
         FenceRequest.parse(kind, tokens),
         BlockRule.find(kind, tokens));
   }
@@ -82,6 +88,23 @@ public record ParsedStatement(
                   token -> RESOLUTION_WORDS.contains(token.value().toLowerCase(Locale.ROOT)));
       default -> false;
     };
+  }
+
+  private static boolean usesObjectIds(Statement statement, List<Token> tokens) {
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      Token next = tokens.get(Math.min(index + 1, tokens.size() - 1));
+      boolean namesCatalog =
+          token.isIdentifier()
+              && token.value().startsWith("pg_")
+              && !next.isSymbol("(")
+              && !next.isSymbol(".");
+      if (namesCatalog || token.isWord("oid") || token.isWord("tableoid")) {
+        return true;
+      }
+    }
+    return statement.parameterTypes().stream()
+        .anyMatch(typeId -> Integer.compareUnsigned(typeId, FIRST_USER_OBJECT_ID) >= 0);
   }
 
   /** PostgreSQL reads from the client for {@code FROM STDOUT} too. */

@@ -65,6 +65,14 @@ final class AttemptRace implements Attempt.Listener {
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
   void start(@Nullable ReplicaConnection avoided) {
     updateRequiredVersion();
+    ReplicaConnection preferred = session.getPreferredReplica();
+    if (preferred != null
+        && session.getPinnedReplica() == null
+        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
+        && preferred.isServing()) {
+      launch(preferred);
+      return;
+    }
     ReplicaConnection replica = chooseReplica(avoided);
     launch(replica == null ? chooseReplica(null) : replica);
   }
@@ -99,7 +107,12 @@ final class AttemptRace implements Attempt.Listener {
     boolean isSilent = overdueNanos > 0 && overdueNanos >= (ageNanos - overdueNanos) / 4;
     long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
     boolean isSlow = older == null && usualNanos > 0 && ageNanos > policy.getDelayNanos(usualNanos);
-    if (isBehind || isSilent || isSlow) {
+    if (replica == session.getPreferredReplica()) {
+      long timeoutNanos = cluster.timeouts().replicaNanos();
+      if ((isBehind && ageNanos > timeoutNanos) || (isSilent && overdueNanos > timeoutNanos)) {
+        resend(replica, nowNanos, true);
+      }
+    } else if (isBehind || isSilent || isSlow) {
       resend(
           replica,
           nowNanos,

@@ -11,6 +11,7 @@ import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.ReplicaConnection;
 import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.statement.Identifiers;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class SessionContext {
   private @Nullable ReplicaConnection pinnedReplica;
   private @Nullable SqlError fatalError;
   private String lastReplicaId = "";
+  private boolean usesObjectIds;
   private long lastUpdateNanos;
 
   /** {@code startupSettings} are the defaults of the settings that the engine does not know. */
@@ -96,6 +98,11 @@ public final class SessionContext {
     return lastReplicaId;
   }
 
+  /** A client that may cache object ids must keep to the replica that they came from. */
+  public void onStatement(ParsedStatement statement) {
+    usesObjectIds |= statement.usesObjectIds();
+  }
+
   /** The reason why the session cannot continue after its current statement, if there is one. */
   public @Nullable SqlError getFatalError() {
     return fatalError;
@@ -147,6 +154,11 @@ public final class SessionContext {
 
   @Nullable ReplicaConnection getPinnedReplica() {
     return pinnedReplica;
+  }
+
+  /** Returns the replica that the session leaves only if it fails or falls far behind. */
+  @Nullable ReplicaConnection getPreferredReplica() {
+    return usesObjectIds ? cluster.replicas().find(lastReplicaId) : null;
   }
 
   /** How long the latest update ran. Replicas may need as long again to apply it. */

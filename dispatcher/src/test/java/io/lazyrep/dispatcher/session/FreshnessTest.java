@@ -104,6 +104,24 @@ class FreshnessTest {
   }
 
   @Test
+  void aSessionThatReadsACatalogKeepsItsReplicaUntilThatFallsFarBehind() {
+    client.query("SELECT events");
+    FakeReplica first = cluster.getLastReplica(client);
+    client.query("SELECT events JOIN pg_catalog.pg_type");
+    for (int index = 0; index < 5; index++) {
+      assertThat(cluster.getLastReplica(client)).isSameAs(first);
+      client.query("SELECT seats");
+    }
+
+    first.holdApply();
+    cluster.certifier.commitForeignWrite("seats");
+    client.startQuery("SELECT seats");
+    assertThat(client.receiveForMillis(500)).isEmpty();
+    assertThat(client.awaitReady()).isEqualTo("D:1 Z:I");
+    assertThat(cluster.getLastReplica(client)).isNotSameAs(first);
+  }
+
+  @Test
   void refusesATransactionWithoutAQuorum() {
     cluster.certifier.hasQuorum = false;
     assertThat(client.query("SELECT seats")).isEqualTo("E:57P03 Z:I");
