@@ -1,0 +1,196 @@
+package io.lazyrep.system;
+
+import static io.lazyrep.system.Sql.assertFails;
+import static io.lazyrep.system.Sql.execute;
+import static io.lazyrep.system.Sql.queryColumn;
+import static io.lazyrep.system.Sql.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lazyrep.core.config.EngineKind;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
+
+/** Session state and protocol features of PostgreSQL replicas, as real clients use them. */
+class PostgresSessionTest {
+  @RegisterExtension
+  static final SharedClusters CLUSTERS =
+      new SharedClusters(builder -> builder.replicas(2).certifiers(1));
+
+  private static final List<String> REPLICAS = List.of("replica-1", "replica-2");
+
+  private final TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
+
+  private static void useReplica(Connection connection, String replicaId) throws SQLException {
+    execute(connection, "SET lazyrep.replica = '" + replicaId + "'");
+  }
+
+  @Test
+  void sessionStateFollowsItsClientAndReachesNoOther() throws SQLException {
+    String show =
+        "SELECT concat(current_setting('TimeZone') = 'Asia/Tokyo', current_setting('app.tenant', true))";
+    try (Connection configured = cluster.connect();
+        Connection other = cluster.connect()) {
+      execute(
+          configured, "SET TIME ZONE 'Asia/Tokyo'; SELECT set_config('app.tenant', '7', false)");
+      execute(configured, "PREPARE increment (int) AS SELECT $1 + 1");
+      for (String replicaId : REPLICAS) {
+        useReplica(configured, replicaId);
+        useReplica(other, replicaId);
+        assertThat(queryValue(configured, show)).isEqualTo("t7");
+        assertThat(queryValue(configured, "EXECUTE increment (1)")).isEqualTo("2");
+        assertThat(queryValue(other, show)).isEqualTo("f");
+        assertFails(other, "EXECUTE increment (1)", "26000");
+      }
+      execute(configured, "DISCARD ALL");
+      assertThat(queryValue(configured, show)).isEqualTo("f");
+      assertFails(configured, "EXECUTE increment (1)", "26000");
+    }
+  }
+
+  @Test
+  void objectIdsStayValidWithinASession() throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      // Temporary objects advance the id counter of one replica only.
+      execute(connection, "CREATE TEMP TABLE skew (id int PRIMARY KEY, note text)");
+    }
+    cluster.execute("CREATE TYPE mood AS ENUM ('calm')", "CREATE TABLE described (value mood)");
+    for (int round = 0; round < 4; round++) {
+      ProgramResult described = cluster.runProgram("psql", "-X", "-c", "\\d described");
+      assertThat(described.stdout()).as(described.stderr()).contains("value", "mood");
+      try (Connection connection = cluster.connect();
+          Statement statement = connection.createStatement();
+          ResultSet rows = statement.executeQuery("TABLE described")) {
+        assertThat(rows.getMetaData().getColumnTypeName(1)).isEqualTo("mood");
+      }
+    }
+  }
+
+  @Test
+  void temporaryAndReplicatedWritesCommitTogetherUnderLoad() throws Exception {
+    cluster.execute("CREATE TABLE imported (id int PRIMARY KEY)");
+    CompletableFuture<Void> otherWriter =
+        CompletableFuture.runAsync(
+            () -> {
+              try (Connection connection = cluster.connect()) {
+                for (int id = 1; id <= 100; id++) {
+                  execute(connection, "INSERT INTO imported VALUES (" + -id + ")");
+                }
+              } catch (SQLException exception) {
+                throw new CompletionException(exception);
+              }
+            });
+    try (Connection connection = cluster.connect()) {
+      connection.setAutoCommit(false);
+      execute(connection, "CREATE TEMP TABLE staging (id int)");
+      for (int id = 1; id <= 30; id++) {
+        execute(connection, "INSERT INTO staging VALUES (" + id + ")");
+        execute(connection, "INSERT INTO imported SELECT max(id) FROM staging");
+        connection.commit();
+      }
+      otherWriter.get();
+      assertThat(
+              queryColumn(
+                  connection,
+                  "SELECT count(*) FROM staging UNION ALL SELECT count(*) FROM imported"))
+          .containsExactly("30", "130");
+    }
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void losingTransactionLeavesTemporaryTablesUnchanged() throws SQLException {
+    cluster.execute("CREATE TABLE raced (id int PRIMARY KEY)");
+    try (Connection loser = cluster.connect();
+        Connection winner = cluster.connect()) {
+      useReplica(loser, "replica-1");
+      useReplica(winner, "replica-2");
+      execute(loser, "CREATE TEMP TABLE attempts (id int)");
+      execute(loser, "BEGIN; INSERT INTO attempts VALUES (1); INSERT INTO raced VALUES (1)");
+      execute(winner, "INSERT INTO raced VALUES (1)");
+      assertFails(loser, "COMMIT", "40001");
+      assertThat(queryValue(loser, "SELECT count(*) FROM attempts")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void copiesAndStreamsLargeResults() throws Exception {
+    cluster.execute("CREATE TABLE lines (id int PRIMARY KEY, body text)");
+    String text =
+        IntStream.range(0, 20_000)
+            .mapToObj(id -> id + "\t" + "x".repeat(200) + "\n")
+            .collect(Collectors.joining());
+    try (Connection connection = cluster.connect()) {
+      var copier = connection.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(
+              () -> copier.copyIn("COPY lines FROM STDIN", new StringReader("bad\n" + text)))
+          .hasMessageContaining("invalid input syntax");
+      assertThat(copier.copyIn("COPY lines FROM STDIN", new StringReader(text))).isEqualTo(20_000);
+      StringWriter copied = new StringWriter();
+      copier.copyOut("COPY (TABLE lines ORDER BY id) TO STDOUT", copied);
+      assertThat(copied.toString().equals(text)).isTrue();
+
+      connection.setAutoCommit(false);
+      try (PreparedStatement select =
+          connection.prepareStatement("SELECT id FROM lines ORDER BY id")) {
+        select.setFetchSize(1000);
+        int rowCount = 0;
+        for (ResultSet rows = select.executeQuery(); rows.next(); rowCount++) {
+          assertThat(rows.getInt(1)).isEqualTo(rowCount);
+        }
+        assertThat(rowCount).isEqualTo(20_000);
+      }
+    }
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void replicaReturnsAfterItsServerIsKilled() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE survivors (id int PRIMARY KEY)", "INSERT INTO survivors VALUES (1)");
+    long processId = findServerProcessId();
+    ProcessHandle.of(processId).orElseThrow().destroyForcibly();
+    cluster.execute("INSERT INTO survivors VALUES (2)");
+    cluster.waitUntil(
+        "the server restarts", () -> !List.of(0L, processId).contains(findServerProcessId()));
+    cluster.waitUntilUp();
+    try (Connection connection = cluster.connect()) {
+      useReplica(connection, "replica-1");
+      assertThat(queryValue(connection, "SELECT sum(id) FROM survivors")).isEqualTo("3");
+    }
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void serverEndsWithItsKilledAgent() {
+    ProcessHandle server = ProcessHandle.of(findServerProcessId()).orElseThrow();
+    cluster.getProcess("replica-1").destroyForcibly();
+    cluster.waitUntil("the server exits", () -> server.info().command().isEmpty());
+    cluster.startNode("replica-1");
+    cluster.waitUntilUp();
+  }
+
+  /** Returns 0 while replica-1 has no server. */
+  private long findServerProcessId() {
+    return cluster
+        .getProcess("replica-1")
+        .children()
+        .filter(child -> child.info().command().orElse("").endsWith("/postgres"))
+        .mapToLong(ProcessHandle::pid)
+        .findFirst()
+        .orElse(0);
+  }
+}
