@@ -42,6 +42,9 @@ final class DemoCommand implements Callable<Integer> {
   private static final int RATE_PER_CORE = 100;
   private static final int MAX_RATE = 2000;
 
+  /** The benchmark's usual limit is for a warm cluster without faults. */
+  private static final int FAILOVER_LIMIT_MS = 1000;
+
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -56,8 +59,13 @@ final class DemoCommand implements Callable<Integer> {
     System.out.println("Starting a cluster: " + ClusterShape.of(cluster.getConfig()));
     ClusterStartup.run(cluster, TIMEOUT, System.out);
     try {
+      System.out.println("Running the on-sale, with a p99 limit of " + FAILOVER_LIMIT_MS + " ms");
       BenchReport report = runOnSale(cluster);
       System.out.println("\n" + ReportFormatter.format(report));
+      System.out.println(
+          report.passed()
+              ? "PASSED: no stale read and no lost commit, and all replicas are identical."
+              : "FAILED: see the report above.");
       return report.passed() ? 0 : 1;
     } catch (SQLException exception) {
       throw new CommandException("the on-sale failed: " + exception.getMessage(), exception);
@@ -91,6 +99,7 @@ final class DemoCommand implements Callable<Integer> {
       throws IOException, SQLException, InterruptedException {
     BenchSettings settings = new BenchSettings();
     settings.connections = 32;
+    settings.limitMs = FAILOVER_LIMIT_MS;
     settings.rate = Math.min(MAX_RATE, RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
     settings.durationSeconds = (int) PHASE_DURATION.multipliedBy(5).toSeconds();
     CompletableFuture<Void> measurementStart = new CompletableFuture<>();

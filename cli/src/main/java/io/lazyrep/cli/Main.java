@@ -35,6 +35,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Netty's sampling of allocation stack traces was 1 to 3% of a dispatcher's CPU.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     String name = arguments.length == 0 ? "" : arguments[0];
     if (!name.equals("node")) {
       // A command prints its own results, and logs only the causes of failed connections.

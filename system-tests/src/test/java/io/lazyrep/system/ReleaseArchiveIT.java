@@ -39,7 +39,7 @@ class ReleaseArchiveIT {
     try (PortRange ports = PortRange.reserve()) {
       try {
         assertThat(run("demo", "--port=" + ports.getBasePort()).requireSuccess())
-            .contains("Pausing replica-1", "the certifier leader", "psql -h 127.0.0.1");
+            .contains("Pausing replica-1", "the certifier leader", "PASSED", "psql -h 127.0.0.1");
       } finally {
         run("cluster", "down", "--dir=lazyrep-demo");
       }
@@ -66,9 +66,7 @@ class ReleaseArchiveIT {
       for (String id : List.of("certifier-1", "replica-1", "dispatcher-1")) {
         nodes.add(
             createCommand("node", config, "--id=" + id)
-                .inheritIO()
-                .redirectInput(ProcessBuilder.Redirect.PIPE)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start());
       }
       BooleanSupplier isUp =

@@ -79,6 +79,8 @@ function renderStatus(status, previous) {
   const elapsedSeconds = subtract(status.sample_time_ms, previous?.sample_time_ms) / 1000;
   const [throughput, startDelay] = formatTraffic(dispatchers, previous, elapsedSeconds);
   const updateCount = subtract(status.committed_version, previous?.committed_version);
+  // committed_version is sampled a round trip later than the nodes, which would add a false lag.
+  const newestVersion = Math.max(...status.nodes.map((node) => node.applied_version ?? 0));
   renderSummary(status);
   setText("throughput", throughput);
   setText("update-rate", formatNumber(updateCount / elapsedSeconds));
@@ -86,7 +88,7 @@ function renderStatus(status, previous) {
   setText("committed-version", formatNumber(status.committed_version));
   fillNodeTable("replicas", selectNodes("replica"), (node) => [
     formatNumber(node.applied_version),
-    formatNumber(Math.max(0, subtract(status.committed_version, node.applied_version))),
+    formatNumber(subtract(newestVersion, node.applied_version)),
   ]);
   fillNodeTable("dispatchers", dispatchers, (node) => formatTraffic([node], previous, elapsedSeconds));
   fillNodeTable("certifiers", selectNodes("certifier"), (node) => [
