@@ -24,6 +24,9 @@ final class AttemptRace implements Attempt.Listener {
   /** A replica that is silent for longer has stopped, so its attempts move without a permit. */
   private static final long STOPPED_NANOS = 50_000_000;
 
+  private static final long NANOS_PER_BYTE = 50;
+  private static final int MAX_DELAY_DOUBLINGS = 8;
+
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final Transaction transaction;
@@ -36,6 +39,7 @@ final class AttemptRace implements Attempt.Listener {
   private long requiredVersion = Long.MAX_VALUE;
   private @Nullable Attempt newer;
   private @Nullable Attempt older;
+  private int resendCount;
   private boolean isDecided;
 
   /** {@code listener} gets the replies of the winner only. */
@@ -99,7 +103,10 @@ final class AttemptRace implements Attempt.Listener {
     }
     long ageNanos = nowNanos - current.getSentNanos();
     ResendPolicy policy = cluster.resendPolicy();
-    if (ageNanos < policy.getDelayNanos(0)) {
+    // Receiving a large batch can itself silence a replica, and so can every one that follows.
+    if (ageNanos
+        < (policy.getDelayNanos(0) + batch.getByteCount() * NANOS_PER_BYTE)
+            << Math.min(resendCount, MAX_DELAY_DOUBLINGS)) {
       return;
     }
     long overdueNanos = replica.getOverdueNanos(nowNanos);
@@ -180,6 +187,7 @@ final class AttemptRace implements Attempt.Listener {
     }
     if (needsNoPermit || cluster.resendPolicy().tryAcquirePermit()) {
       cluster.metrics().recordResend();
+      resendCount++;
       discard(older);
       older = newer;
       launch(candidate);

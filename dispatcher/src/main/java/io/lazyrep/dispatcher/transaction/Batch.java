@@ -58,6 +58,10 @@ public final class Batch {
     return statements.size();
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   List<Operation> getOperations() {
     return operations;
   }

@@ -14,18 +14,12 @@ import io.lazyrep.dispatcher.cluster.Attempt;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.ClusterErrors;
 import io.lazyrep.dispatcher.cluster.ReplicaConnection;
-import io.lazyrep.dispatcher.cluster.VersionVector;
 import io.lazyrep.dispatcher.cluster.Watchdog;
-import io.lazyrep.dispatcher.lock.SessionLocks;
-import io.lazyrep.dispatcher.lock.WaitLimit;
-import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +31,6 @@ public final class BatchExecution
   /** The result of an update is held up to this size, so that the update can be retried. */
   private static final int HELD_UPDATE_BYTES = 1 << 20;
 
-  private static final int APPLY_TIME_FACTOR = 4;
-
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final Transaction transaction;
@@ -47,12 +39,10 @@ public final class BatchExecution
   private final ResultListener listener;
   private final boolean isFirstBatch;
   private final long arrivalNanos;
-  private final TimedWait wait = new TimedWait();
+  private final Preconditions preconditions;
   private final HeldOutput output;
   private final RetryPolicy retryPolicy;
-  private FenceRequest fences;
-  private long startDeadlineNanos;
-  private long minimumVersion;
+
   private boolean isRetryAllowed;
   private boolean hasRetried;
   private boolean awaitsAnalysis;
@@ -81,10 +71,17 @@ public final class BatchExecution
     isFirstBatch = !transaction.hasStarted();
     isRetryAllowed = isFirstBatch;
     arrivalNanos = cluster.getNanoTime();
-    fences = batch.getFences();
+    preconditions =
+        new Preconditions(
+            cluster,
+            session,
+            transaction,
+            batch.getFences(),
+            arrivalNanos,
+            isFirstBatch ? this::startRace : this::continueAttempt,
+            this::fail);
     output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);
     retryPolicy = new RetryPolicy(cluster, arrivalNanos);
-    renewStartDeadline(arrivalNanos);
   }
 
   /** The listener can be called inside this call. */
@@ -92,9 +89,9 @@ public final class BatchExecution
     cluster.watchdog().add(this);
     session.getLocks().stopFenceTimer();
     if (isFirstBatch && batch.isUpdate()) {
-      awaitAdmission(this::acquireFences);
+      preconditions.awaitAdmission(preconditions::await);
     } else {
-      acquireFences();
+      preconditions.await();
     }
   }
 
@@ -124,8 +121,8 @@ public final class BatchExecution
     if (hasEnded) {
       return;
     }
-    SqlError timeout = wait.findTimeout(nowNanos);
-    boolean isLate = nowNanos - startDeadlineNanos >= 0;
+    SqlError timeout = preconditions.findTimeout(nowNanos);
+    boolean isLate = preconditions.isLate(nowNanos);
     if (timeout != null) {
       fail(timeout);
     } else if (certification != null) {
@@ -135,6 +132,8 @@ public final class BatchExecution
       if (isLate && !race.isProgressing(nowNanos)) {
         fail(ClusterErrors.NO_FRESH_REPLICA);
       }
+    } else if (awaitsAnalysis && isLate) {
+      fail(ClusterErrors.NO_FRESH_REPLICA);
     } else if (awaitsAnalysis) {
       continueAttempt();
     } else if (attempt != null && completion == null) {
@@ -147,58 +146,7 @@ public final class BatchExecution
     }
   }
 
-  private void awaitAdmission(Runnable next) {
-    boolean isAdmitted = transaction.isAdmitted || cluster.admission().tryAdmit();
-    transaction.isAdmitted = true;
-    if (isAdmitted) {
-      next.run();
-      return;
-    }
-    cluster.metrics().recordDelayedUpdate();
-    wait.set(
-        cluster
-            .admission()
-            .await(
-                () -> {
-                  wait.clear();
-                  next.run();
-                }),
-        cluster.getNanoTime() + cluster.timeouts().admissionNanos(),
-        ClusterErrors.OVERLOADED);
-  }
-
-  private void acquireFences() {
-    SessionLocks locks = session.getLocks();
-    Optional<String> table =
-        fences.tables().isEmpty() ? Optional.empty() : locks.findMissingFence(fences.tables());
-    if (table.isPresent()) {
-      // Fences are taken in name order, so only an open transaction can be part of a cycle.
-      WaitLimit limit =
-          fences.waits()
-              ? LockLimits.create(cluster, session, arrivalNanos, !isFirstBatch)
-              : WaitLimit.ofNoWait(arrivalNanos);
-      wait.set(
-          locks.acquireFence(
-              table.get(),
-              limit,
-              version -> {
-                minimumVersion = Math.max(minimumVersion, version);
-                renewStartDeadline(cluster.getNanoTime());
-                acquireFences();
-              },
-              this::fail));
-    } else if (isFirstBatch) {
-      wait.set(
-          cluster.barriers().await(this::startRace),
-          cluster.getNanoTime() + cluster.timeouts().startNanos(),
-          ClusterErrors.NO_QUORUM);
-    } else {
-      continueAttempt();
-    }
-  }
-
   private void startRace() {
-    wait.clear();
     if (!hasRetried) {
       cluster.metrics().recordStartDelay(cluster.getNanoTime() - arrivalNanos);
     }
@@ -211,7 +159,14 @@ public final class BatchExecution
     transaction.freshness = freshness;
     race =
         new AttemptRace(
-            cluster, session, transaction, freshness, batch, finish, minimumVersion, this);
+            cluster,
+            session,
+            transaction,
+            freshness,
+            batch,
+            finish,
+            preconditions.getMinimumVersion(),
+            this);
     race.start(avoidedReplica);
   }
 
@@ -230,12 +185,9 @@ public final class BatchExecution
       abortTransaction(exception.getError());
       return;
     }
-    if (awaitsAnalysis) {
-      wait.set(() -> {}, startDeadlineNanos, ClusterErrors.NO_FRESH_REPLICA);
-    } else {
-      wait.clear();
+    if (!awaitsAnalysis) {
       attempt = open;
-      open.run(null, minimumVersion, batch.getOperations(), finish, this);
+      open.run(null, preconditions.getMinimumVersion(), batch.getOperations(), finish, this);
     }
   }
 
@@ -313,7 +265,7 @@ public final class BatchExecution
     }
     if (canRetry()
         && error.sqlState().equals(SqlError.CANNOT_CONNECT_NOW)
-        && cluster.getNanoTime() - startDeadlineNanos < 0) {
+        && !preconditions.isLate(cluster.getNanoTime())) {
       retry(retryPolicy.recordWait());
     } else {
       abortTransaction(error);
@@ -327,7 +279,7 @@ public final class BatchExecution
       onCommitted();
       return;
     }
-    awaitAdmission(
+    preconditions.awaitAdmission(
         () -> {
           certification =
               new Certification(cluster, session, source, revealedId, finished, retryPolicy, this);
@@ -348,7 +300,7 @@ public final class BatchExecution
 
   @Override
   public void onAborted(Verdict.Aborted abort) {
-    minimumVersion = Math.max(minimumVersion, abort.retryVersion());
+    preconditions.raiseMinimumVersion(abort.retryVersion());
     SqlError error = ClusterErrors.describeAbort(abort);
     if (!canRetry()
         || transaction.getRevealedId() != null
@@ -356,7 +308,7 @@ public final class BatchExecution
         || abort.cause() == Verdict.Cause.REFUSED) {
       fail(error);
     } else if (abort.cause() == Verdict.Cause.FENCED) {
-      renewStartDeadline(cluster.getNanoTime());
+      preconditions.renewStartDeadline();
       retry(retryPolicy.recordWait());
     } else if (!retryAfterLoss(getFinished().writeset())) {
       fail(error);
@@ -374,7 +326,7 @@ public final class BatchExecution
     if (delay == null) {
       return false;
     }
-    if (finish && fences.tables().isEmpty() && retryPolicy.needsFences(lostWriteset)) {
+    if (finish && retryPolicy.needsFences(lostWriteset)) {
       List<String> tables =
           lostWriteset == null
               ? getFreshness().findKnownTables(batch)
@@ -382,12 +334,9 @@ public final class BatchExecution
                   .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
                   .map(TableAccess::table)
                   .toList();
-      fences =
-          new FenceRequest(
-              tables.stream().map(VersionVector::getUnqualifiedName).collect(Collectors.toSet()),
-              true);
+      preconditions.addFences(tables);
     }
-    renewStartDeadline(cluster.getNanoTime());
+    preconditions.renewStartDeadline();
     retry(delay);
     return true;
   }
@@ -395,11 +344,7 @@ public final class BatchExecution
   private void retry(Duration delay) {
     cluster.metrics().recordRetry();
     suspend();
-    if (delay.isZero()) {
-      acquireFences();
-    } else {
-      wait.set(cluster.scheduler().schedule(delay, this::acquireFences));
-    }
+    preconditions.awaitAfter(delay);
   }
 
   @Override
@@ -431,8 +376,8 @@ public final class BatchExecution
 
   @Override
   public void restart() {
-    renewStartDeadline(cluster.getNanoTime());
-    acquireFences();
+    preconditions.renewStartDeadline();
+    preconditions.await();
   }
 
   /** Ends with an error of the dispatcher. An attempt that ran this batch is aborted. */
@@ -469,7 +414,6 @@ public final class BatchExecution
   private void acceptResult() {
     Completion accepted = Objects.requireNonNull(completion);
     transaction.attempt = Objects.requireNonNull(attempt);
-
     session.applyCompletion(attempt.getReplica(), accepted);
     output.release();
     end();
@@ -487,15 +431,8 @@ public final class BatchExecution
         isCommitFailure);
   }
 
-  private void renewStartDeadline(long nowNanos) {
-    startDeadlineNanos =
-        nowNanos
-            + cluster.timeouts().startNanos()
-            + APPLY_TIME_FACTOR * session.getLastUpdateNanos();
-  }
-
   private void stopWaiting() {
-    wait.clear();
+    preconditions.stopWaiting();
     if (lockCalls != null) {
       lockCalls.cancel();
     }

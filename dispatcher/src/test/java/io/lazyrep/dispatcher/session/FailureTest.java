@@ -121,6 +121,19 @@ class FailureTest {
   }
 
   @Test
+  void givesALargeBatchMoreTimeBeforeItIsResent() {
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = true);
+    client.startQuery("UPDATE seats " + "x".repeat(10_000_000));
+    cluster.runForMillis(5);
+    cluster.replicas.stream()
+        .filter(replica -> !replica.attempts.isEmpty())
+        .forEach(replica -> replica.reactor.setPaused(true));
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = false);
+    assertThat(client.receiveForMillis(400)).isEmpty();
+    assertThat(client.receiveForMillis(200)).isEqualTo("C:UPDATE Z:I");
+  }
+
+  @Test
   void limitsResendsWhenEveryReplicaIsSlow() {
     List<TestClient> clients = Stream.generate(cluster::connect).limit(200).toList();
     client.query("SELECT seats");

@@ -1,0 +1,169 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.ClusterErrors;
+import io.lazyrep.dispatcher.cluster.VersionVector;
+import io.lazyrep.dispatcher.lock.WaitLimit;
+import io.lazyrep.dispatcher.statement.FenceRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a batch waits for before it is sent: admission, its fences and, for the first batch of a
+ * transaction, the barrier. One wait is pending at a time.
+ */
+final class Preconditions {
+  private static final int APPLY_TIME_FACTOR = 4;
+
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final long arrivalNanos;
+  private final Runnable readyCallback;
+  private final Consumer<SqlError> errorCallback;
+  private FenceRequest fences;
+  private long minimumVersion;
+  private long startDeadlineNanos;
+  private @Nullable Cancellable pending;
+  private @Nullable SqlError timeoutError;
+  private long timeoutNanos;
+
+  Preconditions(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      FenceRequest fences,
+      long arrivalNanos,
+      Runnable readyCallback,
+      Consumer<SqlError> errorCallback) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.fences = fences;
+    this.arrivalNanos = arrivalNanos;
+    this.readyCallback = readyCallback;
+    this.errorCallback = errorCallback;
+    renewStartDeadline();
+  }
+
+  /** Runs {@code next} once the transaction is admitted as an update, which it needs only once. */
+  void awaitAdmission(Runnable next) {
+    boolean isAdmitted = transaction.isAdmitted || cluster.admission().tryAdmit();
+    transaction.isAdmitted = true;
+    if (isAdmitted) {
+      next.run();
+    } else {
+      cluster.metrics().recordDelayedUpdate();
+      setTimedWait(
+          cluster.admission().await(() -> proceed(next)),
+          cluster.timeouts().admissionNanos(),
+          ClusterErrors.OVERLOADED);
+    }
+  }
+
+  /** Takes the missing fences, awaits the barrier if one is needed, and reports readiness. */
+  void await() {
+    Optional<String> table =
+        fences.tables().isEmpty()
+            ? Optional.empty()
+            : session.getLocks().findMissingFence(fences.tables());
+    if (table.isPresent()) {
+      acquireFence(table.get());
+    } else if (transaction.hasStarted()) {
+      proceed(readyCallback);
+    } else {
+      setTimedWait(
+          cluster.barriers().await(() -> proceed(readyCallback)),
+          cluster.timeouts().startNanos(),
+          ClusterErrors.NO_QUORUM);
+    }
+  }
+
+  void awaitAfter(Duration delay) {
+    if (delay.isZero()) {
+      await();
+    } else {
+      pending = cluster.scheduler().schedule(delay, this::await);
+    }
+  }
+
+  /** Makes later waits fence {@code tables}, which are named {@code schema.name}. */
+  void addFences(List<String> tables) {
+    fences =
+        fences.merge(
+            new FenceRequest(
+                tables.stream().map(VersionVector::getUnqualifiedName).collect(Collectors.toSet()),
+                true));
+  }
+
+  /** The version that a replica must have applied, whatever the tables of the batch. */
+  long getMinimumVersion() {
+    return minimumVersion;
+  }
+
+  void raiseMinimumVersion(long version) {
+    minimumVersion = Math.max(minimumVersion, version);
+  }
+
+  /** Whether a replica should have started the batch by now. */
+  boolean isLate(long nowNanos) {
+    return nowNanos - startDeadlineNanos >= 0;
+  }
+
+  void renewStartDeadline() {
+    startDeadlineNanos =
+        cluster.getNanoTime()
+            + cluster.timeouts().startNanos()
+            + APPLY_TIME_FACTOR * session.getLastUpdateNanos();
+  }
+
+  /** Returns the error of a wait that has expired. */
+  @Nullable SqlError findTimeout(long nowNanos) {
+    return nowNanos - timeoutNanos >= 0 ? timeoutError : null;
+  }
+
+  void stopWaiting() {
+    if (pending != null) {
+      pending.cancel();
+    }
+    pending = null;
+    timeoutError = null;
+  }
+
+  private void acquireFence(String table) {
+    // Fences are taken in name order, so only an open transaction can be part of a cycle.
+    WaitLimit limit =
+        fences.waits()
+            ? LockLimits.create(cluster, session, arrivalNanos, transaction.hasStarted())
+            : WaitLimit.ofNoWait(arrivalNanos);
+    pending =
+        session
+            .getLocks()
+            .acquireFence(
+                table,
+                limit,
+                version -> {
+                  raiseMinimumVersion(version);
+                  renewStartDeadline();
+                  await();
+                },
+                errorCallback);
+  }
+
+  private void setTimedWait(Cancellable wait, long durationNanos, SqlError error) {
+    pending = wait;
+    timeoutNanos = cluster.getNanoTime() + durationNanos;
+    timeoutError = error;
+  }
+
+  private void proceed(Runnable next) {
+    stopWaiting();
+    next.run();
+  }
+}
