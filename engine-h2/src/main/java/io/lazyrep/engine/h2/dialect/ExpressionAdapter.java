@@ -49,7 +49,13 @@ final class ExpressionAdapter {
     Prepared statement = H2Internals.parseStatement(session, sql);
     ExpressionAdapter adapter = new ExpressionAdapter();
     new SyntaxTreeWalker(adapter::adaptNode).walkStatement(statement, isReplaceable);
-    statement.prepare();
+    try {
+      statement.prepare();
+    } finally {
+      // Only H2's own entry point empties this cache, which would retain every derived table's
+      // rows.
+      session.getViewIndexCache(true).clear();
+    }
     adapter.typedSteps.forEach(Runnable::run);
     return statement;
   }

@@ -15,6 +15,9 @@ final class CodePointCollation extends CompareMode {
     if (ignoreCase) {
       return left.compareToIgnoreCase(right);
     }
+    if (left.equals(right)) {
+      return 0;
+    }
     int length = Math.min(left.length(), right.length());
     for (int i = 0; i < length; i++) {
       char first = left.charAt(i);
