@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2.storage;
 
-import io.lazyrep.engine.h2.types.Conversions;
 import io.lazyrep.engine.h2.types.Refusals;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import org.h2.table.Column;
 import org.h2.table.IndexColumn;
 import org.h2.table.Table;
 import org.h2.util.HasSQL;
-import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * new catalog, and older transactions keep theirs. It holds no file or thread and is never closed.
  */
 public final class Catalog {
-  private static final int MAX_ABBREVIATED_COLUMNS = 3;
-
   private final SchemaDefinition definition;
   private final Database database;
   private final List<StoredTable> tables = new ArrayList<>();
@@ -131,11 +127,10 @@ public final class Catalog {
         primaryKey == null
             ? new int[] {columnDefinitions.size()}
             : ForeignKey.getColumnIds(primaryKey.getIndexColumns());
-    List<RowOrder> orders =
-        new ArrayList<>(List.of(createOrder(table, new IndexColumn[0], keyColumns)));
+    List<RowOrder> orders = new ArrayList<>(List.of(createOrder(new IndexColumn[0], keyColumns)));
     List<TableLayout.UniqueKey> uniqueKeys = new ArrayList<>();
     for (Index index : table.getIndexes()) {
-      RowOrder order = createOrder(table, index.getIndexColumns(), keyColumns);
+      RowOrder order = createOrder(index.getIndexColumns(), keyColumns);
       if (!orders.contains(order)) {
         orders.add(order);
       }
@@ -166,7 +161,7 @@ public final class Catalog {
   }
 
   /** Orders by {@code indexColumns}, and then by the remaining {@code keyColumns}. */
-  private static RowOrder createOrder(Table table, IndexColumn[] indexColumns, int[] keyColumns) {
+  private static RowOrder createOrder(IndexColumn[] indexColumns, int[] keyColumns) {
     Map<Integer, Integer> sortTypes = new LinkedHashMap<>();
     for (IndexColumn column : indexColumns) {
       if (sortTypes.put(column.column.getColumnId(), column.sortType) != null) {
@@ -176,25 +171,6 @@ public final class Catalog {
     Arrays.stream(keyColumns).forEach(column -> sortTypes.putIfAbsent(column, 0));
     return new RowOrder(
         sortTypes.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        sortTypes.values().stream().mapToInt(Integer::intValue).toArray(),
-        countAbbreviatedColumns(table, sortTypes));
-  }
-
-  /** A leading {@code bigint} takes all bits, because such values are often large. */
-  private static int countAbbreviatedColumns(Table table, Map<Integer, Integer> sortTypes) {
-    int count = 0;
-    for (Map.Entry<Integer, Integer> entry : sortTypes.entrySet()) {
-      boolean isRowId = entry.getKey() == table.getColumns().length;
-      int type = isRowId ? Value.BIGINT : table.getColumn(entry.getKey()).getType().getValueType();
-      if (entry.getValue() != 0
-          || !Conversions.isInteger(type)
-          || count == MAX_ABBREVIATED_COLUMNS) {
-        break;
-      }
-      if (++count == 1 && type == Value.BIGINT) {
-        break;
-      }
-    }
-    return count;
+        sortTypes.values().stream().mapToInt(Integer::intValue).toArray());
   }
 }

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2.storage;
 
-import io.lazyrep.engine.h2.types.Conversions;
 import java.util.Arrays;
 import java.util.Comparator;
 import org.h2.engine.CastDataProvider;
@@ -18,15 +17,8 @@ final class RowOrder implements Comparator<Value[]> {
   private final int[] columns;
   private final int[] sortTypes;
 
-  private final int abbreviatedColumnCount;
-
-  /**
-   * @param sortTypes the {@link SortOrder} flags of each column
-   * @param abbreviatedColumnCount how many of the first columns, all ascending integers, form a
-   *     row's abbreviation
-   */
-  RowOrder(int[] columns, int[] sortTypes, int abbreviatedColumnCount) {
-    this.abbreviatedColumnCount = abbreviatedColumnCount;
+  /** {@code sortTypes} holds the {@link SortOrder} flags of each column. */
+  RowOrder(int[] columns, int[] sortTypes) {
     this.columns = columns;
     this.sortTypes = sortTypes;
   }
@@ -53,36 +45,6 @@ final class RowOrder implements Comparator<Value[]> {
       }
     }
     return 0;
-  }
-
-  /**
-   * Computes the abbreviation of a row or a bound: 64 bits that never contradict this order. A tree
-   * stores them contiguously, which saves a search most of its cache misses. The columns share the
-   * bits equally, and a value that does not fit leaves those of the later columns zero.
-   */
-  SearchKey createKey(Value[] values, @Nullable CastDataProvider session) {
-    long abbreviation = 0;
-    long mask = 0;
-    for (int i = 0; i < abbreviatedColumnCount; i++) {
-      Value value = values[columns[i]];
-      if (value == null
-          || !(value instanceof ValueNull || Conversions.isInteger(value.getValueType()))) {
-        break;
-      }
-      int bitCount = Long.SIZE / abbreviatedColumnCount;
-      int shift = Long.SIZE - (i + 1) * bitCount;
-      long maximum = Long.MAX_VALUE >> (Long.SIZE - bitCount);
-      long number =
-          value instanceof ValueNull
-              ? maximum
-              : Math.max(~maximum, Math.min(value.getLong(), maximum));
-      abbreviation |= (number - ~maximum) << shift;
-      mask = -1L << shift;
-      if (number == maximum || number == ~maximum) {
-        break;
-      }
-    }
-    return new SearchKey(this, values, abbreviation, mask, session);
   }
 
   /** Converts one of H2's search rows to a bound on the first {@code columnCount} columns. */

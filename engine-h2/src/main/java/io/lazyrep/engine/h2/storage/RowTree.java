@@ -1,7 +1,10 @@
 package io.lazyrep.engine.h2.storage;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -11,154 +14,105 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowTree {
   private static final int MAX_ENTRIES = 48;
-  private static final SearchKey MATCHES_ALL =
-      new RowOrder(new int[0], new int[0], 0).createKey(new Value[0], null);
-  static final RowTree EMPTY = new RowTree(new Value[0][], new long[0], null);
+  static final RowTree EMPTY = new RowTree(new Value[0][], null);
 
   /** In a leaf, the rows. Otherwise, for each child but the first, a lower bound of its rows. */
   private final Value[][] rows;
 
-  private final long[] abbreviations;
   private final RowTree @Nullable [] children;
 
-  private RowTree(Value[][] rows, long[] abbreviations, RowTree @Nullable [] children) {
+  private RowTree(Value[][] rows, RowTree @Nullable [] children) {
     this.rows = rows;
-    this.abbreviations = abbreviations;
     this.children = children;
   }
 
   /** Builds a tree from rows that are already in order. */
-  static RowTree ofSorted(Value[][] sortedRows, RowOrder order) {
-    long[] abbreviations =
-        Arrays.stream(sortedRows)
-            .mapToLong(row -> order.createKey(row, null).abbreviation())
-            .toArray();
-    RowTree root = new RowTree(sortedRows, abbreviations, null);
-    while (root.rows.length > MAX_ENTRIES) {
-      root = ofChildren(root.split(MAX_ENTRIES));
+  static RowTree ofSorted(Value[][] sortedRows) {
+    List<RowTree> level = new ArrayList<>();
+    for (int start = 0; start < sortedRows.length; start += MAX_ENTRIES) {
+      int end = Math.min(start + MAX_ENTRIES, sortedRows.length);
+      level.add(new RowTree(Arrays.copyOfRange(sortedRows, start, end), null));
     }
-    return root;
+    while (level.size() > 1) {
+      List<RowTree> parents = new ArrayList<>();
+      for (int start = 0; start < level.size(); start += MAX_ENTRIES) {
+        List<RowTree> nodes = level.subList(start, Math.min(start + MAX_ENTRIES, level.size()));
+        Value[][] bounds = nodes.stream().map(node -> node.rows[0]).toArray(Value[][]::new);
+        parents.add(new RowTree(bounds, nodes.toArray(RowTree[]::new)));
+      }
+      level = parents;
+    }
+    return level.isEmpty() ? EMPTY : level.get(0);
   }
 
-  private static RowTree ofChildren(RowTree[] nodes) {
-    return new RowTree(
-        Arrays.stream(nodes).map(node -> node.rows[0]).toArray(Value[][]::new),
-        Arrays.stream(nodes).mapToLong(node -> node.abbreviations[0]).toArray(),
-        nodes);
-  }
-
-  /** Returns the row that equals {@code row} in {@code order}. */
-  Value @Nullable [] find(Value[] row, RowOrder order) {
-    SearchKey key = order.createKey(row, null);
+  /** Returns the row that equals {@code key} in {@code order}. */
+  Value @Nullable [] find(Value[] key, RowOrder order) {
     RowTree node = this;
     while (node.children != null) {
-      node = node.children[node.findChild(key)];
+      node = node.children[node.findChild(key, order)];
     }
-    int index = node.findFirstAtLeast(0, key, 0);
-    return node.isMatch(index, key) ? node.rows[index] : null;
+    int index = Arrays.binarySearch(node.rows, key, order);
+    return index < 0 ? null : node.rows[index];
   }
 
   /** Adds {@code row}, or replaces its equal. */
   RowTree put(Value[] row, RowOrder order) {
-    RowTree root = putUnsplit(order.createKey(row, null));
-    return root.rows.length <= MAX_ENTRIES ? root : ofChildren(root.split(MAX_ENTRIES / 2 + 1));
+    RowTree root = putUnsplit(row, order);
+    if (root.rows.length <= MAX_ENTRIES) {
+      return root;
+    }
+    RowTree[] halves = root.split();
+    return new RowTree(new Value[][] {halves[0].rows[0], halves[1].rows[0]}, halves);
   }
 
-  private RowTree putUnsplit(SearchKey key) {
+  private RowTree putUnsplit(Value[] row, RowOrder order) {
     if (children == null) {
-      int index = findFirstAtLeast(0, key, 0);
-      return isMatch(index, key)
-          ? new RowTree(replaceAt(rows, index, key.values()), abbreviations, null)
-          : withEntry(index, key.values(), key.abbreviation(), null);
+      int index = Arrays.binarySearch(rows, row, order);
+      return new RowTree(
+          index >= 0 ? replaceAt(rows, index, row) : insertAt(rows, -index - 1, row), null);
     }
-    int index = findChild(key);
-    RowTree child = children[index].putUnsplit(key);
+    int index = findChild(row, order);
+    RowTree child = children[index].putUnsplit(row, order);
     if (child.rows.length <= MAX_ENTRIES) {
-      return new RowTree(rows, abbreviations, replaceAt(children, index, child));
+      return new RowTree(rows, replaceAt(children, index, child));
     }
-    RowTree[] halves = child.split(MAX_ENTRIES / 2 + 1);
+    RowTree[] halves = child.split();
     RowTree[] newChildren = insertAt(children, index + 1, halves[1]);
     newChildren[index] = halves[0];
-    return withEntry(index + 1, halves[1].rows[0], halves[1].abbreviations[0], newChildren);
+    return new RowTree(insertAt(rows, index + 1, halves[1].rows[0]), newChildren);
   }
 
   /** Removes the equal of {@code row}, which must exist. */
   RowTree remove(Value[] row, RowOrder order) {
-    return remove(order.createKey(row, null));
-  }
-
-  private RowTree remove(SearchKey key) {
     if (children == null) {
-      int index = findFirstAtLeast(0, key, 0);
-      if (!isMatch(index, key)) {
+      int index = Arrays.binarySearch(rows, row, order);
+      if (index < 0) {
         throw new IllegalStateException("the index has no entry for the removed row");
       }
-      return withoutEntry(index);
+      return new RowTree(removeAt(rows, index), null);
     }
-    int index = findChild(key);
-    RowTree child = children[index].remove(key);
+    int index = findChild(row, order);
+    RowTree child = children[index].remove(row, order);
     if (child.rows.length > 0) {
-      return new RowTree(rows, abbreviations, replaceAt(children, index, child));
+      return new RowTree(rows, replaceAt(children, index, child));
     }
-    return rows.length == 1 ? EMPTY : withoutEntry(index);
+    return rows.length == 1 ? EMPTY : new RowTree(removeAt(rows, index), removeAt(children, index));
   }
 
-  private int findChild(SearchKey key) {
-    return findFirstAtLeast(1, key, 1) - 1;
+  private int findChild(Value[] key, RowOrder order) {
+    int index = Arrays.binarySearch(rows, 1, rows.length, key, order);
+    return index >= 0 ? index : -index - 2;
   }
 
-  private boolean isMatch(int index, SearchKey key) {
-    return index < rows.length && key.compareRow(abbreviations[index], rows[index]) == 0;
+  private RowTree[] split() {
+    int middle = rows.length / 2;
+    return new RowTree[] {copyRange(0, middle), copyRange(middle, rows.length)};
   }
 
-  /**
-   * Returns the first index from {@code start} whose comparison with {@code key} reaches {@code
-   * threshold}.
-   */
-  private int findFirstAtLeast(int start, SearchKey key, int threshold) {
-    int low = start;
-    int high = rows.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (key.compareRow(abbreviations[middle], rows[middle]) >= threshold) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
-  }
-
-  private RowTree[] split(int entryCount) {
-    RowTree[] parts = new RowTree[(rows.length + entryCount - 1) / entryCount];
-    for (int i = 0; i < parts.length; i++) {
-      int start = i * entryCount;
-      int end = Math.min(start + entryCount, rows.length);
-      parts[i] =
-          new RowTree(
-              Arrays.copyOfRange(rows, start, end),
-              Arrays.copyOfRange(abbreviations, start, end),
-              children == null ? null : Arrays.copyOfRange(children, start, end));
-    }
-    return parts;
-  }
-
-  private RowTree withEntry(
-      int index, Value[] row, long abbreviation, RowTree @Nullable [] newChildren) {
-    long[] newAbbreviations = Arrays.copyOf(abbreviations, rows.length + 1);
-    System.arraycopy(abbreviations, index, newAbbreviations, index + 1, rows.length - index);
-    newAbbreviations[index] = abbreviation;
-    return new RowTree(insertAt(rows, index, row), newAbbreviations, newChildren);
-  }
-
-  private RowTree withoutEntry(int index) {
-    long[] newAbbreviations = Arrays.copyOf(abbreviations, rows.length - 1);
-    System.arraycopy(
-        abbreviations, index + 1, newAbbreviations, index, newAbbreviations.length - index);
+  private RowTree copyRange(int start, int end) {
     return new RowTree(
-        removeAt(rows, index),
-        newAbbreviations,
-        children == null ? null : removeAt(children, index));
+        Arrays.copyOfRange(rows, start, end),
+        children == null ? null : Arrays.copyOfRange(children, start, end));
   }
 
   private static <T> T[] replaceAt(T[] array, int index, T element) {
@@ -181,15 +135,15 @@ final class RowTree {
   }
 
   /**
-   * Iterates from the first row that is not below {@code start}, or in reverse from the last one
-   * not above it.
+   * Iterates from the first row for which {@code compareToStart} is at least 0, or in reverse from
+   * the last row for which it is at most 0.
    */
-  Scan scanFrom(SearchKey start, boolean isReverse) {
-    return new Scan(this, start, isReverse);
+  Scan scanFrom(ToIntFunction<Value[]> compareToStart, boolean isReverse) {
+    return new Scan(this, compareToStart, isReverse);
   }
 
   Scan scanAll(boolean isReverse) {
-    return new Scan(this, MATCHES_ALL, isReverse);
+    return new Scan(this, row -> 0, isReverse);
   }
 
   /** A position in a tree. */
@@ -200,7 +154,7 @@ final class RowTree {
     private Value[][] leafRows;
     private int leafIndex;
 
-    private Scan(RowTree root, SearchKey start, boolean isReverse) {
+    private Scan(RowTree root, ToIntFunction<Value[]> compareToStart, boolean isReverse) {
       int innerLevelCount = 0;
       for (RowTree node = root; node.children != null; node = node.children[0]) {
         innerLevelCount++;
@@ -212,11 +166,26 @@ final class RowTree {
       RowTree node = root;
       for (int level = 0; node.children != null; level++) {
         path[level] = node;
-        indexes[level] = node.findFirstAtLeast(1, start, threshold) - 1;
+        indexes[level] = findFirstAtLeast(node.rows, 1, compareToStart, threshold) - 1;
         node = node.children[indexes[level]];
       }
       leafRows = node.rows;
-      leafIndex = node.findFirstAtLeast(0, start, threshold) - threshold;
+      leafIndex = findFirstAtLeast(leafRows, 0, compareToStart, threshold) - threshold;
+    }
+
+    private static int findFirstAtLeast(
+        Value[][] rows, int start, ToIntFunction<Value[]> comparison, int threshold) {
+      int low = start;
+      int high = rows.length;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (comparison.applyAsInt(rows[middle]) >= threshold) {
+          high = middle;
+        } else {
+          low = middle + 1;
+        }
+      }
+      return low;
     }
 
     /** Returns null after the last row. */

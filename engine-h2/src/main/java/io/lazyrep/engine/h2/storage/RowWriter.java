@@ -68,9 +68,7 @@ public final class RowWriter {
   /** Makes a scan of {@code table} yield the affected rows in order, as RETURNING needs. */
   public void exposeAffectedRows(StoredTable table) {
     RowTree[] trees = new RowTree[table.getLayout().orders().size()];
-    Arrays.fill(
-        trees,
-        RowTree.ofSorted(affectedRows.toArray(Value[][]::new), table.getLayout().getKeyOrder()));
+    Arrays.fill(trees, RowTree.ofSorted(affectedRows.toArray(Value[][]::new)));
     returnedData = new TableData(table.getLayout(), trees, affectedRows.size());
   }
 

@@ -53,7 +53,9 @@ final class StoredIndex extends Index {
       scan = data.trees()[treeIndex].scanAll(reverse);
     } else {
       Value[] start = order.createBound(first, columns.length, rowLength);
-      scan = data.trees()[treeIndex].scanFrom(order.createKey(start, session), reverse);
+      scan =
+          data.trees()[treeIndex].scanFrom(
+              row -> order.comparePrefix(row, start, session), reverse);
     }
     Value[] end = last == null ? null : order.createBound(last, columns.length, rowLength);
     return new RangeCursor(session, scan, order, end, reverse);

@@ -18,11 +18,7 @@ record TableData(TableLayout layout, RowTree[] trees, long rowCount) {
   static TableData ofSorted(TableLayout layout, Value[][] rows) {
     RowTree[] trees = new RowTree[layout.orders().size()];
     Arrays.setAll(
-        trees,
-        i ->
-            i == 0
-                ? RowTree.ofSorted(rows, layout.getKeyOrder())
-                : sortIntoTree(rows, layout.orders().get(i)));
+        trees, i -> i == 0 ? RowTree.ofSorted(rows) : sortIntoTree(rows, layout.orders().get(i)));
     return new TableData(layout, trees, rows.length);
   }
 
@@ -40,7 +36,7 @@ record TableData(TableLayout layout, RowTree[] trees, long rowCount) {
   private static RowTree sortIntoTree(Value[][] rows, RowOrder order) {
     Value[][] sortedRows = rows.clone();
     Arrays.sort(sortedRows, order);
-    return RowTree.ofSorted(sortedRows, order);
+    return RowTree.ofSorted(sortedRows);
   }
 
   private Value[][] toArray() {
@@ -65,7 +61,8 @@ record TableData(TableLayout layout, RowTree[] trees, long rowCount) {
   List<Value[]> findMatches(
       int treeIndex, Value[] bound, int limit, @Nullable CastDataProvider session) {
     RowOrder order = layout.orders().get(treeIndex);
-    RowTree.Scan scan = trees[treeIndex].scanFrom(order.createKey(bound, session), false);
+    RowTree.Scan scan =
+        trees[treeIndex].scanFrom(row -> order.comparePrefix(row, bound, session), false);
     List<Value[]> matches = new ArrayList<>(2);
     while (matches.size() < limit) {
       Value[] row = scan.next();

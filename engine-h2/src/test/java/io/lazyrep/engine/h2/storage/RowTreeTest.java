@@ -12,10 +12,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.h2.value.Value;
 import org.h2.value.ValueInteger;
-import org.h2.value.ValueNull;
 
 class RowTreeTest {
-  private static final RowOrder ORDER = new RowOrder(new int[] {0, 1, 2}, new int[3], 3);
+  private static final RowOrder ORDER = new RowOrder(new int[] {0}, new int[] {0});
   private static final int KEY_COUNT = 6000;
 
   @Property(tries = 10)
@@ -25,8 +24,7 @@ class RowTreeTest {
         new TreeSet<>(random.ints(random.nextInt(KEY_COUNT), 0, KEY_COUNT).boxed().toList());
     List<Integer> initialKeys = List.copyOf(expected);
     RowTree initial =
-        RowTree.ofSorted(
-            expected.stream().map(RowTreeTest::createRow).toArray(Value[][]::new), ORDER);
+        RowTree.ofSorted(expected.stream().map(RowTreeTest::createRow).toArray(Value[][]::new));
     RowTree tree = initial;
     for (int round = 0; round < 30; round++) {
       boolean adds = random.nextBoolean();
@@ -44,30 +42,22 @@ class RowTreeTest {
         }
       }
       Value[] bound = createRow(random.nextInt(KEY_COUNT));
-      assertThat(readKeys(tree.scanFrom(ORDER.createKey(bound, null), false)))
-          .isEqualTo(List.copyOf(expected.tailSet(bound[3].getInt(), true)));
-      assertThat(readKeys(tree.scanFrom(ORDER.createKey(bound, null), true)))
-          .isEqualTo(List.copyOf(expected.headSet(bound[3].getInt(), true).descendingSet()));
+      assertThat(readKeys(tree.scanFrom(row -> ORDER.compare(row, bound), false)))
+          .isEqualTo(List.copyOf(expected.tailSet(bound[0].getInt(), true)));
+      assertThat(readKeys(tree.scanFrom(row -> ORDER.compare(row, bound), true)))
+          .isEqualTo(List.copyOf(expected.headSet(bound[0].getInt(), true).descendingSet()));
     }
     assertThat(readKeys(initial.scanAll(false))).isEqualTo(initialKeys);
   }
 
-  /**
-   * Rows sort as their keys do. Some values exceed their share of the abbreviation, or are NULL.
-   */
   private static Value[] createRow(int key) {
-    return new Value[] {
-      ValueInteger.get((key / 200 - 15) * 100_000),
-      ValueInteger.get((key / 10 % 20 - 10) * 200_000),
-      key % 10 == 9 ? ValueNull.INSTANCE : ValueInteger.get(key % 10 - 5),
-      ValueInteger.get(key)
-    };
+    return new Value[] {ValueInteger.get(key)};
   }
 
   private static List<Integer> readKeys(RowTree.Scan scan) {
     return Stream.generate(scan::next)
         .takeWhile(Objects::nonNull)
-        .map(row -> row[3].getInt())
+        .map(row -> row[0].getInt())
         .toList();
   }
 }
