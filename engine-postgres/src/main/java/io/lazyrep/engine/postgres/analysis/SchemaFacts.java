@@ -17,13 +17,15 @@ import java.util.stream.Collectors;
  * @param hasTypeWithCode whether some domain check, cast or range type can call user code
  * @param routineEffects what all user routines together may do to a session
  * @param loginState changes when an open backend may no longer match a new one of its role
+ * @param readOnlyRoles the roles whose stored settings make transactions read-only by default
  */
 public record SchemaFacts(
     Set<Long> pureFunctions,
     Set<Long> relationsWithCode,
     boolean hasTypeWithCode,
     SessionEffects routineEffects,
-    String loginState) {
+    String loginState,
+    Set<String> readOnlyRoles) {
 
   private static final String PURE_FUNCTIONS =
       """
@@ -83,6 +85,16 @@ public record SchemaFacts(
         (SELECT datacl FROM pg_database WHERE datname = current_database())))
       """;
 
+  private static final String READ_ONLY_ROLES =
+      """
+      SELECT rolname FROM pg_authid r
+      WHERE (SELECT split_part(setting, '=', 2)::boolean
+             FROM pg_db_role_setting, unnest(setconfig) AS setting
+             WHERE starts_with(setting, 'default_transaction_read_only=') AND setrole IN (0, r.oid)
+               AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+             ORDER BY setrole DESC, setdatabase DESC LIMIT 1)
+      """;
+
   /** Reads the catalogs in one round trip on a superuser's {@code connection}. */
   public static CompletableFuture<SchemaFacts> load(BackendConnection connection) {
     CompletableFuture<QueryResult> functions = connection.enqueue(PURE_FUNCTIONS);
@@ -90,6 +102,7 @@ public record SchemaFacts(
     CompletableFuture<QueryResult> typeCode = connection.enqueue(TYPE_CODE);
     CompletableFuture<QueryResult> bodies = connection.enqueue(ROUTINE_BODIES);
     CompletableFuture<QueryResult> loginState = connection.enqueue(LOGIN_STATE);
+    CompletableFuture<QueryResult> readOnlyRoles = connection.enqueue(READ_ONLY_ROLES);
     return connection
         .sync()
         .thenApply(
@@ -103,7 +116,10 @@ public record SchemaFacts(
                   !pureFunctions.containsAll(typeTree.functions),
                   SessionEffects.ofRoutines(
                       bodies.join().rows().stream().map(SchemaFacts::readBody).toList()),
-                  loginState.join().getOnlyRow().getString(0));
+                  loginState.join().getOnlyRow().getString(0),
+                  readOnlyRoles.join().rows().stream()
+                      .map(row -> row.getString(0))
+                      .collect(Collectors.toSet()));
             });
   }
 

@@ -21,6 +21,7 @@ public final class SessionEffects {
   private final Set<String> customSettingNames = new HashSet<>();
   private boolean affectsParsing;
   private boolean mayPrepare;
+  private boolean seedsRandom;
 
   private SessionEffects() {}
 
@@ -57,6 +58,11 @@ public final class SessionEffects {
     return mayPrepare;
   }
 
+  /** Whether it can make the results of {@code random()} in its backend predictable. */
+  public boolean seedsRandom() {
+    return seedsRandom;
+  }
+
   private void scanTokens(List<Token> tokens, int depth, boolean hasCode) {
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
@@ -71,6 +77,8 @@ public final class SessionEffects {
             hasLiteralName
                 ? SettingChange.foldCase(tokens.get(index + 2).value())
                 : SettingChange.ALL);
+      } else if (token.isIdentifier() && token.value().equals("setseed")) {
+        seedsRandom = true;
       } else if (token.type() == Token.Type.WORD) {
         scanWord(tokens, index, depth);
       }
@@ -100,6 +108,7 @@ public final class SessionEffects {
   }
 
   private void addSetting(String name) {
+    seedsRandom |= name.equals("seed");
     affectsParsing |= SettingChange.affectsParsing(name);
     if (SettingChange.isCustom(name)) {
       customSettingNames.add(name);

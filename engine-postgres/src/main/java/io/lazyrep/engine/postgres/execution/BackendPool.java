@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * count, so neither delays short transactions.
  */
 final class BackendPool {
-  private static final long LONG_STATEMENT_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
   private static final Duration DISPATCH_INTERVAL = Duration.ofMillis(5);
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
@@ -74,6 +75,7 @@ final class BackendPool {
   /** Borrowers whose pinned backend is still rolling its previous transaction back. */
   private final Map<PooledBackend, Borrower> pinnedWaiters = new HashMap<>();
 
+  private Set<String> readOnlyRoles = Set.of();
   private int openingCount;
   private long loginEpoch;
   private boolean isDispatchScheduled;
@@ -150,7 +152,8 @@ final class BackendPool {
   }
 
   /** Replaces all backends that are not pinned, because roles or their defaults have changed. */
-  void retireAll() {
+  void updateLogins(Set<String> newReadOnlyRoles) {
+    readOnlyRoles = newReadOnlyRoles;
     loginEpoch++;
     getBackends().forEach(this::retire);
   }
@@ -284,10 +287,7 @@ final class BackendPool {
     }
     long now = scheduler.getNanoTime();
     int activeCount =
-        countBackends(
-            backend ->
-                !backend.connection.isIdle()
-                    && now - backend.busySinceNanos < LONG_STATEMENT_NANOS);
+        countBackends(backend -> !backend.connection.isIdle() && !backend.hasRunLong(now));
     if (activeCount + openingCount >= maxActiveCount) {
       return;
     }
@@ -309,8 +309,11 @@ final class BackendPool {
             scheduler,
             responseTimeout,
             () -> failureHandler.accept(new IOException("PostgreSQL accepts no connections")));
+    Map<String, String> settings = new HashMap<>(STARTUP_SETTINGS);
+    // The connector's own value, which lifts the server's default, would hide the role's.
+    settings.put("default_transaction_read_only", readOnlyRoles.contains(user) ? "on" : "off");
     connector
-        .connect(user, STARTUP_SETTINGS)
+        .connect(user, settings)
         .whenCompleteAsync(
             (connection, failure) -> {
               timeout.cancel();

@@ -85,10 +85,16 @@ final class OperationWriter {
     hasPrivateSchema = start.isPinned();
   }
 
-  /** Whether the server may commit these statements by itself, because they have no effect. */
-  boolean hasOnlyPlainReads(ProfileCache.@Nullable Entry[] entries) {
+  /**
+   * Whether the server may commit these statements by itself. They have no effect, and they are
+   * known to be short, so that a schema change that could give them one can wait for their end.
+   */
+  boolean hasOnlyShortReads(ProfileCache.@Nullable Entry[] entries) {
     for (ProfileCache.Entry entry : entries) {
-      if (entry != null && !findFacts(entry.profile).isPlainRead()) {
+      if (entry != null
+          && !(entry.isWorthPreparing()
+              && !entry.wasSlow
+              && findFacts(entry.profile).isPlainRead())) {
         return false;
       }
     }

@@ -23,6 +23,8 @@ final class PooledBackend {
   /** A function can catch every cancellation. */
   private static final Duration ABANDONED_TERMINATE_DELAY = Duration.ofMillis(500);
 
+  private static final long LONG_STATEMENT_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final String ASSIGN_SETTING =
       "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'),"
           + " pg_catalog.convert_from($2, 'UTF8'), false)";
@@ -44,6 +46,9 @@ final class PooledBackend {
   /** Identifies the set of those objects at the last local commit. Empty if there are none. */
   String localObjects = "";
 
+  /** Whether a client has called {@code setseed} here. */
+  boolean isSeeded;
+
   /** The schema epoch of the cached statements. */
   long schemaEpoch;
 
@@ -54,6 +59,9 @@ final class PooledBackend {
   long busySinceNanos;
 
   boolean isIdle;
+
+  /** Whether it runs statements that are harmless only under the schema of their analysis. */
+  boolean runsUnwrappedReads;
 
   /** Whether it is closed instead of being reused. */
   boolean isRetired;
@@ -93,6 +101,10 @@ final class PooledBackend {
             });
     connection.enqueue("SELECT pg_catalog.lazyrep_check_settings()");
     return connection.sync().thenRun(() -> settings = target);
+  }
+
+  boolean hasRunLong(long nowNanos) {
+    return nowNanos - busySinceNanos > LONG_STATEMENT_NANOS;
   }
 
   static byte[] toBytes(String text) {
@@ -150,6 +162,7 @@ final class PooledBackend {
   }
 
   private void rollBack() {
+    runsUnwrappedReads = false;
     if (!connection.isOpen()) {
       return;
     }

@@ -152,7 +152,8 @@ final class PostgresTransaction
     initialParameters = acquired.connection.getReportedParameters();
     reportedParameters = initialParameters;
     acquired.connection.setNoticeListener(this::onNotice);
-    isWrapped = !isMaintenance && !(finishes && writer.hasOnlyPlainReads(entries));
+    isWrapped = !isMaintenance && !(finishes && writer.hasOnlyShortReads(entries));
+    acquired.runsUnwrappedReads = !isWrapped && !isMaintenance;
     if (isWrapped) {
       writer.writeCommand(start.isReadOnly() ? BEGIN_READ_ONLY : BEGIN_READ_WRITE, 0);
     }
@@ -202,6 +203,15 @@ final class PostgresTransaction
     }
   }
 
+  private void recordDuration() {
+    boolean isSlow = getBackend().hasRunLong(executor.getScheduler().getNanoTime());
+    for (ProfileCache.Entry entry : entries) {
+      if (entry != null) {
+        entry.wasSlow = isSlow;
+      }
+    }
+  }
+
   private void endSegment() {
     BackendConnection connection = getBackend().connection;
     if (finishes && isWrapped) {
@@ -244,6 +254,7 @@ final class PostgresTransaction
 
   private void onSegmentEnd() {
     BackendConnection connection = getBackend().connection;
+    recordDuration();
     PostgresException error = replies.getError();
     if (!getWriter().isSnapshotValid(snapshotVersion)) {
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
@@ -441,6 +452,9 @@ final class PostgresTransaction
     boolean losesSession =
         state == State.AWAITING_VERDICT
             || (start.isPinned() && !executor.getPool().isPinned(start.session()));
+    if (state == State.RUNNING) {
+      recordDuration();
+    }
     pendingOutcome =
         losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error);
     end();
@@ -479,11 +493,6 @@ final class PostgresTransaction
       }
       released.release();
     }
-  }
-
-  /** Whether it runs statements that are harmless only under the schema of their analysis. */
-  boolean isRunningUnwrapped() {
-    return state == State.RUNNING && !isWrapped && !isMaintenance;
   }
 
   @Override

@@ -16,6 +16,10 @@ final class ProfileCache {
   static final class Entry {
     final StatementProfile profile;
     private int executionCount;
+
+    /** Whether its last run took so long that a schema change should not wait for the next. */
+    boolean wasSlow;
+
     private @Nullable Catalog rewriteCatalog;
     private @Nullable String lockingText;
 

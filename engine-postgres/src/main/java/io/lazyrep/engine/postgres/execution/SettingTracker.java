@@ -68,6 +68,7 @@ final class SettingTracker {
   /** Prepares for a statement that can run user code. */
   void beforeStatement(StatementProfile profile, SessionEffects routineEffects) {
     watchNestedChanges(profile.effects());
+    backend.isSeeded |= profile.effects().seedsRandom() && profile.kind() != StatementKind.DDL;
     profile.effects().getCustomSettingNames().forEach(this::addCustomName);
     // SET calls no routine, and must not take the snapshot.
     if (routineEffects != lastRoutineEffects && profile.kind() != StatementKind.SET) {
@@ -77,7 +78,7 @@ final class SettingTracker {
   }
 
   private void watchNestedChanges(SessionEffects effects) {
-    backend.isRetired |= effects.mayPrepare();
+    backend.isRetired |= effects.mayPrepare() || effects.seedsRandom();
     List<String> names = new ArrayList<>();
     for (SettingChange change : effects.getNestedChanges()) {
       if (change.isLocal()) {
@@ -133,7 +134,7 @@ final class SettingTracker {
     return backend
         .connection
         .query(GET_STATE, (Object) new byte[0])
-        .thenApply(result -> Objects.requireNonNullElse(readEntries(result).get("P"), ""));
+        .thenApply(result -> listLocalObjects(readEntries(result)));
   }
 
   private CompletableFuture<QueryResult> enqueueProbe(Collection<String> names) {
@@ -167,7 +168,7 @@ final class SettingTracker {
         ClientSettings.ROLE, state.startupParameters().getOrDefault(ClientSettings.ROLE, "none"));
     return new SessionChanges(
         settings.equals(state.settings()) ? null : settings,
-        Objects.requireNonNullElse(entries.get("P"), ""),
+        listLocalObjects(entries),
         entries.containsKey("T"));
   }
 
@@ -199,6 +200,11 @@ final class SettingTracker {
               "Use set_config() in place of one of them."));
     }
     assign(settings, name, current);
+  }
+
+  /** A seeded random generator cannot move to another backend, so it pins its session too. */
+  private String listLocalObjects(Map<String, @Nullable String> entries) {
+    return Objects.requireNonNullElse(entries.get("P"), "") + (backend.isSeeded ? " seed" : "");
   }
 
   private void assign(Map<String, String> settings, String name, @Nullable String value) {

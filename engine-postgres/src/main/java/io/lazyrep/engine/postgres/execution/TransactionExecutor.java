@@ -79,6 +79,7 @@ public final class TransactionExecutor {
             failureHandler);
     catalogConnection.getCloseFuture().thenAccept(failureHandler);
     pool = new BackendPool(connector, monitor, scheduler, context.cluster(), failureHandler);
+    pool.updateLogins(schemaFacts.readOnlyRoles());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, scheduler);
     analyzer =
@@ -92,9 +93,7 @@ public final class TransactionExecutor {
       Connector connector,
       ReplicatedDatabase database,
       Consumer<Throwable> failureHandler) {
-
-    CompletableFuture<BackendConnection> catalog =
-        connector.connectAsSuperuser(Map.of("session_replication_role", "replica"));
+    CompletableFuture<BackendConnection> catalog = connector.connectAsSuperuser(Map.of());
     CompletableFuture<SchemaFacts> facts = catalog.thenCompose(SchemaFacts::load);
     return connector
         .connectAsSuperuser(Map.of())
@@ -168,7 +167,7 @@ public final class TransactionExecutor {
         .thenAccept(
             facts -> {
               if (!facts.loginState().equals(schemaFacts.loginState())) {
-                pool.retireAll();
+                pool.updateLogins(facts.readOnlyRoles());
               }
               schemaFacts = facts;
               schemaEpoch++;
@@ -177,19 +176,22 @@ public final class TransactionExecutor {
             });
   }
 
-  /** A read that still runs at the deadline has taken its locks, which fix its definition. */
+  /** Waits until no unwrapped read runs, and aborts those that still do at the deadline. */
   private void drainUnwrappedReads(CompletableFuture<Void> drained, long deadlineNanos) {
-    boolean hasReads =
-        pool.getBackends().stream()
-            .anyMatch(
-                backend ->
-                    backend.borrower instanceof PostgresTransaction transaction
-                        && transaction.isRunningUnwrapped());
-    if (hasReads && scheduler.getNanoTime() - deadlineNanos < 0) {
-      scheduler.schedule(DRAIN_POLL_INTERVAL, () -> drainUnwrappedReads(drained, deadlineNanos));
-    } else {
+    List<PooledBackend> readers =
+        pool.getBackends().stream().filter(backend -> backend.runsUnwrappedReads).toList();
+    if (readers.isEmpty()) {
       drained.complete(null);
+      return;
     }
+    for (PooledBackend reader : readers) {
+      if (reader.runsUnwrappedReads
+          && reader.borrower != null
+          && scheduler.getNanoTime() - deadlineNanos > 0) {
+        reader.borrower.abortWith(ExecutionErrors.SCHEMA_CHANGED);
+      }
+    }
+    scheduler.schedule(DRAIN_POLL_INTERVAL, () -> drainUnwrappedReads(drained, deadlineNanos));
   }
 
   public int getConnectionCount() {

@@ -7,6 +7,8 @@ import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.execution.SettingTracker.SessionChanges;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -77,20 +79,35 @@ final class TransactionFinisher {
         return;
       }
     }
-    if (newSettings == null && !transaction.hasChangedParameters()) {
+    Map<String, String> lookupSettings = mergeReportedSettings();
+    if (lookupSettings.equals(start.state().settings()) && !transaction.hasChangedParameters()) {
       submitChanges(changes);
       return;
     }
     // The values that the session has after the commit are those of a backend with its settings.
-    ClientSettings committed =
-        newSettings == null
-            ? transaction.getSettings()
-            : executor.findSettings(start.state(), newSettings);
+    ClientSettings committed = executor.findSettings(start.state(), lookupSettings);
     transaction.continueAfter(
         backend.connection.executeScript("ROLLBACK"),
         rolledBack ->
             transaction.continueAfter(
                 backend.applySettings(committed), applied -> submitChanges(changes)));
+  }
+
+  /**
+   * Returns the old settings with the new values of those that ParameterStatus reports. Another new
+   * value, such as a role, may name an object that exists only once the writeset is applied.
+   */
+  private Map<String, String> mergeReportedSettings() {
+    if (newSettings == null) {
+      return start.state().settings();
+    }
+    Map<String, String> merged = new HashMap<>(start.state().settings());
+    for (String reportedName : backend.connection.getReportedParameters().keySet()) {
+      String name = reportedName.toLowerCase(Locale.ROOT);
+      String value = newSettings.get(name);
+      merged.compute(name, (key, previous) -> value);
+    }
+    return merged;
   }
 
   /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */

@@ -39,6 +39,7 @@ final class ServerConfiguration {
     parameters.put("datestyle", "ISO, MDY");
 
     parameters.put("jit", "off");
+    parameters.put("update_process_title", "off");
     parameters.put("random_page_cost", "1.1");
     // Every update leaves a rolled-back row version on its origin, besides the applied one.
     parameters.put("autovacuum_naptime", "5s");

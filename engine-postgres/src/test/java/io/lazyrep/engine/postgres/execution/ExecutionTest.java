@@ -100,6 +100,29 @@ class ExecutionTest extends SharedReplica {
   }
 
   @Test
+  void neverCommitsAReadThatASchemaChangeTurnsIntoAWrite() {
+    session.query(
+        "CREATE TABLE victim (id int)",
+        "CREATE TABLE gate (id int)",
+        "CREATE VIEW changing AS SELECT 1 AS id",
+        "CREATE FUNCTION write_row() RETURNS int LANGUAGE sql AS 'INSERT INTO victim VALUES (1) RETURNING id'");
+    String read = "SELECT (SELECT count(*) FROM gate), (TABLE changing)";
+    session.analyze(read);
+    for (int round = 0; round < 20; round++) {
+      session.query(read);
+    }
+    TestSession.Transaction holder = session.begin();
+    holder.query("LOCK TABLE gate");
+    TestSession.Transaction reader = otherSession.send(read);
+
+    session.query("CREATE OR REPLACE VIEW changing AS SELECT write_row() AS id");
+    holder.call(EngineTransaction::abort);
+
+    reader.awaitResult();
+    assertThat(session.query("TABLE victim")).isEmpty();
+  }
+
+  @Test
   void hidesTheNamesOfCachedStatements() {
     assertThat(session.run("TABLE pg_prepared_statements").getSqlState()).isEqualTo("42501");
     assertThat(
@@ -281,6 +304,8 @@ class ExecutionTest extends SharedReplica {
     assertThat(session.query("SELECT reltuples FROM pg_class WHERE relname = 'vacuumed'"))
         .containsExactly("50");
     session.query("ANALYZE vacuumed", "INSERT INTO vacuumed VALUES (0)");
+    session.query("CREATE INDEX ordered ON vacuumed (id)");
+    session.query("REINDEX TABLE vacuumed");
     assertThat(session.run("SELECT 1", "VACUUM").getSqlState()).isEqualTo("25001");
   }
 }

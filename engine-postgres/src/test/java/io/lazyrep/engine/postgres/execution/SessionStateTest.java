@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.connection.Connector;
 import java.util.List;
@@ -91,6 +92,38 @@ class SessionStateTest extends SharedReplica {
     session.query("RESET ROLE");
     assertThat(session.query("SELECT current_user")).containsExactly("lazyrep");
     assertThat(session.run("SET ROLE " + Connector.SUPERUSER).getSqlState()).isEqualTo("42501");
+  }
+
+  @Test
+  void takesARoleThatItsOwnTransactionCreates() {
+    session.query(
+        "CREATE ROLE fresh",
+        "GRANT fresh TO lazyrep",
+        "SET ROLE fresh",
+        "SET TimeZone = 'Asia/Tokyo'");
+    assertThat(session.query("SELECT current_user", "SHOW TimeZone"))
+        .containsExactly("fresh", "Asia/Tokyo");
+  }
+
+  @Test
+  void appliesTheStoredDefaultsOfARole() {
+    session.query("CREATE ROLE viewer LOGIN");
+    otherSession.state = new SessionState("viewer", Map.of(), Map.of(), Map.of());
+    assertThat(otherSession.query("SHOW default_transaction_read_only")).containsExactly("off");
+    session.query(
+        "ALTER ROLE viewer SET default_transaction_read_only = on",
+        "ALTER ROLE viewer SET work_mem = '7MB'");
+    assertThat(otherSession.query("SHOW default_transaction_read_only", "SHOW work_mem"))
+        .containsExactly("on", "7MB");
+  }
+
+  @Test
+  void keepsARandomSeedWithinItsSession() {
+    session.query("SELECT setseed(0.5)");
+    List<String> first = session.query("SELECT random()");
+    session.query("SET seed = 0.5");
+    assertThat(otherSession.query("SELECT random()")).isNotEqualTo(first);
+    assertThat(session.query("SELECT random()")).isEqualTo(first);
   }
 
   @Test
