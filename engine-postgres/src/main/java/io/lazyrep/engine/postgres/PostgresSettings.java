@@ -59,8 +59,16 @@ public final class PostgresSettings {
           10_000,
           "How long the server may ignore a probe or a new connection before it is restarted.");
 
+  public static final Setting<Integer> FILLFACTOR =
+      Setting.ofInt(
+          "postgres.fillfactor",
+          80,
+          10,
+          "The fillfactor of a new table that names none. Free space makes updates cheaper to apply. At 100 or more, tables keep PostgreSQL's default.");
+
   public static final List<Setting<?>> ALL =
       List.of(
+          FILLFACTOR,
           BIN_DIRECTORY,
           SHARED_BUFFERS_MB,
           MAX_WAL_SIZE_MB,

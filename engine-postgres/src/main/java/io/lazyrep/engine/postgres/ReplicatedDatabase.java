@@ -54,7 +54,9 @@ public final class ReplicatedDatabase {
         .thenCompose(
             keyConnection ->
                 connector
-                    .connectAsSuperuser(SessionSettings.createApplierSettings())
+                    .connectAsSuperuser(
+                        SessionSettings.createApplierSettings(
+                            cluster.get(PostgresSettings.FILLFACTOR)))
                     .thenCompose(connection -> install(connector, connection, keyConnection)));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.writeset.Writeset;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +122,17 @@ class DdlReplicationTest {
   }
 
   @Test
+  void givesNewTypesTheSameOidsOnEveryReplica() {
+    PAIR.second.capture("CREATE TEMP TABLE staging (id text PRIMARY KEY)");
+    Writeset writeset =
+        PAIR.first.capture(
+            "CREATE TABLE t (id int)", "CREATE EXTENSION hstore", "CREATE TYPE mood AS ENUM ()");
+    PAIR.apply(PAIR.first, List.of(writeset));
+    PAIR.apply(PAIR.second, List.of(writeset));
+    assertThat(PAIR.queryRows("SELECT 'hstore'::regtype::oid, 'mood[]'::regtype::oid")).hasSize(1);
+  }
+
+  @Test
   void replicatesRolesWithoutPasswords() {
     Writeset writeset =
         PAIR.commit(
@@ -167,6 +179,7 @@ class DdlReplicationTest {
         "ALTER TABLE t ALTER at SET DEFAULT 'today'",
         "CREATE TABLE h (m mood) PARTITION BY HASH (m)",
         "EXPLAIN ANALYZE CREATE TABLE e AS SELECT 1",
+        "CREATE TABLE e AS SELECT add_column()",
         "DO 'BEGIN CREATE TEMP TABLE x (); DROP TABLE x, t; END'",
         "DO 'BEGIN CREATE TEMP TABLE x (); CREATE TABLE y (LIKE x); END'",
         "DO 'BEGIN CREATE DOMAIN d int; ALTER DOMAIN d ADD CHECK (VALUE > 0) NOT VALID; END'",
@@ -179,6 +192,7 @@ class DdlReplicationTest {
         "CREATE TYPE mood AS ENUM ('sad')",
         "CREATE FUNCTION is_valid(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT true'",
         "CREATE TABLE t (id int CHECK (is_valid(id)), at timestamptz)",
+        "CREATE FUNCTION add_column() RETURNS int LANGUAGE sql AS 'ALTER TABLE t ADD x int; SELECT 1'",
         "CREATE TRIGGER audit BEFORE UPDATE ON t FOR EACH ROW"
             + " EXECUTE FUNCTION suppress_redundant_updates_trigger()");
     assertThat(PAIR.getSqlState(statement)).isEqualTo("0A000");

@@ -9,6 +9,8 @@ import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.LockingSelect;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -141,7 +143,19 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
 
   /** Runs a transaction on the first replica, and applies it to both. */
   Writeset commit(String... statements) {
-    Writeset writeset = first.capture(statements);
+    Writeset captured = first.capture(statements);
+    // Without the alignment, which a replica may be unable to follow, the OIDs of types differ.
+    List<Step> steps =
+        Changes.decode(captured.changes()).steps().stream()
+            .filter(step -> !(step instanceof Step.AlignOids))
+            .toList();
+    Writeset writeset =
+        new Writeset(
+            captured.snapshotVersion(),
+            captured.changesSchema(),
+            captured.tables(),
+            List.of(),
+            new Changes(steps).encode());
     apply(first, List.of(writeset));
     apply(second, List.of(writeset));
     return writeset;

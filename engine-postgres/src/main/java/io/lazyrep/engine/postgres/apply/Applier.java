@@ -159,6 +159,9 @@ public final class Applier {
    */
   public CompletableFuture<Void> runTrial(
       Changes changes, long byteCount, long snapshotVersion, String schemaHash) {
+    // A rollback does not restore the OID counter.
+    List<Step> steps =
+        changes.steps().stream().filter(step -> !(step instanceof Step.AlignOids)).toList();
     return submitJob(
         () -> {
           if (snapshotVersion < schemaVersion) {
@@ -166,7 +169,7 @@ public final class Applier {
           }
           return connection
               .query("BEGIN")
-              .thenCompose(begun -> runSteps(changes.steps(), byteCount))
+              .thenCompose(begun -> runSteps(steps, byteCount))
               .thenCompose(
                   done ->
                       connection.query(
@@ -306,6 +309,13 @@ public final class Applier {
                         "SELECT lazyrep_internal.apply_ddl($1::jsonb, $2::text)",
                         ddl.settings(),
                         ddl.sql()));
+      } else if (step instanceof Step.AlignOids alignment) {
+        previous =
+            previous.thenCompose(
+                done ->
+                    connection.query(
+                        "SELECT lazyrep_internal.advance_oid_counter($1::int8)",
+                        alignment.nextOid()));
       } else if (step instanceof Step.AgentStatement statement) {
         previous = previous.thenCompose(done -> connection.executeScript(statement.sql()));
       } else {

@@ -55,6 +55,9 @@ record CaptureEvent(
 
   static final char SHARE_LOCK = 's';
 
+  /** In the place of the relation, the OID for {@code Step.AlignOids}. */
+  static final char NEXT_OID = 'O';
+
   /** The hashes of the object names and, after DDL, of the new expressions. */
   static final char SCHEMA_HASH = 'F';
 

@@ -87,6 +87,7 @@ final class StepBuilder {
             Optional.ofNullable(ddlSteps.get(event)).ifPresent(steps::add);
           }
         }
+        case CaptureEvent.NEXT_OID -> steps.add(0, new Step.AlignOids(oid));
         default -> {}
       }
     }

@@ -24,6 +24,12 @@ public sealed interface Step {
    */
   record Ddl(String settings, String sql) implements Step {}
 
+  /**
+   * Advances the OID counter, so that the new types get the same OIDs on every replica whose
+   * counter is still below {@code nextOid}. Drivers cache type OIDs across connections.
+   */
+  record AlignOids(long nextOid) implements Step {}
+
   /** SQL that the capture functions generated, which runs as the superuser. */
   record AgentStatement(String sql) implements Step {}
 

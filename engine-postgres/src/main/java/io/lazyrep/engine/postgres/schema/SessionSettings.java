@@ -46,8 +46,9 @@ public final class SessionSettings {
   }
 
   /** Like {@link #createAgentSettings}, with the plans that {@code RowStatements} relies on. */
-  public static Map<String, String> createApplierSettings() {
+  public static Map<String, String> createApplierSettings(int fillfactor) {
     Map<String, String> settings = createAgentSettings();
+    settings.put("lazyrep_internal.fillfactor", Integer.toString(fillfactor));
     // In a deadlock with a client's transaction, the client's backend must detect it first.
     settings.put("deadlock_timeout", "1h");
     settings.put("enable_seqscan", "off");

@@ -120,22 +120,37 @@ BEGIN
     END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION lazyrep_internal.take_oid() RETURNS bigint LANGUAGE sql AS $$
+    SELECT pg_catalog.pg_nextoid('pg_catalog.pg_am', 'oid', 'pg_catalog.pg_am_oid_index')::bigint
+$$;
+
+-- Uses up the OIDs below next_oid, unless that would take more than about a second.
+CREATE OR REPLACE FUNCTION lazyrep_internal.advance_oid_counter(next_oid bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF next_oid - lazyrep_internal.take_oid() BETWEEN 2 AND 500000 THEN
+        WHILE lazyrep_internal.take_oid() < next_oid - 1 LOOP
+        END LOOP;
+    END IF;
+END $$;
+
 -- Repeats a client's DDL. New tables without a fillfactor get one that leaves room for HOT
 -- updates, which make apply cheaper and keep reads of busy rows fast.
 CREATE OR REPLACE FUNCTION lazyrep_internal.apply_ddl(settings jsonb, statement text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     old_tables oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r');
+    fillfactor integer := current_setting('lazyrep_internal.fillfactor');
     table_id regclass;
 BEGIN
     PERFORM lazyrep_internal.run_as(quote_ident(settings ->> 'role')::regrole,
         settings || '{"enable_seqscan": "on"}', statement, 0, false);
     FOR table_id IN
         SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'
-            AND coalesce(reloptions::text, '') !~ 'fillfactor='
+            AND coalesce(reloptions::text, '') !~ 'fillfactor=' AND fillfactor < 100
         EXCEPT SELECT unnest(old_tables)
     LOOP
-        EXECUTE format('ALTER TABLE %s SET (fillfactor = 80)', table_id);
+        EXECUTE format('ALTER TABLE %s SET (fillfactor = %s)', table_id, fillfactor);
     END LOOP;
 END $$;
 
@@ -188,7 +203,8 @@ LANGUAGE plpgsql SET enable_seqscan = on AS $$
 DECLARE
     runner regprocedure;
 BEGIN
-    PERFORM lazyrep_internal.install_capture_triggers(-1);
+    PERFORM lazyrep_internal.install_capture_triggers(
+        ARRAY(SELECT relation_id FROM lazyrep_internal.own_locks WHERE blocks_writers));
     FOR runner IN
         SELECT oid FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'lazyrep_private'::regnamespace
             AND proowner NOT IN (SELECT oid FROM pg_authid)

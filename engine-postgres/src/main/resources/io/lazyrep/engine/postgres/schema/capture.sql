@@ -85,21 +85,15 @@ BEGIN
         AND refclassid = 'pg_class'::regclass;
 END $$;
 
--- Gives the right triggers to each table whose columns or triggers this transaction has changed
--- after the command start_id. A new table has new system columns.
-CREATE OR REPLACE FUNCTION lazyrep_internal.install_capture_triggers(start_id bigint) RETURNS void
-LANGUAGE plpgsql AS $$
+-- Gives the right triggers to the tables among relation_ids.
+CREATE OR REPLACE FUNCTION lazyrep_internal.install_capture_triggers(relation_ids oid[])
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     relation record;
 BEGIN
     FOR relation IN
-        SELECT r.oid, r.relkind
-        FROM lazyrep_internal.own_tables r
-        WHERE blocks_writers AND relkind IN ('r', 'p') AND (
-            EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.oid
-                AND lazyrep_internal.is_own_row(xmin) AND cmin::text::bigint > start_id OFFSET 0)
-            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.oid
-                AND lazyrep_internal.is_own_row(xmin) AND cmin::text::bigint > start_id OFFSET 0))
+        SELECT oid, relkind FROM lazyrep_internal.user_relations
+        WHERE oid = ANY (relation_ids) AND relkind IN ('r', 'p') ORDER BY nspname, relname
     LOOP
         PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_truncate',
             'AFTER TRUNCATE', 'STATEMENT', 'lazyrep_internal.capture_truncate');

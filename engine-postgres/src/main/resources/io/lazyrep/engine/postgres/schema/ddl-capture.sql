@@ -5,6 +5,11 @@
 CREATE OR REPLACE FUNCTION lazyrep_internal.record_table_names() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+    IF NOT EXISTS (
+        SELECT FROM lazyrep_internal.own_events WHERE kind IN ('b', 't', 'B', 'C', 'T'))
+    THEN
+        RETURN;
+    END IF;
     INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
     SELECT 'N'::"char", * FROM (
         SELECT r.oid, convert_to(nspname, 'UTF8') || decode('00', 'hex') || convert_to(relname, 'UTF8')
@@ -43,6 +48,7 @@ BEGIN
             'SELECT %L, %s, %s FROM ONLY %s t',
         CASE WHEN lazyrep_internal.has_binary_images(table_id) THEN 'B' ELSE 'C' END, table_id,
         lazyrep_internal.get_image_expression(table_id), table_id::regclass);
+    PERFORM lazyrep_internal.record_table_names();
 END $$;
 
 -- The number of DDL commands that have started and not ended. A failed one leaves no event.
@@ -93,6 +99,10 @@ AS $$
 DECLARE
     context text;
 BEGIN
+    -- REINDEX changes no schema, and fires event triggers only since PostgreSQL 17.
+    IF TG_TAG = 'REINDEX' THEN
+        RETURN;
+    END IF;
     PERFORM lazyrep_internal.require_agent_session();
     IF lazyrep_internal.get_ddl_depth() > 0 THEN
         INSERT INTO lazyrep_internal.events (kind) VALUES ('(');
@@ -154,17 +164,16 @@ BEGIN
 END $$;
 
 -- ADD COLUMN stores the value of a stable default, such as now(), once for all existing rows.
-CREATE OR REPLACE FUNCTION lazyrep_internal.record_missing_values(start_id bigint) RETURNS void
-LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_missing_values(start_id bigint, relation_ids oid[])
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     added record;
 BEGIN
     FOR added IN
         SELECT attrelid, attname, atttypid, attmissingval::text AS missing_value, adbin
-        FROM lazyrep_internal.own_tables r
-        JOIN pg_attribute a ON attrelid = r.oid
+        FROM pg_attribute a
         LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-        WHERE blocks_writers AND atthasmissing
+        WHERE attrelid = ANY (relation_ids) AND atthasmissing
             AND lazyrep_internal.is_own_row(a.xmin) AND a.cmin::text::bigint > start_id
     LOOP
         IF lazyrep_internal.has_portable_binary_form(added.atttypid) THEN
@@ -182,6 +191,21 @@ BEGIN
     END LOOP;
 END $$;
 
+-- The relations that the current command can have created or altered. Most commands report them,
+-- except for descendants. For the others, the locks of the whole transaction stand in.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_changed_relations(command_tag text) RETURNS oid[]
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF command_tag ~ '^DROP|EXTENSION|ALTER (TYPE|TRIGGER)' THEN
+        RETURN ARRAY(SELECT oid FROM lazyrep_internal.own_tables WHERE blocks_writers);
+    END IF;
+    RETURN ARRAY(
+        WITH RECURSIVE changed (relation_id) AS (
+            SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass
+            UNION SELECT inhrelid FROM changed JOIN pg_inherits ON inhparent = relation_id)
+        SELECT relation_id FROM changed);
+END $$;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.on_ddl_end() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ AS $$
 DECLARE
@@ -189,13 +213,16 @@ DECLARE
     source text;
     has_temporary boolean;
     has_permanent boolean;
+    relation_ids oid[];
     target_id oid;
     is_populated_view boolean;
     replacement text;
     copied_tables oid[] := '{}';
     table_id oid;
 BEGIN
-    IF lazyrep_internal.get_ddl_depth() > 1 THEN
+    IF TG_TAG = 'REINDEX' THEN
+        RETURN;
+    ELSIF lazyrep_internal.get_ddl_depth() > 1 THEN
         INSERT INTO lazyrep_internal.events (kind) VALUES (')');
         RETURN;
     END IF;
@@ -218,9 +245,17 @@ BEGIN
             'Use one statement for each.');
     END IF;
 
-    PERFORM lazyrep_internal.check_definitions(TG_TAG);
+    -- Replicas do not run the functions that such a command calls for its rows.
+    IF TG_TAG IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'ALTER TABLE')
+        AND EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = '(' AND command_id > start_id)
+    THEN
+        PERFORM lazyrep_internal.refuse(format('a function ran DDL during %s', TG_TAG),
+            'Call the function in a statement of its own.');
+    END IF;
+    relation_ids := lazyrep_internal.list_changed_relations(TG_TAG);
+    PERFORM lazyrep_internal.check_definitions(TG_TAG, relation_ids);
     PERFORM lazyrep_internal.check_time_constants(TG_TAG, source);
-    PERFORM lazyrep_internal.install_capture_triggers(start_id);
+    PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks(md5(current_query()));
 
@@ -254,7 +289,7 @@ BEGIN
         PERFORM lazyrep_internal.record_agent_statement(
             format('SELECT lazyrep_internal.end_view_copy(%L)', target_id::regclass));
     ELSIF source ~* '\madd\M' THEN
-        PERFORM lazyrep_internal.record_missing_values(start_id);
+        PERFORM lazyrep_internal.record_missing_values(start_id, relation_ids);
     END IF;
     FOREACH table_id IN ARRAY copied_tables LOOP
         PERFORM lazyrep_internal.record_all_rows(table_id);

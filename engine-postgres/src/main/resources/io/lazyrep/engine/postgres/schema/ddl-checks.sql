@@ -53,15 +53,15 @@ BEGIN
             WHERE oid = type_id AND attnum > 0 AND NOT attisdropped);
 END $$;
 
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_definitions(command_tag text) RETURNS void
-LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_definitions(command_tag text, relation_ids oid[])
+RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lazyrep_internal.refuse(
         format('%s relation %s cannot be replicated',
             CASE relkind WHEN 'f' THEN 'foreign' ELSE 'unlogged' END, r.oid::regclass),
         'Use an ordinary or a temporary table.')
-    FROM lazyrep_internal.own_tables r
-    WHERE relkind = 'f' OR (relpersistence = 'u' AND relkind <> 'i');
+    FROM lazyrep_internal.user_relations r
+    WHERE r.oid = ANY (relation_ids) AND (relkind = 'f' OR relpersistence = 'u');
 
     PERFORM lazyrep_internal.refuse(
         format('check constraint %I is not immutable, so a replica could reject a committed row',
@@ -80,7 +80,8 @@ BEGIN
         UNION ALL
         SELECT ev_class, format('rule %I', rulename) FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')
     ) enabled (table_id, object_name)
-    JOIN lazyrep_internal.user_relations r ON r.oid = table_id;
+    JOIN lazyrep_internal.user_relations r ON r.oid = table_id
+    WHERE table_id = ANY (relation_ids);
 
     PERFORM lazyrep_internal.refuse(
         format('the hash partition key of %s depends on object ids, which differ between replicas',

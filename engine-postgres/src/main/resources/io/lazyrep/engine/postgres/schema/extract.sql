@@ -168,6 +168,17 @@ BEGIN
     FROM lazyrep_internal.list_locks(
         convert_from(client_sql, pg_client_encoding()) || ' ', has_ddl,
         known_tables, known_rows, known_kinds) l;
+    IF has_ddl AND EXISTS (
+        SELECT FROM pg_type t JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
+        LEFT JOIN pg_class c ON c.oid = typrelid
+        WHERE t.oid >= 16384 AND lazyrep_internal.is_own_row(t.xmin) AND typarray <> 0
+            AND coalesce(relkind, 'c') = 'c')
+    THEN
+        -- The margin covers the OIDs that other replicas have used and this one has not.
+        RETURN QUERY SELECT 'O'::"char",
+            least(lazyrep_internal.take_oid() + 50000, 4294967295)::oid, last_command,
+            NULL::bytea, NULL::bytea;
+    END IF;
     IF has_ddl OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')) THEN
         RETURN QUERY SELECT 'F'::"char", 0::oid, last_command,
             convert_to(lazyrep_internal.hash_object_names(), 'UTF8'),
