@@ -46,8 +46,12 @@ class RestartRuleTest {
         .hasMessage(violation);
   }
 
-  @Test
-  void ignoresRepliesToEarlierIncarnation() {
+  /** The only one of the first 200,000 seeds with this race. A changed model needs a new search. */
+@Test void simulationFindsMissingVoteNonce() {
+var simulation = new RestartSimulation(184_094, 5, RuleDefect.NO_VOTE_NONCE, new HashMap<>());
+assertThatThrownBy(simulation::run).hasMessage("a later leader lacks a committed entry"); }
+
+@Test void ignoresRepliesToEarlierIncarnation() {
     RestartRule earlier = new RestartRule(2, new Random(1));
     RestartRule rule = new RestartRule(2, new Random(2));
     NodeReport leader = new NodeReport(true, true, 3, new EntryId(3, 7), false);
