@@ -10,7 +10,6 @@ import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.NodeContext;
-import io.lazyrep.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,7 +39,7 @@ final class ConsensusCluster implements AutoCloseable {
 
   record Node(
       String id,
-      Transport transport,
+      FaultyTransport transport,
       Reactor reactor,
       Consensus consensus,
       ListStateMachine state) {
@@ -126,7 +125,7 @@ final class ConsensusCluster implements AutoCloseable {
 
   void startNodes(List<String> ids) {
     for (String id : ids) {
-      Transport transport =
+      FaultyTransport transport =
           new FaultyTransport(
               NettyTransport.listen(config, id),
               id,
@@ -171,6 +170,7 @@ final class ConsensusCluster implements AutoCloseable {
   /** Gives a stopped node a new port, which the others use for their next connection. */
   void moveNode(String id) throws IOException {
     nodeConfigs.set(getIds().indexOf(id), createNodeConfig(id));
+    nodes.values().forEach(node -> node.transport().delegate().addNodes(nodeConfigs));
   }
 
   void blockMessages(List<String> senderIds, List<String> receiverIds) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Protocol;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NettyReactor;
+import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -17,7 +18,8 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /** A transport with partitions. As with TCP, a blocked message waits while its link is open. */
-record FaultyTransport(Transport delegate, String localId, BiPredicate<String, String> isBlocked)
+record FaultyTransport(
+    NettyTransport delegate, String localId, BiPredicate<String, String> isBlocked)
     implements Transport {
   @Override
   public NettyReactor createReactor(String threadName) {

@@ -47,11 +47,14 @@ class RestartRuleTest {
   }
 
   /** The only one of the first 200,000 seeds with this race. A changed model needs a new search. */
-@Test void simulationFindsMissingVoteNonce() {
-var simulation = new RestartSimulation(184_094, 5, RuleDefect.NO_VOTE_NONCE, new HashMap<>());
-assertThatThrownBy(simulation::run).hasMessage("a later leader lacks a committed entry"); }
+  @Test
+  void simulationFindsMissingVoteNonce() {
+    var simulation = new RestartSimulation(184_094, 5, RuleDefect.NO_VOTE_NONCE, new HashMap<>());
+    assertThatThrownBy(simulation::run).hasMessage("a later leader lacks a committed entry");
+  }
 
-@Test void ignoresRepliesToEarlierIncarnation() {
+  @Test
+  void ignoresRepliesToEarlierIncarnation() {
     RestartRule earlier = new RestartRule(2, new Random(1));
     RestartRule rule = new RestartRule(2, new Random(2));
     NodeReport leader = new NodeReport(true, true, 3, new EntryId(3, 7), false);
