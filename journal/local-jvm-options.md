@@ -50,6 +50,19 @@ After `demo`, the default cluster's processes summed to 2,750 MB (RSS) with the 
 2,295 MB (PSS) with the chosen options; with PostgreSQL replicas, 2,076 MB (PSS). A 276 MB insert
 committed in 12 s on the embedded engine, and `verify` passed.
 
+## Two cores
+
+The default cluster pinned to two cores, which other processes also used (load average 70):
+
+| options | CPU of all nodes until `cluster up` returned | wall time | closed loop, scale 2, first 45 s |
+|---|---|---|---|
+| tiered compilation | 53 and 58 s | 32 s | 405 per second |
+| C2 thresholds ten times higher | 37 s | 24 s | not run |
+| **C1 only** | 26 and 29 s | 18 s | 1,461 per second |
+
+Eight JVMs compile the same code eight times. A local cluster on at most two cores therefore uses
+only C1, and so do the system tests. The steady state with C2 was not reached and may be better.
+
 ## Class data sharing: not adopted
 
 A dynamic archive cut `status` on two cores from 1.32, 1.24 and 1.08 s to 0.56, 0.72 and 0.92 s. For

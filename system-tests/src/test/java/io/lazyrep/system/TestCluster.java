@@ -71,6 +71,8 @@ public final class TestCluster implements AutoCloseable {
     private Builder(EngineKind engine) {
       options.put("--engine", engine.name());
       replicas(2);
+      // It halves the CPU time of nodes that run for less than a minute.
+      addJavaOption("-XX:TieredStopAtLevel=1");
       String postgresBinaries = System.getenv("LAZYREP_POSTGRES_BIN");
       if (postgresBinaries != null) {
         set(PostgresSettings.BIN_DIRECTORY.key(), postgresBinaries);

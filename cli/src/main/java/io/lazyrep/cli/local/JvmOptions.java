@@ -12,6 +12,7 @@ import java.util.List;
  */
 final class JvmOptions {
   private static final String EXTRA_OPTIONS_VARIABLE = "LAZYREP_JAVA_OPTIONS";
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final List<String> COMMON =
       List.of(
           "-XX:+IgnoreUnrecognizedVMOptions",
@@ -36,7 +37,7 @@ final class JvmOptions {
           "-XX:MaxNewSize=64m",
           "-XX:G1HeapRegionSize=4m",
           "-XX:GCTimeRatio=3",
-          "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
+          "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT),
           "-XX:MaxGCPauseMillis=10");
 
   private JvmOptions() {}
@@ -47,6 +48,10 @@ final class JvmOptions {
             .filter(option -> !option.isEmpty())
             .toList();
     List<String> options = new ArrayList<>(COMMON);
+    if (CORE_COUNT <= 2) {
+      // The optimizing compilers of all nodes would occupy such a machine for minutes.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     // The JVM refuses two collectors, so the operator's choice replaces ours.
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       boolean holdsData =
