@@ -81,6 +81,9 @@ public final class Certifier implements RunningNode {
             "lazyrep.certifier.retained_version",
             () -> service.getView().storage().getRetainedVersion())
         .register(context.metrics());
+    Gauge.builder(
+            "lazyrep.certifier.low_disks", () -> service.getView().storage().lowDiskNodes().size())
+        .register(context.metrics());
     Gauge.builder("lazyrep.certifier.writeset_log_bytes", stream::getStoredBytes)
         .register(context.metrics());
   }

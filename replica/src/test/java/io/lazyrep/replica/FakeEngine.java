@@ -1,5 +1,6 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.core.backup.ImageFile;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
@@ -27,6 +28,9 @@ final class FakeEngine implements Engine {
   final List<Integer> batchSizes = new ArrayList<>();
   LogPosition position = LogPosition.START;
   boolean failsApply;
+  int imageBytes;
+  long imageBytesRead;
+  int openImageCount;
   private final Scheduler scheduler;
 
   FakeEngine(Scheduler scheduler) {
@@ -96,12 +100,53 @@ final class FakeEngine implements Engine {
 
   @Override
   public CompletableFuture<EngineImage> openImage() {
-    throw new UnsupportedOperationException();
+    openImageCount++;
+    return CompletableFuture.completedFuture(
+        new EngineImage() {
+          @Override
+          public List<ImageFile> getBaseFiles() {
+            return List.of(new ImageFile("data", false, imageBytes));
+          }
+
+          @Override
+          public CompletableFuture<Void> endBaseCopy() {
+            return CompletableFuture.completedFuture(null);
+          }
+
+          @Override
+          public CompletableFuture<Void> capture() {
+            return CompletableFuture.completedFuture(null);
+          }
+
+          @Override
+          public CompletableFuture<List<ImageFile>> listFinalFiles() {
+            return CompletableFuture.completedFuture(List.of());
+          }
+
+          @Override
+          public byte[] readRange(String path, long offset, int length) {
+            imageBytesRead += length;
+            return createImageContent(offset, length);
+          }
+
+          @Override
+          public void close() {
+            openImageCount--;
+          }
+        });
+  }
+
+  static byte[] createImageContent(long offset, int length) {
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = (byte) ((offset + index) % 251);
+    }
+    return bytes;
   }
 
   @Override
   public CompletableFuture<Void> stop() {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

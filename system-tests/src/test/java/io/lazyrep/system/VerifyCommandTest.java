@@ -31,14 +31,19 @@ class VerifyCommandTest {
       assertThat(unreachable.exitCode()).isOne();
       assertThat(unreachable.stdout()).contains("replica-1 was not verified");
 
-      if (engine == EngineKind.POSTGRES) {
-        changeRowInServer(cluster);
-      } else {
-        changeRowInCheckpoint(cluster);
-      }
+      changeRow(cluster);
       ProgramResult changed = cluster.runOnDirectory("verify");
       assertThat(changed.exitCode()).isOne();
       assertThat(changed.stdout()).contains("table public.notes differs").doesNotContain("intact");
+    }
+  }
+
+  /** Changes the note "original" in the table notes of replica-2, without its agent. */
+  static void changeRow(TestCluster cluster) throws IOException {
+    if (cluster.getConfig().engine() == EngineKind.POSTGRES) {
+      changeRowInServer(cluster);
+    } else {
+      changeRowInCheckpoint(cluster);
     }
   }
 

@@ -11,8 +11,6 @@ public interface EngineSnapshot {
    */
   CompletableFuture<Map<String, String>> computeChecksums();
 
-  /** Releases the snapshot unused. */
-  default void release() {
-    computeChecksums();
-  }
+  /** Releases the snapshot unused. The default suits a snapshot that holds only memory. */
+  default void release() {}
 }

@@ -56,6 +56,11 @@ public final class ChecksumSnapshot implements EngineSnapshot {
         .thenApply(done -> checksums);
   }
 
+  @Override
+  public void release() {
+    connection.close();
+  }
+
   private CompletableFuture<String> computeChecksum(Table table) {
     // The rollback releases the table's lock, which would block the applier's DDL.
     connection.enqueue("SAVEPOINT checksum");
