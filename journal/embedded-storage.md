@@ -56,6 +56,9 @@ more bytes per row. That is too little gain, so it was removed.
   name that is both alias and column, `floor(7) / 2`, `LIKE '_'` on an emoji, and float overflow.
   They are refused. Numeric division and casts are replaced in the syntax tree, except where H2
   re-parses SQL text (views, derived tables), where they are refused.
+- H2 locks rows for `FOR UPDATE` before it sorts and limits them, so `best-available` locked a whole
+  event and managed 12 holds per second (16 clients, busy machine). A query on one table now selects
+  hidden key columns and locks only its result.
 - With a heap limit over 32 GB the JVM drops compressed references, and a seat's array takes 72
   bytes instead of 48.
 

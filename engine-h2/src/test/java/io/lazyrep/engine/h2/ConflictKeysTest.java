@@ -57,6 +57,9 @@ class ConflictKeysTest extends EngineTest {
   @Test
   void conflictsOnLockedRows() {
     String update = "UPDATE t SET n = 1 WHERE id = 1";
+    assertThat(haveConflict("SELECT n FROM t ORDER BY n + id LIMIT 1 FOR UPDATE", update)).isTrue();
+    assertThat(haveConflict("SELECT n FROM t ORDER BY n - id LIMIT 1 FOR UPDATE", update))
+        .isFalse();
     assertThat(haveConflict("SELECT * FROM t WHERE id = 1 FOR UPDATE", update)).isTrue();
     assertThat(haveConflict("SELECT * FROM t WHERE id = 2 FOR UPDATE", update)).isFalse();
     assertThat(haveConflict("SELECT * FROM (SELECT * FROM t FOR UPDATE) x", update)).isTrue();

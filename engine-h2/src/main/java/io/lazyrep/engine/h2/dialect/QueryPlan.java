@@ -1,19 +1,27 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.sql.Token;
 import java.util.List;
+import java.util.Objects;
 import org.h2.api.ErrorCode;
+import org.h2.command.query.Select;
 import org.h2.engine.SessionLocal;
 import org.h2.message.DbException;
+import org.h2.table.Column;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code SELECT}, {@code WITH}, {@code VALUES} or {@code TABLE} statement. */
 public final class QueryPlan implements Plan {
   private final SessionLocal session;
-  private final PreparedSql query;
+  private PreparedSql query;
+
+  /** If set, each result row ends with hidden columns that hold its key in this table. */
+  private @Nullable StoredTable lockedTable;
+
   private final Signature signature;
   private final Workspace.RowLockMode lockMode;
   private final boolean hasSideEffects;
@@ -38,6 +46,31 @@ public final class QueryPlan implements Plan {
             query.describeColumns(tokens));
     lockMode = translator.getRowLockMode();
     hasSideEffects = translator.hasSideEffects();
+    if (lockMode != Workspace.RowLockMode.NONE) {
+      selectLockedKeys(tokens, translator);
+    }
+  }
+
+  /** H2 locks rows before it sorts and limits them. A query on one table locks only its result. */
+  private void selectLockedKeys(List<Token> tokens, ExpressionTranslator translator) {
+    if (query.getStatement() instanceof Select select
+        && select.getFetch() != null
+        && select.getOffset() == null
+        && tokens.stream().filter(token -> token.isWord("select") || token.isWord("from")).count()
+            == 2
+        && select.getTopTableFilter().getJoin() == null
+        && select.getTopTableFilter().getTable() instanceof StoredTable table
+        && table.findPrimaryKey() != null) {
+      TokenCursor cursor = new TokenCursor(tokens);
+      StringBuilder sql = new StringBuilder(translator.translate(cursor.readUntil("from")));
+      for (Column column : table.findPrimaryKey().getColumns()) {
+        sql.append(
+            ", %s AS pg_locked_key_%d "
+                .formatted(TokenCursor.quoteIdentifier(column.getName()), column.getColumnId()));
+      }
+      query = new PreparedSql(session, sql + translator.translate(cursor.readUntil()), true);
+      lockedTable = table;
+    }
   }
 
   /** Whether it can lock rows or change the session's state. */
@@ -57,9 +90,14 @@ public final class QueryPlan implements Plan {
 
   @Override
   public Result execute(Workspace workspace, List<Value> parameters) {
-    workspace.beginStatement(session, lockMode);
+    workspace.beginStatement(session, lockedTable == null ? lockMode : Workspace.RowLockMode.NONE);
     try {
-      return new Result(null, query.executeQuery(parameters));
+      List<Value[]> rows = query.executeQuery(parameters);
+      if (lockedTable != null) {
+        workspace.lockKeys(
+            lockedTable, rows, Objects.requireNonNull(signature.columns()).size(), lockMode);
+      }
+      return new Result(null, rows);
     } catch (DbException exception) {
       // A query assigns to no column, so this is H2 converting the value of an index lookup.
       if (exception.getErrorCode() == ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE_2) {

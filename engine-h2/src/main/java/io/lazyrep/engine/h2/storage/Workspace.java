@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.h2.engine.SessionLocal;
 import org.h2.result.Row;
 import org.h2.value.Value;
@@ -131,6 +132,20 @@ public final class Workspace {
   /** Makes the transaction conflict with every concurrent access to {@code table}. */
   public void lockTable(StoredTable table) {
     changes.add(new Change.TableLock(table.getLayout()));
+  }
+
+  /** Locks the rows of {@code table} whose keys start at {@code keyIndex} in {@code results}. */
+  public void lockKeys(StoredTable table, List<Value[]> results, int keyIndex, RowLockMode mode) {
+    TableLayout layout = table.getLayout();
+    int[] resultColumns =
+        IntStream.range(keyIndex, keyIndex + layout.keyColumns().length).toArray();
+    for (Value[] result : results) {
+      changes.add(
+          new Change.RowLock(
+              layout,
+              layout.createBound(layout.keyColumns(), result, resultColumns),
+              mode == RowLockMode.SHARED));
+    }
   }
 
   /** Empties {@code tables}, and with {@code cascades} the tables that reference them. */
