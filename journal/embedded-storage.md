@@ -58,7 +58,8 @@ more bytes per row. That is too little gain, so it was removed.
   re-parses SQL text (views, derived tables), where they are refused.
 - H2 locks rows for `FOR UPDATE` before it sorts and limits them, so `best-available` locked a whole
   event and managed 12 holds per second (16 clients, busy machine). A query on one table now selects
-  hidden key columns and locks only its result.
+  hidden key columns and locks only its result, which gave 43. Without local locks, all buyers
+  still pick the same seats, and 42% of them run out of attempts.
 - With a heap limit over 32 GB the JVM drops compressed references, and a seat's array takes 72
   bytes instead of 48.
 
@@ -66,4 +67,5 @@ more bytes per row. That is too little gain, so it was removed.
 
 16 replicas at scale 200, closed loop with 512 connections: 18,100, 18,300 and 15,300 commits per
 second with no anomaly, at load averages of 105–112 from unrelated work. These figures show the
-machine's load, not the engine's limit. A replica's live heap was 300 MB.
+machine's load, not the engine's limit. A replica's live heap was 300 MB. At scale 50, one run gave
+21,500 per second at a load average of 134.
