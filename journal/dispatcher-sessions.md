@@ -82,3 +82,33 @@ At first an interactive transaction that was fenced got 40001 at once. Under 2,0
 transactions per second (3 PostgreSQL replicas, a busy machine), five DDL statements and one update of
 10,000 seats caused 253 such errors, and one client used up its 10 attempts. A fence is no conflict,
 so the dispatcher now submits the same writeset under a new id until the fence is gone.
+
+## Admission thresholds
+
+The first guess was a target lag of 15 ms and a backlog of at least 64 versions. It never engaged
+with large writesets. The test: 3 PostgreSQL replicas, 128 pgbench clients that each update 20 seats
+in a closed loop, and 500 reads of `seats` per second. The runs alternated, 7 s each, on a busy
+machine (load average about 40 on 32 cores).
+
+| target, backlog | updates/s | read p50 (ms) | read p99 (ms) |
+|---|---|---|---|
+| 15 ms, 64 | 3,968; 3,215; 4,127 | 15.5; 18.5; 16.5 | 42; 54; 37 |
+| 8 ms, 16 | 4,344; 3,883; 3,334 | 12.7; 12.4; 13.6 | 33; 38; 39 |
+
+The second is the default. The two values were changed together. Closed-loop `on-sale` with 256
+connections delayed no update with it in two warm runs, and 1,275 in the first run on new tables. Read
+p99 is still above 25 ms here, and the thresholds have not been tuned on an idle machine.
+
+## Other measurements
+
+All on a busy machine, with 3 PostgreSQL replicas.
+
+- 10,000 connections with 12 prepared statements each: 282 MB resident, 91 MB of live heap.
+- One replica paused for 3 s, and later only the engine of another, at 2,000 transactions per second:
+  no failure, and read p99 at most 27 ms in each second of that part of the run.
+- A statement with a 50 MB parameter once took 13 s instead of 1 s. The likely cause is that
+  receiving it silenced each replica in turn, so that it was sent on to the next. The delay before a
+  resend now grows by 50 ns for each byte, and doubles with each resend.
+- Random message sequences were compared with PostgreSQL 15. That found `LOCK`, `DECLARE` and
+  `SET LOCAL` outside a block, and `VACUUM` in a pipeline. What still differs is which of two errors
+  is reported, and a few statements that are accepted where PostgreSQL gives 25001.

@@ -53,7 +53,7 @@ public final class DispatcherSettings {
   public static final Setting<Duration> TARGET_LAG =
       Setting.ofMillis(
           "dispatcher.target_lag_ms",
-          15,
+          8,
           "The apply lag of the serving replicas above which updates are delayed.");
   public static final Setting<Duration> ADMISSION_TIMEOUT =
       Setting.ofMillis(

@@ -22,7 +22,7 @@ public final class AdmissionControl {
   private static final double MIN_RATE = 250;
 
   /** A shorter backlog comes from a few large writesets, which a lower rate would not help. */
-  private static final long MIN_BACKLOG_VERSIONS = 64;
+  private static final long MIN_BACKLOG_VERSIONS = 16;
 
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.1;
