@@ -5,16 +5,12 @@ import io.lazyrep.cli.config.ConfigWriter;
 import io.lazyrep.cli.config.NewCluster;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
-import io.lazyrep.cli.config.TlsPolicy;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.local.ClusterShape;
-import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
-import io.lazyrep.transport.TlsSettings;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,19 +78,12 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path path = directory.path.toAbsolutePath().normalize();
     Path configFile = path.resolve(ConfigWriter.FILE_NAME);
-    if (Files.exists(configFile)) {
-      throw new CommandException(configFile + " already exists; choose another --dir");
-    }
+    NewCluster.requireUnused(path);
     List<NodeConfig> nodes = new ArrayList<>();
     addNodes(nodes, Role.CERTIFIER, certifierHosts);
     addNodes(nodes, Role.REPLICA, replicaHosts);
     addNodes(nodes, Role.DISPATCHER, dispatcherHosts);
-    Files.createDirectories(path);
-    ClusterConfig cluster = NewCluster.generate(path, engine, nodes, settings);
-    if (TlsPolicy.findUnprotectedNode(cluster).isPresent()) {
-      settings.put(TlsSettings.DIRECTORY.key(), "tls");
-    }
-    ConfigWriter.write(cluster.withSettings(settings), path);
+    NewCluster.generate(engine, nodes, settings).write(path);
     System.out.printf(
         "Wrote %s. The owner's password is in %s.%n"
             + "Copy the other files to every machine, except tls/ca.key and other nodes' keys. Then run:%n"

@@ -21,14 +21,13 @@ public final class TestConfigs {
 
   /** Writes a cluster with one node of each role on loopback, and returns its file. */
   public static Path write(Path directory, Map<String, String> settings) throws IOException {
-    Files.createDirectories(directory);
+
     List<NodeConfig> nodes =
         Arrays.stream(Role.values())
             .map(
                 role -> NodePorts.createNode(role, 1, "127.0.0.1", 7000, directory.resolve("data")))
             .toList();
-    ConfigWriter.write(
-        NewCluster.generate(directory, EngineKind.EMBEDDED, nodes, settings), directory);
+    NewCluster.generate(EngineKind.EMBEDDED, nodes, settings).write(directory);
     return directory.resolve(ConfigWriter.FILE_NAME);
   }
 

@@ -195,6 +195,16 @@ class ClusterCommandTest {
     }
   }
 
+  @Test
+  void upReplacesNoFileOfTheUser(@TempDir Path directory) throws IOException {
+    Path secret = Files.writeString(directory.resolve("secret"), "unrelated");
+    try (PortRange ports = PortRange.reserve()) {
+      Programs.runLazyrep("cluster", "up", "--dir=" + directory, "--port=" + ports.getBasePort())
+          .requireFailure("secret already exists");
+    }
+    assertThat(secret).hasContent("unrelated");
+  }
+
   private static JsonNode readStatus(TestCluster cluster) throws IOException {
     return new ObjectMapper().readTree(cluster.runOnDirectory("status", "--json").requireSuccess());
   }

@@ -18,8 +18,8 @@ import java.util.regex.Pattern;
 public final class ConfigWriter {
   public static final String FILE_NAME = "lazyrep.toml";
 
-  private static final String SECRET_FILE_NAME = "secret";
-  private static final String VERIFIER_FILE_NAME = "owner-verifier";
+  static final String SECRET_FILE_NAME = "secret";
+  static final String VERIFIER_FILE_NAME = "owner-verifier";
   private static final Pattern COMMENT_LINE = Pattern.compile(".{1,96}(\\s|$)|\\S+");
   private static final String HEADER =
       """

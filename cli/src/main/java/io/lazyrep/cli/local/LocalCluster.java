@@ -109,12 +109,14 @@ public final class LocalCluster {
       }
       NodePorts.requireBindable(node);
     }
-    ClusterConfig cluster = NewCluster.generate(directory, shape.engine(), nodes, settings);
+    NewCluster.requireUnused(directory);
+    NewCluster generated = NewCluster.generate(shape.engine(), nodes, settings);
+    ClusterConfig cluster = generated.config();
     Roles.checkEngineInstalled(cluster);
     for (NodeConfig certifier : cluster.getNodes(Role.CERTIFIER)) {
       Roles.formatCertifier(cluster, certifier);
     }
-    ConfigWriter.write(cluster, directory);
+    generated.write(directory);
   }
 
   public Path getDirectory() {
