@@ -9,7 +9,6 @@ import io.lazyrep.certifier.state.StateSnapshot;
 import io.lazyrep.certifier.state.StorageState;
 import io.lazyrep.certifier.stream.StreamService;
 import io.lazyrep.core.certification.CertifierResponse;
-import io.lazyrep.core.certification.LogRecord;
 import io.lazyrep.core.certification.WritesetList;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -89,7 +88,7 @@ public final class CertifierService implements StateMachine {
   @Override
   public void applyEntries(List<CommittedEntry> entries) {
     clients.onEntriesCommitted(entries.size());
-    List<List<LogRecord>> lists = new ArrayList<>();
+    List<WritesetList> lists = new ArrayList<>();
     for (CommittedEntry entry : entries) {
       List<LogEntry.Request> requests = LogEntry.CODEC.decode(entry.data()).requests();
       for (LogEntry.Request request : requests) {
@@ -99,7 +98,7 @@ public final class CertifierService implements StateMachine {
       }
       List<CommittedWriteset> commits = state.drainCommits();
       if (!commits.isEmpty()) {
-        lists.add(new WritesetList(commits).encodeRecords());
+        lists.add(new WritesetList(commits));
       }
       metrics.recordEntry(requests.size());
       bytesSinceSnapshot += entry.data().length;

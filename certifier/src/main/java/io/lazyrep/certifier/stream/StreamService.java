@@ -3,9 +3,9 @@ package io.lazyrep.certifier.stream;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.CertifierResponse;
-import io.lazyrep.core.certification.LogRecord;
 import io.lazyrep.core.certification.StreamRequest;
 import io.lazyrep.core.certification.StreamResponse;
+import io.lazyrep.core.certification.WritesetList;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -86,7 +86,7 @@ public final class StreamService {
   }
 
   /** Appends the lists of writesets that some log entries committed. */
-  public void appendLists(List<List<LogRecord>> lists) {
+  public void appendLists(List<WritesetList> lists) {
     lists.forEach(log::reserveBytes);
     reactor.execute(
         () -> {

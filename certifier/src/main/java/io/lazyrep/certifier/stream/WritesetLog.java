@@ -3,6 +3,7 @@ package io.lazyrep.certifier.stream;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
+import io.lazyrep.core.certification.WritesetList;
 import io.lazyrep.core.storage.DiskQueue;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,8 +36,8 @@ final class WritesetLog {
   }
 
   /** Announces a later {@link #appendList}. May be called from any thread. */
-  void reserveBytes(List<LogRecord> parts) {
-    unwrittenBytes.addAndGet(RecentRecords.estimateBytes(parts));
+  void reserveBytes(WritesetList list) {
+    unwrittenBytes.addAndGet(list.estimateBytes());
   }
 
   /** May be called from any thread. */
@@ -44,7 +45,9 @@ final class WritesetLog {
     return unwrittenBytes.get();
   }
 
-  void appendList(List<LogRecord> parts) {
+  void appendList(WritesetList list) {
+    List<LogRecord> parts = list.encodeRecords();
+    unwrittenBytes.addAndGet(RecentRecords.estimateBytes(parts) - list.estimateBytes());
     recent.addList(parts);
     unsubmitted.addAll(parts);
     committedVersion = parts.get(0).lastVersion();
