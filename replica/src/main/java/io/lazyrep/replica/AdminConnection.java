@@ -28,7 +28,7 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
       holds.add(agent.holdApply(request.table()));
       link.send(new ReplicaAdminResponse.Accepted());
     } else if (message instanceof ReplicaAdminRequest.Rebuild request) {
-      agent.requestRebuild(new RebuildCause(request.reason(), false));
+      agent.requestRebuild(new RebuildCause(request.reason(), RebuildCause.Kind.DAMAGED));
       link.send(new ReplicaAdminResponse.Accepted());
     } else {
       throw new IllegalStateException("unhandled request " + message.getClass());

@@ -152,7 +152,10 @@ final class Applier implements CertifierClient.StreamListener {
 
   @Override
   public void onUnavailable(String reason, boolean isOtherHistory) {
-    listener.onUnavailable(new RebuildCause(reason, isOtherHistory));
+    listener.onUnavailable(
+        new RebuildCause(
+            reason,
+            isOtherHistory ? RebuildCause.Kind.OTHER_HISTORY : RebuildCause.Kind.TRUNCATED));
   }
 
   /** Starts the next snapshot or batch if the engine is free and one is due. */

@@ -102,7 +102,7 @@ final class ImageService {
       } else if (request instanceof ImageRequest.Close close) {
         closeImage(close.imageId());
       } else if (request instanceof ImageRequest.Rebuild rebuild) {
-        agent.requestRebuild(new RebuildCause(rebuild.reason(), false));
+        agent.requestRebuild(new RebuildCause(rebuild.reason(), RebuildCause.Kind.DAMAGED));
       }
       return CompletableFuture.completedFuture(new ImageResponse.Done());
     }

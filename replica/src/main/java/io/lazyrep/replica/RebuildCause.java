@@ -1,9 +1,14 @@
 package io.lazyrep.replica;
 
-/**
- * Why a replica's data must be replaced.
- *
- * @param keepsOldData whether that data may hold commits that the log lacks, so that it is set
- *     aside for the operator and not deleted
- */
-record RebuildCause(String reason, boolean keepsOldData) {}
+/** Why a replica's data must be replaced. */
+record RebuildCause(String reason, Kind kind) {
+  /** What is known about the old data and the log. */
+  enum Kind {
+    /** The data is wrong or unusable. */
+    DAMAGED,
+    /** The log has been truncated past the data, so an empty database would not do. */
+    TRUNCATED,
+    /** The data may hold commits that the log lacks, so it is set aside for the operator. */
+    OTHER_HISTORY
+  }
+}

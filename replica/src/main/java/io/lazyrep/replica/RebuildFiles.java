@@ -64,7 +64,7 @@ final class RebuildFiles {
   }
 
   private void removeOldData(RebuildCause cause) throws IOException {
-    if (cause.keepsOldData() && Files.exists(engineDirectory)) {
+    if (cause.kind() == RebuildCause.Kind.OTHER_HISTORY && Files.exists(engineDirectory)) {
       Path kept = Files.createTempDirectory(causeFile.resolveSibling("."), "other-history-");
       RecordFiles.moveDurably(engineDirectory, kept.resolve(engineDirectory.getFileName()));
       LOG.warn("the old data is in {}; delete it once it is not needed", kept);

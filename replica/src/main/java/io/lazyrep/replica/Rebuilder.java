@@ -167,6 +167,10 @@ public final class Rebuilder {
       return copyImage(
           cause, certifierId.get(), source -> disk.supply(() -> files.createImage(backup, cause)));
     }
+    if (cause.kind() == RebuildCause.Kind.TRUNCATED) {
+      throw new ImageTransferException(
+          "no replica is in service, and no certifier offers a backup");
+    }
     List<NodeConfig> certifiers = cluster.get().getNodes(Role.CERTIFIER);
     if (certifiers.stream().filter(node -> offers.containsKey(node.id())).count()
         <= certifiers.size() / 2) {

@@ -166,7 +166,8 @@ public final class ReplicaAgent {
   /** If no peer serves either, the cause is likely a common one that new data would not remove. */
   private void rebuildIfPeerServes() {
     RebuildCause cause =
-        new RebuildCause("the engine keeps failing with \"" + lastFailure + "\"", false);
+        new RebuildCause(
+            "the engine keeps failing with \"" + lastFailure + "\"", RebuildCause.Kind.DAMAGED);
     rebuilder.checkPeers(() -> rebuildData(cause), this::startEngine);
   }
 

@@ -60,7 +60,7 @@ class RebuildTest {
   @Test
   void resumesAfterACrashWithoutServingOrCopyingAgain() throws IOException {
     source.imageBytes = IMAGE_BYTES;
-    target.requestRebuild(new RebuildCause("a test asked", false));
+    target.requestRebuild(new RebuildCause("a test asked", RebuildCause.Kind.DAMAGED));
     assertThat(
             network.runUntil(
                 () -> target.getStatus().detail().contains("copied 64 of 100 MB"), TIMEOUT))
@@ -74,7 +74,7 @@ class RebuildTest {
   @Test
   void startsAgainIfTheSourceLostTheImage() throws IOException {
     source.imageBytes = 20 << 20;
-    target.requestRebuild(new RebuildCause("a test asked", false));
+    target.requestRebuild(new RebuildCause("a test asked", RebuildCause.Kind.DAMAGED));
     assertThat(network.runUntil(() -> source.imageBytesRead > 0, TIMEOUT)).isTrue();
     startReplica("replica-1");
     source = targetEngine;
@@ -85,7 +85,8 @@ class RebuildTest {
 
   @Test
   void keepsTheDataOfAnotherHistory() throws IOException {
-    target.requestRebuild(new RebuildCause("the log has another history", true));
+    target.requestRebuild(
+        new RebuildCause("the log has another history", RebuildCause.Kind.OTHER_HISTORY));
     waitForRebuild();
     try (Stream<Path> files = Files.walk(directory)) {
       assertThat(files.filter(file -> file.endsWith("old")))
