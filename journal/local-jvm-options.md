@@ -50,6 +50,11 @@ After `demo`, the default cluster's processes summed to 2,750 MB (RSS) with the 
 2,295 MB (PSS) with the chosen options; with PostgreSQL replicas, 2,076 MB (PSS). A 276 MB insert
 committed in 12 s on the embedded engine, and `verify` passed.
 
+All of these runs had a flaw that was found afterwards: on a machine with 125 GB, a limit of half the
+memory turns compressed references off. An explicit `UseCompressedOops` now caps the limit instead.
+With that flaw, 16 embedded replicas at scale 200 took 1.0 to 1.4 GB each, and started in 13 s at a
+load average of 75.
+
 ## Two cores
 
 The default cluster pinned to two cores, which other processes also used (load average 70):

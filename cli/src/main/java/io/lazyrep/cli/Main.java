@@ -1,6 +1,7 @@
 package io.lazyrep.cli;
 
 import io.lazyrep.bench.BenchCommand;
+import io.lazyrep.check.CheckCommand;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.FormatVersion;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ public final class Main {
     COMMANDS.put("status", StatusCommand.class);
     COMMANDS.put("verify", VerifyCommand.class);
     COMMANDS.put("bench", BenchCommand.class);
+    COMMANDS.put("check", CheckCommand.class);
     COMMANDS.put("init", InitCommand.class);
     COMMANDS.put("certificates", CertificatesCommand.class);
     COMMANDS.put("format", FormatCommand.class);

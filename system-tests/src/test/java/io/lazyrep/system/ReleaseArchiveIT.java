@@ -76,6 +76,7 @@ class ReleaseArchiveIT {
       assertThat(Polling.waitUntil(Duration.ofMinutes(2), isUp)).isTrue();
       run("bench", "on-sale", config, "--scale=1", "--connections=4", "--warmup=0", "--duration=2")
           .requireSuccess();
+      run("check", config, "--clients=4", "--duration=5").requireSuccess();
       run("verify", config).requireSuccess();
       for (Process node : nodes) {
         node.destroy();

@@ -21,6 +21,8 @@ final class JvmOptions {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
           "-XX:MaxRAMPercentage=50",
+          // Caps that limit below 32 GB, above which every reference doubles in size.
+          "-XX:+UseCompressedOops",
           "-XX:CICompilerCount=2",
           // Loading classes would otherwise trigger a full collection.
           "-XX:MetaspaceSize=128m",
