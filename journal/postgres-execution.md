@@ -27,7 +27,38 @@ role and not as the agent.
 My second wrong guess was that a read which has run for 100 ms holds its locks, so that a schema
 change need not wait for it. A read that waits for one table has not yet locked the next. If that one
 is a view that now calls a writing function, the write commits on one replica. Now only statements
-that were short last time run unwrapped, and a schema change waits for them or aborts them.
+that were short last time run unwrapped. A schema change waits for them, and has those that take too
+long run again inside a transaction block.
+
+## Sharing a backend among reads
+
+`perf` on the client backends under `on-sale` showed a flat profile, with 24% in the kernel, more than
+one context switch for each transaction, and a CPU migration in a third of them. A backend sleeps
+after every read and wakes with cold caches. So short plain reads of sessions with equal settings now
+join a backend that is already running such reads, up to 16 deep. The version with one backend for
+each read is commit c64c24b.
+
+The path is optimistic, which keeps cancellation, flow control and errors out of it. After an error, a
+notice, a result above 64 KB or 50 ms without progress, the reads run again as ordinary transactions.
+A cancelled read only leaves the pipeline.
+
+Both builds ran at the same time on one very busy machine (load average 80 to 140 on 32 cores), each
+with 3 replicas at scale 10 and 128 connections. The absolute figures are several times those of an
+idle machine, so only compare within a row. CPU µs for each transaction:
+
+| run | backends, before | after | agents, before | after | committed/s, before | after |
+|---|---|---|---|---|---|---|
+| `on-sale`, closed loop | 371 | 281 | 141 | 128 | 9,204 | 9,375 |
+| `on-sale`, closed loop | 294 | 260 | 123 | 123 | 6,709 | 7,020 |
+| `browse`, closed loop | 176 | 136 | 86 | 89 | 10,564 | 12,138 |
+
+Two more rounds are left out, because their CPU samples ended after the load had. Their rates were
+4,293 against 4,940, and 5,885 against 6,689. In an earlier open-loop run at 9,000/s, neither build
+kept up, and the new one did worse (7,663 against 8,875 committed/s). It had just started, while the
+old one had a warm JIT compiler. The comparison has not been repeated on an idle machine.
+
+Not tried: several reads in one transaction, which would also save the backend's flush for each read,
+and routing the reads of one barrier to one replica, which would make the pipelines deeper.
 
 ## The agent's own statements
 

@@ -85,22 +85,6 @@ final class OperationWriter {
     hasPrivateSchema = start.isPinned();
   }
 
-  /**
-   * Whether the server may commit these statements by itself. They have no effect, and they are
-   * known to be short, so that a schema change that could give them one can wait for their end.
-   */
-  boolean hasOnlyShortReads(ProfileCache.@Nullable Entry[] entries) {
-    for (ProfileCache.Entry entry : entries) {
-      if (entry != null
-          && !(entry.isWorthPreparing()
-              && !entry.wasSlow
-              && findFacts(entry.profile).isPlainRead())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Writes a transaction command of the engine. It replaces the unnamed portal. */
   void writeCommand(String command, int operationIndex) {
     ReplyHandler handler = replies.createHandler(operationIndex, Filter.NONE);

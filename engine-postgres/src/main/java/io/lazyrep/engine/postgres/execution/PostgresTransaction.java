@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt of a client transaction. Each run is one write to the backend and one reply.
  *
- * <p>Plain reads and {@code VACUUM} run without {@code BEGIN}. All else runs in a transaction
- * block, which {@link TransactionFinisher} ends.
+ * <p>{@code VACUUM} runs without {@code BEGIN}. All else runs in a transaction block, which {@link
+ * TransactionFinisher} ends.
  */
 final class PostgresTransaction
     implements EngineTransaction, Borrower, ReplyCollector.Listener, TransactionCalls.Listener {
@@ -66,7 +66,7 @@ final class PostgresTransaction
   private long snapshotVersion;
   private boolean isInteractive;
   private boolean isMaintenance;
-  private boolean isWrapped;
+  private boolean hasStreamedOutput;
 
   /** Whether the agent waits for a completion. */
   private boolean owesCompletion;
@@ -96,19 +96,25 @@ final class PostgresTransaction
 
   @Override
   public void run(List<Operation> runOperations, boolean finish) {
+    ProfileCache.@Nullable Entry[] runEntries = new ProfileCache.Entry[0];
+    try {
+      runEntries = executor.getProfiles().findEntries(runOperations);
+    } catch (SqlErrorException exception) {
+      abortWith(exception.getError());
+    }
+    run(runOperations, runEntries, finish);
+  }
+
+  void run(
+      List<Operation> runOperations, ProfileCache.@Nullable Entry[] runEntries, boolean finish) {
     owesCompletion = true;
     if (pendingOutcome != null) {
       reportAbort(pendingOutcome);
       return;
     }
     operations = runOperations;
+    entries = runEntries;
     finishes = finish;
-    try {
-      entries = executor.getProfiles().findEntries(operations);
-    } catch (SqlErrorException exception) {
-      abortWith(exception.getError());
-      return;
-    }
     if (writer != null) {
       sendOperations();
     } else {
@@ -152,9 +158,7 @@ final class PostgresTransaction
     initialParameters = acquired.connection.getReportedParameters();
     reportedParameters = initialParameters;
     acquired.connection.setNoticeListener(this::onNotice);
-    isWrapped = !isMaintenance && !(finishes && writer.hasOnlyShortReads(entries));
-    acquired.runsUnwrappedReads = !isWrapped && !isMaintenance;
-    if (isWrapped) {
+    if (!isMaintenance) {
       writer.writeCommand(start.isReadOnly() ? BEGIN_READ_ONLY : BEGIN_READ_WRITE, 0);
     }
     sendOperations();
@@ -203,18 +207,14 @@ final class PostgresTransaction
     }
   }
 
-  private void recordDuration() {
+  private void recordCost() {
     boolean isSlow = getBackend().hasRunLong(executor.getScheduler().getNanoTime());
-    for (ProfileCache.Entry entry : entries) {
-      if (entry != null) {
-        entry.wasSlow = isSlow;
-      }
-    }
+    ProfileCache.recordCost(entries, isSlow || hasStreamedOutput);
   }
 
   private void endSegment() {
     BackendConnection connection = getBackend().connection;
-    if (finishes && isWrapped) {
+    if (finishes && !isMaintenance) {
       finisher =
           new TransactionFinisher(
               this, executor, start, getBackend(), getWriter(), snapshotVersion);
@@ -254,7 +254,7 @@ final class PostgresTransaction
 
   private void onSegmentEnd() {
     BackendConnection connection = getBackend().connection;
-    recordDuration();
+    recordCost();
     PostgresException error = replies.getError();
     if (!getWriter().isSnapshotValid(snapshotVersion)) {
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
@@ -413,6 +413,7 @@ final class PostgresTransaction
       return;
     }
     if (getWriter().isSnapshotValid(snapshotVersion)) {
+      hasStreamedOutput = true;
       listener.onOutput(messages);
     } else {
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
@@ -453,7 +454,7 @@ final class PostgresTransaction
         state == State.AWAITING_VERDICT
             || (start.isPinned() && !executor.getPool().isPinned(start.session()));
     if (state == State.RUNNING) {
-      recordDuration();
+      recordCost();
     }
     pendingOutcome =
         losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error);

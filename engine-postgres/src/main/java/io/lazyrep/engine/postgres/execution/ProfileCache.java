@@ -17,8 +17,8 @@ final class ProfileCache {
     final StatementProfile profile;
     private int executionCount;
 
-    /** Whether its last run took so long that a schema change should not wait for the next. */
-    boolean wasSlow;
+    /** Whether its last run was too long, or its result too large, for a {@link ReadPipeline}. */
+    boolean wasExpensive;
 
     private @Nullable Catalog rewriteCatalog;
     private @Nullable String lockingText;
@@ -85,6 +85,14 @@ final class ProfileCache {
       command = entry.profile.statement();
     }
     return command != null;
+  }
+
+  static void recordCost(@Nullable Entry[] entries, boolean isExpensive) {
+    for (Entry entry : entries) {
+      if (entry != null) {
+        entry.wasExpensive = isExpensive;
+      }
+    }
   }
 
   Entry findEntry(Statement statement) {

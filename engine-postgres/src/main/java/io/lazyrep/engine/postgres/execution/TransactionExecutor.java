@@ -24,6 +24,7 @@ import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,10 @@ public final class TransactionExecutor {
   private final ProfileCache profiles = new ProfileCache();
   private final Cache<SettingsKey, ClientSettings> settingsCache =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_SETTINGS).build();
+
+  /** The newest pipeline of each settings object that has one. */
+  private final Map<ClientSettings, ReadPipeline> readPipelines = new HashMap<>();
+
   private SchemaFacts schemaFacts;
   private long schemaEpoch;
   private boolean isSchemaChanging;
@@ -115,7 +120,7 @@ public final class TransactionExecutor {
   }
 
   public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
-    return new PostgresTransaction(this, start, listener);
+    return new OptimisticRead(this, start, listener);
   }
 
   public void closeSession(SessionId session) {
@@ -176,7 +181,7 @@ public final class TransactionExecutor {
             });
   }
 
-  /** Waits until no unwrapped read runs, and aborts those that still do at the deadline. */
+  /** Waits until no unwrapped read runs, and ends the pipelines that still do at the deadline. */
   private void drainUnwrappedReads(CompletableFuture<Void> drained, long deadlineNanos) {
     List<PooledBackend> readers =
         pool.getBackends().stream().filter(backend -> backend.runsUnwrappedReads).toList();
@@ -214,6 +219,19 @@ public final class TransactionExecutor {
     return settingsCache.get(
         new SettingsKey(state.user(), state.startupParameters(), settings),
         key -> new ClientSettings(key.user(), key.startupParameters(), key.settings()));
+  }
+
+  ReadPipeline findReadPipeline(ClientSettings settings) {
+    ReadPipeline pipeline = readPipelines.get(settings);
+    if (pipeline == null || !pipeline.acceptsRead()) {
+      pipeline = new ReadPipeline(this, settings);
+      readPipelines.put(settings, pipeline);
+    }
+    return pipeline;
+  }
+
+  void removeReadPipeline(ReadPipeline pipeline) {
+    readPipelines.remove(pipeline.getSettings(), pipeline);
   }
 
   long getAppliedVersion() {

@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.BindArguments;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExecutionTest extends SharedReplica {
@@ -120,6 +123,44 @@ class ExecutionTest extends SharedReplica {
 
     reader.awaitResult();
     assertThat(session.query("TABLE victim")).isEmpty();
+  }
+
+  @Test
+  void isolatesReadsThatShareABackend() {
+    Statement statement =
+        Statement.of("SELECT repeat('x', 200000 / $1::int), pg_sleep(($1::int = 3)::int * 100)");
+    Function<Integer, TestSession.Transaction> startRead =
+        divisor -> {
+          byte[] value = divisor.toString().getBytes(StandardCharsets.UTF_8);
+          byte[] arguments = new BindArguments(List.of(), List.of(value), List.of()).encode();
+          return session
+              .begin()
+              .send(
+                  List.of(
+                      new Operation.Bind("", statement, arguments), new Operation.Execute("", 0)),
+                  true);
+        };
+    // The divisors 0, 1 and 3 give an error, a large result and a long statement.
+    for (int unusual : new int[] {0, 1, 3}) {
+      for (int round = 0; round < 20; round++) {
+        startRead.apply(1000).awaitResult();
+      }
+      TestSession.Transaction first = startRead.apply(unusual);
+      List<TestSession.Transaction> others =
+          IntStream.rangeClosed(1, 30).mapToObj(index -> startRead.apply(1000 * index)).toList();
+      for (int index = 1; index <= others.size(); index++) {
+        assertThat(others.get(index - 1).awaitResult().getRows())
+            .containsExactly("x".repeat(200 / index) + "|");
+      }
+      if (unusual == 1) {
+        assertThat(first.awaitResult().getRows().get(0).length()).isEqualTo(200001);
+      } else if (unusual == 0) {
+        assertThat(first.awaitResult().getSqlState()).isEqualTo("22012");
+      } else {
+        first.call(EngineTransaction::cancel);
+        assertThat(first.awaitResult().getSqlState()).isEqualTo("57014");
+      }
+    }
   }
 
   @Test
