@@ -104,6 +104,10 @@ final class ExecutionErrors {
       // parameters.
       return createFailed(operationIndex, error.toSqlError());
     }
+    if (error.getField('W').contains("lazyrep_internal.refuse(")) {
+      // The context of a refusal lists only the agent's functions.
+      return createFailed(operationIndex, error.toSqlError());
+    }
     return new Outcome.Failed(operationIndex, error.getSqlState(), error.getErrorResponse());
   }
 
