@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import java.util.ArrayList;
@@ -65,6 +66,42 @@ class RowReplicationTest {
                 + "|\\x005c|-1 days +02:00:00|🎫'\\|a<b/>|lazyrep=r/lazyrep");
     PAIR.commit("DELETE FROM rich");
     assertThat(PAIR.queryRows("TABLE rich")).isEmpty();
+  }
+
+  @Test
+  void storesBuiltInTypesUnchangedInBothImageFormats() {
+    String values =
+        """
+        SELECT 1 AS id, B'101'::bit(3) AS bits, box '((0,0),(1,1))', 'a'::char(4), cidr '10/8',
+          circle '<(0,0),1>', date 'infinity', float4 '-0', json ' [ 1 ] ', jsonb '1.0',
+          jsonpath '$.a ? (@ > 1)', line '{1,2,3}', macaddr8 '08:00:2b:01:02:03:04:05', money '1.5',
+          name 'n', numeric 'NaN', path '[(0,0),(1,1)]', pg_lsn '0/1', pg_snapshot '10:20:14',
+          point '(1,NaN)', timetz '1:00+05:45', tsvector 'a:1A b', int4range 'empty',
+          nummultirange '{[1,2),[3.0,4]}', int2vector '1 2', tid '(1,2)',
+          '[2:3][1:1]={{a},{NULL}}'::text[]""";
+    PAIR.commit(
+        "CREATE TABLE as_binary AS " + values,
+        "CREATE TABLE as_text AS " + values + ", tsquery 'a & b', regprocedure 'abs(int)'");
+    PAIR.commit("UPDATE as_binary SET id = id + 1", "UPDATE as_text SET id = id + 1");
+    String expectedRow = "2" + PAIR.first.queryRows(values).get(0).substring(1);
+    assertThat(PAIR.queryRows("TABLE as_binary")).containsExactly(expectedRow);
+    assertThat(PAIR.queryRows("TABLE as_text"))
+        .containsExactly(expectedRow + "|'a' & 'b'|abs(integer)");
+  }
+
+  @Test
+  void replicatesInheritanceTreesAndUnusualNames() {
+    PAIR.commit(
+        "CREATE TABLE \"%s. n'é\" (u int PRIMARY KEY, row_id text, t text)",
+        "CREATE UNIQUE INDEX ON \"%s. n'é\" (lower(t))",
+        "CREATE TABLE child (k int) INHERITS (\"%s. n'é\")",
+        "INSERT INTO \"%s. n'é\" VALUES (1)",
+        "INSERT INTO child VALUES (1), (1)");
+    Writeset writeset = PAIR.commit("UPDATE \"%s. n'é\" SET row_id = 'a'");
+    assertThat(writeset.tables()).extracting(TableAccess::table).containsExactly("public.%s. n'é");
+    PAIR.commit("ALTER TABLE \"%s. n'é\" ADD score float8 DEFAULT random()");
+    assertThat(PAIR.queryRows("SELECT row_id, count(DISTINCT score) FROM \"%s. n'é\" GROUP BY 1"))
+        .containsExactly("a|3");
   }
 
   @Test

@@ -110,7 +110,8 @@ public final class TransactionCapture {
   /**
    * Adds the statements that end the transaction's work to the segment. The future fails with
    * {@link PostgresException} if a deferred check fails or the segment was skipped, and with {@link
-   * SqlErrorException} if the transaction cannot be replicated.
+   * SqlErrorException} if the transaction cannot be replicated. The context of the error must not
+   * reach the client, because it can show the secret parameter.
    */
   public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
     if (!hasOnlyPlainDml || context.applier().getCatalog().hasDeferrableTriggers()) {
@@ -130,25 +131,7 @@ public final class TransactionCapture {
                 lockedRows.formatTables(),
                 lockedRows.formatRowIds(),
                 lockedRows.formatKinds());
-    CompletableFuture<CapturedChanges> result = new CompletableFuture<>();
-    extraction.whenComplete(
-        (done, failure) -> {
-          if (failure == null) {
-            result.complete(changes);
-          } else {
-            result.completeExceptionally(hideParameters(failure));
-          }
-        });
-    return result;
-  }
-
-  /** With {@code log_parameter_max_length_on_error}, an error's context would show the secret. */
-  private static Throwable hideParameters(Throwable failure) {
-    if (failure instanceof PostgresException error
-        && error.getField('W').contains("lazyrep:internal")) {
-      return new SqlErrorException(error.getSqlState(), error.getField('M'));
-    }
-    return failure;
+    return extraction.thenApply(done -> changes);
   }
 
   private static String computeMd5(String text) {

@@ -43,7 +43,8 @@ BEGIN
     RETURN lower(concat_ws(' ',
         (SELECT string_agg(source, ' ')
             FROM (SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc
-                WHERE oid >= 16384 AND pronamespace <> 'lazyrep_internal'::regnamespace
+                WHERE oid >= 16384 AND pronamespace::regnamespace
+                    <> ALL ('{pg_catalog,lazyrep_internal,lazyrep_private}'::regnamespace[])
                 OFFSET 0) functions (source)
             WHERE source ~* '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M'),
         (SELECT string_agg(pg_get_ruledef(oid), ' ') FROM pg_rewrite
