@@ -113,11 +113,14 @@ class RowReplicationTest {
         "ALTER TABLE t DROP unused",
         "CREATE TABLE no_columns ()");
     PAIR.commit(
-        "INSERT INTO t (id, quantity, body) SELECT 1, 1, string_agg(md5(i::text), '')"
-            + " FROM generate_series(1, 50000) i",
+        "INSERT INTO t (id, serial_no, quantity, body) OVERRIDING SYSTEM VALUE"
+            + " SELECT 1, 1, 1, string_agg(md5(i::text), '') FROM generate_series(1, 50000) i",
         "INSERT INTO no_columns SELECT FROM generate_series(1, 2)");
     PAIR.commit("UPDATE t SET quantity = 4");
-    PAIR.commit("UPDATE t SET serial_no = DEFAULT", "DELETE FROM no_columns");
+    PAIR.commit(
+        "WITH old AS (DELETE FROM t RETURNING *) INSERT INTO t (id, serial_no, quantity, body)"
+            + " OVERRIDING SYSTEM VALUE SELECT id, 2, quantity, body FROM old",
+        "DELETE FROM no_columns");
     assertThat(PAIR.queryRows("SELECT serial_no, total, length(body) FROM t"))
         .containsExactly("2|8|1600000");
   }
