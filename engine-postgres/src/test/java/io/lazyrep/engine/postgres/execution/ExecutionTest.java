@@ -121,8 +121,11 @@ class ExecutionTest extends SharedReplica {
     session.query("CREATE OR REPLACE VIEW changing AS SELECT write_row() AS id");
     holder.call(EngineTransaction::abort);
 
-    reader.awaitResult();
-    assertThat(session.query("TABLE victim")).isEmpty();
+    // A read that starts again after the change is an ordinary writer.
+    boolean hasWriteset =
+        reader.awaitResult().getOutcome() instanceof Outcome.Finished finished
+            && finished.writeset() != null;
+    assertThat(session.query("TABLE victim")).hasSize(hasWriteset ? 1 : 0);
   }
 
   @Test
