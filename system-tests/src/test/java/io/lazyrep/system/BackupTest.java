@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,7 +28,7 @@ class BackupTest {
       cluster.waitUntilUp("replica-3");
       load.assertPassed();
       cluster.assertReplicasIdentical();
-      assertThat(readLog(cluster, "replica-3"))
+      assertThat(cluster.readLog("replica-3"))
           .contains("the log starts at", "copying the data from replica-");
     }
   }
@@ -62,7 +59,7 @@ class BackupTest {
             .containsExactlyInAnyOrder("first", "last", "new");
       }
       cluster.assertReplicasIdentical();
-      assertThat(readLog(cluster, "replica-1") + readLog(cluster, "replica-2"))
+      assertThat(cluster.readLog("replica-1") + cluster.readLog("replica-2"))
           .contains("copying the data from certifier-");
     }
   }
@@ -149,13 +146,5 @@ class BackupTest {
         .filter(line -> line.startsWith(name))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();
-  }
-
-  private static String readLog(TestCluster cluster, String nodeId) {
-    try {
-      return Files.readString(cluster.getDirectory().resolve("logs").resolve(nodeId + ".log"));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 }

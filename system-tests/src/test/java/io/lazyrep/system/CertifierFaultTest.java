@@ -1,14 +1,8 @@
 package io.lazyrep.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.lazyrep.system.FaultHistory.checkHistory;
 
-import io.lazyrep.bench.BenchListener;
-import io.lazyrep.check.CheckReport;
-import io.lazyrep.check.CheckSettings;
-import io.lazyrep.check.HistoryCheck;
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -62,7 +56,7 @@ class CertifierFaultTest {
       checkHistory(
           cluster,
           () -> {
-            getCertifierIds(cluster).forEach(cluster::saveDisk);
+            cluster.getNodeIds(Role.CERTIFIER).forEach(cluster::saveDisk);
             List<Consumer<String>> diskFaults =
                 List.of(cluster::restoreDisk, id -> flipBitInLog(cluster, id), cluster::wipe);
             for (Consumer<String> diskFault : diskFaults) {
@@ -74,9 +68,9 @@ class CertifierFaultTest {
               cluster.waitUntilUp();
             }
 
-            getCertifierIds(cluster).forEach(cluster::powerOff);
+            cluster.getNodeIds(Role.CERTIFIER).forEach(cluster::powerOff);
             cluster.wipe("certifier-1");
-            getCertifierIds(cluster).forEach(cluster::startNode);
+            cluster.getNodeIds(Role.CERTIFIER).forEach(cluster::startNode);
           });
     }
   }
@@ -106,7 +100,7 @@ class CertifierFaultTest {
                         .toJson()
                         .toString()
                         .contains("no reply from certifier-1\""));
-            assertRefused(reader, "SELECT * FROM seats");
+            Sql.assertFails(reader, "SELECT * FROM seats", "57P03");
             cluster.resume("certifier-1");
           });
     }
@@ -118,7 +112,7 @@ class CertifierFaultTest {
     try (TestCluster cluster = TestCluster.builder(EngineKind.EMBEDDED).start()) {
       cluster.execute("CREATE TABLE seats (id int PRIMARY KEY)");
       String leaderId = cluster.getLeaderId();
-      List<String> otherIds = new ArrayList<>(getCertifierIds(cluster));
+      List<String> otherIds = new ArrayList<>(cluster.getNodeIds(Role.CERTIFIER));
       otherIds.remove(leaderId);
       try (Connection reader = cluster.connect(2)) {
         Sql.execute(reader, "SELECT * FROM seats");
@@ -129,64 +123,15 @@ class CertifierFaultTest {
         cluster.resume("dispatcher-2");
         CompletableFuture<Void> resumed =
             CompletableFuture.runAsync(() -> cluster.resume(leaderId));
-        assertRefused(reader, "SELECT * FROM seats");
+        Sql.assertFails(reader, "SELECT * FROM seats", "57P03");
         resumed.join();
       }
     }
   }
 
-  private static void assertRefused(Connection connection, String sql) {
-    assertThatThrownBy(() -> Sql.execute(connection, sql))
-        .isInstanceOfSatisfying(
-            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
-  }
-
-  /**
-   * Runs {@code faults} under load, and then requires commits, a valid history and equal replicas.
-   */
-  private static void checkHistory(TestCluster cluster, Runnable faults) throws Exception {
-    CheckSettings settings = new CheckSettings();
-    settings.durationSeconds = 500;
-    settings.clientCount = 8;
-    settings.maxRate = 500;
-    CompletableFuture<Void> loadStart = new CompletableFuture<>();
-    CompletableFuture<Void> faultsEnd =
-        loadStart.thenRunAsync(
-            () -> {
-              cluster.waitForCommits(50);
-              faults.run();
-              cluster.waitUntilUp();
-              cluster.waitForCommits(50);
-            });
-    BenchListener listener =
-        new BenchListener() {
-          @Override
-          public void onProgress(String line) {}
-
-          @Override
-          public void onMeasurementStart() {
-            loadStart.complete(null);
-          }
-        };
-    CheckReport report;
-    try {
-      report = HistoryCheck.run(cluster.getTarget(), settings, listener, faultsEnd::isDone);
-    } finally {
-      if (loadStart.isDone()) {
-        faultsEnd.join();
-      }
-    }
-    assertThat(report.passed()).as(report::format).isTrue();
-    cluster.assertReplicasIdentical();
-  }
-
-  private static List<String> getCertifierIds(TestCluster cluster) {
-    return cluster.getConfig().getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList();
-  }
-
   /** Returns the leader and as many followers as the cluster can lose with it. */
   private static List<String> selectMinority(TestCluster cluster) {
-    List<String> ids = getCertifierIds(cluster);
+    List<String> ids = cluster.getNodeIds(Role.CERTIFIER);
     return Stream.concat(Stream.of(cluster.getLeaderId()), ids.stream())
         .distinct()
         .limit(ids.size() / 2)

@@ -18,6 +18,7 @@ import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.PostgresSettings;
@@ -159,6 +160,10 @@ public final class TestCluster implements AutoCloseable {
     return openLocalCluster().getConfig();
   }
 
+  public List<String> getNodeIds(Role role) {
+    return getConfig().getNodes(role).stream().map(NodeConfig::id).toList();
+  }
+
   /** Dispatchers are numbered from 1. */
   public int getSqlPort(int dispatcherNumber) {
     return ports.getBasePort() + dispatcherNumber - 1;
@@ -249,13 +254,18 @@ public final class TestCluster implements AutoCloseable {
 
   /** Kills the node, and deletes what a certifier keeps in shared memory across restarts. */
   public void powerOff(String nodeId) {
-    kill(nodeId);
-    ClusterConfig config = getConfig();
-    runProgram(
-            "rm",
-            "-f",
-            RaftConsensus.getSharedMemoryFile(config, config.getNode(nodeId)).toString())
-        .requireSuccess();
+    powerOff(openLocalCluster(), nodeId);
+  }
+
+  static void powerOff(LocalCluster cluster, String nodeId) {
+    LocalNode node = cluster.getNode(nodeId);
+    node.kill();
+    try {
+      Files.deleteIfExists(
+          RaftConsensus.getSharedMemoryFile(cluster.getConfig(), node.getConfig()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Kills the node and starts it again. */
@@ -286,9 +296,16 @@ public final class TestCluster implements AutoCloseable {
 
   /** Kills the node if it runs, and puts back what {@link #saveDisk} copied. */
   public void restoreDisk(String nodeId) {
-    wipe(nodeId);
-    String copy = directory.resolve("saved-" + nodeId).toString();
-    runProgram("cp", "-a", copy, getDataDirectory(nodeId).toString()).requireSuccess();
+    kill(nodeId);
+    restoreDirectory(nodeId, "");
+  }
+
+  /** Puts back one directory of what {@link #saveDisk} copied, and stops no process. */
+  public void restoreDirectory(String nodeId, String relativePath) {
+    String copy = directory.resolve("saved-" + nodeId).resolve(relativePath).toString();
+    String target = getDataDirectory(nodeId).resolve(relativePath).toString();
+    runProgram("rm", "-rf", target).requireSuccess();
+    runProgram("cp", "-a", copy, target).requireSuccess();
   }
 
   public Path getDataDirectory(String nodeId) {
@@ -370,6 +387,15 @@ public final class TestCluster implements AutoCloseable {
     assertThat(comparison.isIdentical())
         .as(() -> String.join("\n", comparison.describe()) + "\n" + describeLogs())
         .isTrue();
+  }
+
+  /** Returns the output of every run of the node. */
+  public String readLog(String nodeId) {
+    try {
+      return Files.readString(getNode(nodeId).getLogFile());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Returns the end of each node's log. */
