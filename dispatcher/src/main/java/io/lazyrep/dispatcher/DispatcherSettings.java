@@ -71,9 +71,17 @@ public final class DispatcherSettings {
           2_000,
           "How long an idle transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing.");
 
+  public static final Setting<Integer> PACKING_MICROS =
+      Setting.ofInt(
+          "dispatcher.packing_us",
+          1000,
+          0,
+          "How much longer an expected wait may be before the next replica in the list is used. Fewer busy replicas batch more work. 0 spreads transactions evenly.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           EVENT_LOOPS,
+          PACKING_MICROS,
           MAX_CONNECTIONS,
           MAX_UNAUTHENTICATED_CONNECTIONS,
           AUTHENTICATION_TIMEOUT,

@@ -42,7 +42,8 @@ public record ClusterAccess(
     VersionVector versions = new VersionVector();
     CommitHistory history = new CommitHistory();
     BarrierBatcher barriers = new BarrierBatcher(reactor, certifier, versions, history);
-    ReplicaPool replicas = new ReplicaPool(reactor, history);
+    ReplicaPool replicas =
+        new ReplicaPool(reactor, history, 1000L * config.get(DispatcherSettings.PACKING_MICROS));
     ClusterAccess access =
         new ClusterAccess(
             reactor,

@@ -30,10 +30,12 @@ public final class ReplicaPool {
   private final CommitHistory history;
   private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
   private ReplicaConnection[] members = new ReplicaConnection[0];
+  private final long packingNanos;
   private int rotation;
   private volatile boolean hasServingReplica;
 
-  ReplicaPool(Reactor reactor, CommitHistory history) {
+  ReplicaPool(Reactor reactor, CommitHistory history, long packingNanos) {
+    this.packingNanos = packingNanos;
     this.reactor = reactor;
     this.history = history;
     reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
@@ -65,7 +67,11 @@ public final class ReplicaPool {
     return null;
   }
 
-  /** Returns the serving replica with the least expected wait. Ties go round-robin. */
+  /**
+   * Returns the serving replica with the least expected wait, with a preference for those early in
+   * the list. A few busy replicas use less CPU than many that each wake for one transaction. Ties
+   * go round-robin.
+   */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
     long nowNanos = reactor.getNanoTime();
@@ -74,9 +80,12 @@ public final class ReplicaPool {
     rotation = rotation + 1 >= members.length ? 0 : rotation + 1;
     for (int offset = 0; offset < members.length; offset++) {
       int index = rotation + offset;
-      ReplicaConnection member = members[index < members.length ? index : index - members.length];
+      int rank = index < members.length ? index : index - members.length;
+      ReplicaConnection member = members[rank];
       if (member.isServing() && member != excluded) {
-        long waitNanos = member.estimateWaitNanos(requiredVersion, nowNanos);
+        long waitNanos =
+            member.estimateWaitNanos(requiredVersion, nowNanos)
+                + (long) (packingNanos * Math.sqrt(rank));
         if (waitNanos < bestWaitNanos) {
           best = member;
           bestWaitNanos = waitNanos;
