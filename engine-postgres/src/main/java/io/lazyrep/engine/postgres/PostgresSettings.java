@@ -66,6 +66,13 @@ public final class PostgresSettings {
           10,
           "The fillfactor of a new table that names none. Free space makes updates cheaper to apply. At 100 or more, tables keep PostgreSQL's default.");
 
+  public static final Setting<Integer> MAX_READ_GROUP_SIZE =
+      Setting.ofInt(
+          "postgres.max_read_group_size",
+          32,
+          1,
+          "The most short reads that share one round trip to PostgreSQL. 1 runs each alone.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           FILLFACTOR,
@@ -74,6 +81,7 @@ public final class PostgresSettings {
           MAX_WAL_SIZE_MB,
           MAX_CONNECTIONS,
           ACTIVE_CONNECTIONS,
+          MAX_READ_GROUP_SIZE,
           CONNECTION_WAIT_TIMEOUT,
           MAX_TRANSACTION_AGE,
           RESPONSE_TIMEOUT);

@@ -208,8 +208,10 @@ final class PostgresTransaction
   }
 
   private void recordCost() {
-    boolean isSlow = getBackend().hasRunLong(executor.getScheduler().getNanoTime());
-    ProfileCache.recordCost(entries, isSlow || hasStreamedOutput);
+    ProfileCache.recordRun(
+        entries,
+        executor.getScheduler().getNanoTime() - getBackend().busySinceNanos,
+        hasStreamedOutput);
   }
 
   private void endSegment() {

@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.LockingSelect;
 import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.sql.StatementShape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,15 @@ final class ProfileCache {
     final StatementProfile profile;
     private int executionCount;
 
-    /** Whether its last run was too long, or its result too large, for a {@link ReadPipeline}. */
-    boolean wasExpensive;
+    /** Shared by the statements that differ only in their literals. */
+    final ShapeSpeed speed;
 
     private @Nullable Catalog rewriteCatalog;
     private @Nullable String lockingText;
 
-    private Entry(Statement statement) {
-      profile = StatementProfile.of(statement);
+    private Entry(StatementProfile profile, ShapeSpeed speed) {
+      this.profile = profile;
+      this.speed = speed;
     }
 
     /** Returns the text that also reports the rows that it locks, or null if there is none. */
@@ -51,6 +53,14 @@ final class ProfileCache {
           .maximumWeight(MAX_CHARS)
           .<Statement, Entry>weigher(
               (statement, entry) -> statement.text().length() + ENTRY_OVERHEAD_CHARS)
+          .build();
+
+  private final Cache<StatementShape, ShapeSpeed> speeds =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CHARS)
+          .<StatementShape, ShapeSpeed>weigher(
+              (shape, speed) -> shape.text().length() + ENTRY_OVERHEAD_CHARS)
           .build();
 
   /** Returns the entry of each operation's statement, or null where there is none. */
@@ -87,18 +97,25 @@ final class ProfileCache {
     return command != null;
   }
 
-  static void recordCost(@Nullable Entry[] entries, boolean isExpensive) {
+  static void recordRun(@Nullable Entry[] entries, long durationNanos, boolean isOutputLarge) {
     for (Entry entry : entries) {
       if (entry != null) {
-        entry.wasExpensive = isExpensive;
+        entry.speed.recordRun(durationNanos, isOutputLarge);
       }
     }
   }
 
   Entry findEntry(Statement statement) {
     return statement.text().length() < StatementProfile.MAX_CACHED_LENGTH
-        ? entries.get(statement, Entry::new)
-        : new Entry(statement);
+        ? entries.get(statement, this::createEntry)
+        : createEntry(statement);
+  }
+
+  private Entry createEntry(Statement statement) {
+    StatementProfile profile = StatementProfile.of(statement);
+    StatementShape shape = profile.shape();
+    return new Entry(
+        profile, shape == null ? new ShapeSpeed() : speeds.get(shape, key -> new ShapeSpeed()));
   }
 
   private Entry countExecution(Statement statement) {

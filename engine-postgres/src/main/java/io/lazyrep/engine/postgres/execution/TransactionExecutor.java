@@ -24,7 +24,6 @@ import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,8 +55,7 @@ public final class TransactionExecutor {
   private final Cache<SettingsKey, ClientSettings> settingsCache =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_SETTINGS).build();
 
-  /** The newest pipeline of each settings object that has one. */
-  private final Map<ClientSettings, ReadPipeline> readPipelines = new HashMap<>();
+  private final ReadGrouper readGrouper;
 
   private SchemaFacts schemaFacts;
   private long schemaEpoch;
@@ -75,6 +73,8 @@ public final class TransactionExecutor {
     this.catalogConnection = catalogConnection;
     this.schemaFacts = schemaFacts;
     scheduler = context.reactor();
+    readGrouper =
+        new ReadGrouper(this, context.cluster().get(PostgresSettings.MAX_READ_GROUP_SIZE));
     agentCalls = new AgentCalls(scheduler, context.certifier(), connector.getSocketDirectory());
     monitor =
         new ServerMonitor(
@@ -120,7 +120,7 @@ public final class TransactionExecutor {
   }
 
   public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
-    return new OptimisticRead(this, start, listener);
+    return new GroupableTransaction(this, start, listener);
   }
 
   public void closeSession(SessionId session) {
@@ -221,17 +221,8 @@ public final class TransactionExecutor {
         key -> new ClientSettings(key.user(), key.startupParameters(), key.settings()));
   }
 
-  ReadPipeline findReadPipeline(ClientSettings settings) {
-    ReadPipeline pipeline = readPipelines.get(settings);
-    if (pipeline == null || !pipeline.acceptsRead()) {
-      pipeline = new ReadPipeline(this, settings);
-      readPipelines.put(settings, pipeline);
-    }
-    return pipeline;
-  }
-
-  void removeReadPipeline(ReadPipeline pipeline) {
-    readPipelines.remove(pipeline.getSettings(), pipeline);
+  ReadGrouper getReadGrouper() {
+    return readGrouper;
   }
 
   long getAppliedVersion() {
