@@ -271,6 +271,8 @@ BEGIN
   LOOP
     CONTINUE WHEN lazyrep_internal.is_shared(private.sequence);
     EXECUTE format('SELECT last_value, is_called FROM %s', private.sequence) INTO state;
+    -- The rows written so far are applied before this statement, under these names.
+    PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_agent_statement(format(
       'SELECT lazyrep_internal.register_sequence(%L, %L, %L, %L)',
       private.sequence, gen_random_uuid(), state.last_value, state.is_called));
