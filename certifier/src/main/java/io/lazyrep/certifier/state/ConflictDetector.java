@@ -56,8 +56,7 @@ final class ConflictDetector {
   /** Returns why {@code writeset} must abort, or null. */
   @Nullable Aborted findConflict(Writeset writeset, long committedVersion) {
     long snapshotVersion = writeset.snapshotVersion();
-    if (schemaVersion > snapshotVersion
-        && (writeset.changesSchema() || writeset.changes().length > 0)) {
+    if (schemaVersion > snapshotVersion && writeset.dependsOnSchema()) {
       return new Aborted(Cause.SCHEMA_CHANGED, schemaVersion, "", 0);
     }
     for (TableAccess access : writeset.tables()) {

@@ -75,6 +75,19 @@ class CertifierStateTest {
   }
 
   @Test
+  void schemaChangeAbortsIndependentChangesOnlyInItsTables() {
+    assertCommitted(certify(new Writeset(0, true, List.of(lockTable(0)), List.of(), new byte[1])));
+    assertAborted(
+        certify(
+            new Writeset(0, false, false, List.of(writeKeys("s.t", 1)), List.of(), new byte[1])),
+        Cause.CONFLICT);
+    assertCommitted(
+        certify(
+            new Writeset(
+                0, false, false, List.of(writeKeys("s.other", 1)), List.of(), new byte[1])));
+  }
+
+  @Test
   void barrierListsWrittenTablesAfterKnownVersion() {
     certify(0, writeKeys("s.a", 1));
     certify(1, writeKeys("s.b", 2));

@@ -5,20 +5,37 @@ import java.util.List;
 /**
  * What a transaction changed and locked.
  *
- * <p>A writeset with {@code changes} aborts if the schema changed after {@code snapshotVersion}.
- *
  * @param snapshotVersion at most the version of the transaction's snapshot
  * @param changesSchema whether every later transaction must wait for this version
+ * @param dependsOnSchema whether any schema change after {@code snapshotVersion} aborts it. An
+ *     engine may clear it if every schema change that affects its rows takes their table's key.
  * @param changes row images and DDL in the engine's own format; empty if it only took locks
  */
 public record Writeset(
     long snapshotVersion,
     boolean changesSchema,
+    boolean dependsOnSchema,
     List<TableAccess> tables,
     List<Notification> notifications,
     byte[] changes) {
   /** The limit of {@code changes} plus 8 bytes for each key. Engines refuse more with 54000. */
   public static final int MAX_BYTES = 512 << 20;
+
+  /** Creates a writeset that depends on the schema unless it only took locks. */
+  public Writeset(
+      long snapshotVersion,
+      boolean changesSchema,
+      List<TableAccess> tables,
+      List<Notification> notifications,
+      byte[] changes) {
+    this(
+        snapshotVersion,
+        changesSchema,
+        changesSchema || changes.length > 0,
+        tables,
+        notifications,
+        changes);
+  }
 
   /** Returns the approximate encoded size. */
   public long estimateBytes() {

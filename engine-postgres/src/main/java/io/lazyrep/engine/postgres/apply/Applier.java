@@ -155,44 +155,50 @@ public final class Applier {
    * gives another schema would do so on every replica.
    *
    * @param schemaHash the origin's hashes of object names and of new expressions, concatenated
-   * @return a future that fails with {@link SqlErrorException} if the change must not be submitted
+   * @return a future of the changed schema, which fails with {@link SqlErrorException} if the
+   *     change must not be submitted
    */
-  public CompletableFuture<Void> runTrial(
+  public CompletableFuture<Catalog> runTrial(
       Changes changes, long byteCount, long snapshotVersion, String schemaHash) {
     // A rollback does not restore the OID counter.
     List<Step> steps =
         changes.steps().stream().filter(step -> !(step instanceof Step.AlignOids)).toList();
-    return submitJob(
-        () -> {
-          if (snapshotVersion < schemaVersion) {
-            return CompletableFuture.failedFuture(CaptureErrors.createSchemaConflict());
-          }
-          return connection
-              .query("BEGIN")
-              .thenCompose(begun -> runSteps(steps, byteCount))
-              .thenCompose(
-                  done ->
-                      connection.query(
-                          "SELECT lazyrep_internal.hash_object_names()"
-                              + " || lazyrep_internal.hash_own_expressions()"))
-              .handle(
-                  (result, failure) ->
-                      failure == null
-                          ? compareSchemas(result.getOnlyRow(), schemaHash)
-                          : Optional.of(convertTrialFailure(failure, snapshotVersion)))
-              .thenCompose(
-                  error -> {
-                    connection.clearStatementCache();
-                    return connection
-                        .executeScript("ROLLBACK")
-                        .thenRun(
-                            () -> {
-                              if (error.isPresent()) {
-                                throw new SqlErrorException(error.get());
-                              }
-                            });
-                  });
-        });
+    CompletableFuture<Catalog> changedCatalog = new CompletableFuture<>();
+    CompletableFuture<Void> trial =
+        submitJob(
+            () -> {
+              if (snapshotVersion < schemaVersion) {
+                return CompletableFuture.failedFuture(CaptureErrors.createSchemaConflict());
+              }
+              return connection
+                  .query("BEGIN")
+                  .thenCompose(begun -> runSteps(steps, byteCount))
+                  .thenCompose(done -> CatalogLoader.load(connection))
+                  .thenAccept(changedCatalog::complete)
+                  .thenCompose(
+                      done ->
+                          connection.query(
+                              "SELECT lazyrep_internal.hash_object_names()"
+                                  + " || lazyrep_internal.hash_own_expressions()"))
+                  .handle(
+                      (result, failure) ->
+                          failure == null
+                              ? compareSchemas(result.getOnlyRow(), schemaHash)
+                              : Optional.of(convertTrialFailure(failure, snapshotVersion)))
+                  .thenCompose(
+                      error -> {
+                        connection.clearStatementCache();
+                        return connection
+                            .executeScript("ROLLBACK")
+                            .thenRun(
+                                () -> {
+                                  if (error.isPresent()) {
+                                    throw new SqlErrorException(error.get());
+                                  }
+                                });
+                      });
+            });
+    return trial.thenCompose(passed -> changedCatalog);
   }
 
   private static Optional<SqlError> compareSchemas(Row trialHash, String expectedHash) {

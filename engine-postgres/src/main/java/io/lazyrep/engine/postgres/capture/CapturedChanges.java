@@ -6,12 +6,14 @@ import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ public final class CapturedChanges {
   private record Draft(
       Changes changes,
       boolean changesSchema,
+      boolean dependsOnSchema,
       ConflictKeyBuilder keys,
       Map<Long, List<byte[]>> imagesToDerive) {}
 
@@ -91,10 +94,13 @@ public final class CapturedChanges {
                 draft
                     .keys()
                     .deriveKeyRecords(context.keyDeriver(), draft.imagesToDerive())
-                    .thenCompose(derived -> finishDraft(draft, snapshotVersion)))
+                    .thenCompose(derived -> finishDraft(catalog, draft, snapshotVersion)))
         .whenComplete(
             (writeset, failure) -> {
-              if (failure != null) {
+              if (failure != null && isCatalogNewer) {
+                // The row images may be those of an older definition of their table.
+                result.completeExceptionally(CaptureErrors.createSchemaConflict());
+              } else if (failure != null) {
                 result.completeExceptionally(Futures.unwrap(failure));
               } else {
                 boolean hasEffect =
@@ -115,15 +121,8 @@ public final class CapturedChanges {
         !changesSchema
             && schemaHash != null
             && !schemaHash.getText(0).equals(catalog.getObjectNamesHash());
-    if (isCatalogNewer
-        && (changesSchema
-            || events.stream()
-                .anyMatch(
-                    event ->
-                        event.isRowWrite()
-                            || event.isRowLock()
-                            || event.kind() == CaptureEvent.TRUNCATE)
-            || hasHiddenDdl)) {
+    boolean dependsOnSchema = changesSchema || !hasOnlySelfContainedTables(catalog);
+    if (isCatalogNewer && (dependsOnSchema || hasHiddenDdl)) {
       throw CaptureErrors.createSchemaConflict();
     }
     if (hasHiddenDdl) {
@@ -136,10 +135,24 @@ public final class CapturedChanges {
         new ConflictKeyBuilder(catalog, events, changesSchema, snapshotVersion, statementVersions);
     List<Step> allSteps = new ArrayList<>(steps.build().steps());
     allSteps.addAll(callEffects.getSequenceBounds());
-    return new Draft(new Changes(allSteps), changesSchema, keys, keys.listImagesToDerive());
+    return new Draft(
+        new Changes(allSteps), changesSchema, dependsOnSchema, keys, keys.listImagesToDerive());
   }
 
-  private CompletableFuture<Writeset> finishDraft(Draft draft, long snapshotVersion) {
+  private boolean hasOnlySelfContainedTables(Catalog catalog) {
+    for (CaptureEvent event : events) {
+      if (event.isRowWrite() || event.isRowLock() || event.kind() == CaptureEvent.TRUNCATE) {
+        Table table = catalog.findTable(event.relationOid());
+        if (table == null || !table.isSelfContained()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private CompletableFuture<Writeset> finishDraft(
+      Catalog catalog, Draft draft, long snapshotVersion) {
     CompletableFuture<Writeset> writeset =
         Futures.compute(
             byteCount, context.eventLoop(), () -> encodeWriteset(draft, snapshotVersion));
@@ -153,7 +166,29 @@ public final class CapturedChanges {
             context
                 .applier()
                 .runTrial(draft.changes(), byteCount, snapshotVersion, expectedHash)
-                .thenApply(passed -> encoded));
+                .thenApply(changed -> lockTables(encoded, catalog.listRenamedTables(changed))));
+  }
+
+  /** Makes {@code writeset} abort the older writers of {@code rootNames} that commit after it. */
+  private static Writeset lockTables(Writeset writeset, Set<String> rootNames) {
+    Map<String, TableAccess> accesses = new LinkedHashMap<>();
+    writeset.tables().forEach(access -> accesses.put(access.table(), access));
+    for (String name : rootNames) {
+      TableAccess access = accesses.get(name);
+      if (access == null || access.mode() != TableAccess.Mode.EXCLUSIVE) {
+        long stableSinceVersion = access == null ? Long.MAX_VALUE : writeset.snapshotVersion();
+        accesses.put(
+            name,
+            new TableAccess(
+                name, TableAccess.Mode.EXCLUSIVE, stableSinceVersion, new long[0], new long[0]));
+      }
+    }
+    return new Writeset(
+        writeset.snapshotVersion(),
+        true,
+        List.copyOf(accesses.values()),
+        writeset.notifications(),
+        writeset.changes());
   }
 
   private Writeset encodeWriteset(Draft draft, long snapshotVersion) {
@@ -178,6 +213,11 @@ public final class CapturedChanges {
       throw CaptureErrors.createSizeError();
     }
     return new Writeset(
-        snapshotVersion, draft.changesSchema(), tables, List.copyOf(notifications), changes);
+        snapshotVersion,
+        draft.changesSchema(),
+        draft.dependsOnSchema(),
+        tables,
+        List.copyOf(notifications),
+        changes);
   }
 }

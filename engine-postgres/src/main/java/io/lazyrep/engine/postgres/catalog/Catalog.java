@@ -74,6 +74,23 @@ public final class Catalog {
     return rootNames.get(oid);
   }
 
+  /**
+   * Returns the root names, old and new, of the tables whose writesets would have other names or
+   * conflict keys under {@code newer}. Renaming a schema or an index does that without a table
+   * lock.
+   */
+  public Set<String> listRenamedTables(Catalog newer) {
+    Set<String> names = new TreeSet<>();
+    for (Table table : getTables()) {
+      Table successor = newer.findTable(table.oid());
+      if (successor != null && !successor.listKeyNames().equals(table.listKeyNames())) {
+        names.add(table.rootName());
+        names.add(successor.rootName());
+      }
+    }
+    return names;
+  }
+
   /** Whether some relation has this unqualified name, and every such relation is a table. */
   public boolean isPlainTableName(String name) {
     return plainTableNames.contains(name);

@@ -9,6 +9,7 @@ import java.util.List;
  * @param rootName the name that stands for its partition or inheritance tree
  * @param fileNode changes when the table is rewritten
  * @param needsOwnerRights whether reading or storing a row image can run a client's code
+ * @param hasOnlyBuiltInTypes whether no column has a type that a client has defined
  * @param identity the columns that identify a row; empty if only the whole image does
  * @param fixedFields the fields that an in-place update must not change, because they are part of a
  *     unique or exclusion constraint or are an identity column
@@ -20,11 +21,26 @@ public record Table(
     long fileNode,
     boolean hasTextImages,
     boolean needsOwnerRights,
+    boolean hasOnlyBuiltInTypes,
     List<Column> columns,
     List<IdentityColumn> identity,
     int[] identityFields,
     int[] fixedFields,
     TableKeys keys) {
+
+  /**
+   * Whether its row images depend on no other object. A schema change then affects them only if it
+   * locks the table or is listed by {@link Catalog#listRenamedTables}.
+   */
+  public boolean isSelfContained() {
+    return hasOnlyBuiltInTypes && !needsOwnerRights;
+  }
+
+  /** The names that its writesets and conflict keys are derived from. */
+  List<Object> listKeyNames() {
+    return List.of(
+        name, rootName, keys.constraintKeys().stream().map(TableKeys.KeyDefinition::seed).toList());
+  }
 
   /** A column that has not been dropped. */
   public record Column(String name, boolean isGenerated) {}

@@ -22,6 +22,8 @@ final class TableBuilder {
   /** A foreign key with the key columns and the table name of its parent. */
   record Reference(ForeignKey foreignKey, List<IndexColumn> parentColumns, String parentRootName) {}
 
+  private static final long FIRST_USER_OID = 16_384;
+
   private final KeyTypes keyTypes;
   private final Relation relation;
   private final String rootName;
@@ -71,6 +73,7 @@ final class TableBuilder {
         relation.fileNode(),
         relation.hasTextImages(),
         relation.hasTextImages() || relation.hasUserExpressions(),
+        attributes.stream().allMatch(attribute -> attribute.typeOid() < FIRST_USER_OID),
         attributes.stream()
             .map(attribute -> new Table.Column(attribute.name(), attribute.isGenerated()))
             .toList(),

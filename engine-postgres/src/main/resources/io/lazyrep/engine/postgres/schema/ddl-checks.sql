@@ -136,6 +136,16 @@ BEGIN
     ) lines (line));
 END $$;
 
+-- Whether this transaction has written a catalog row that hash_object_names reads.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_own_object_names() RETURNS boolean
+LANGUAGE plpgsql SET enable_seqscan = on AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM (
+        SELECT xmin FROM pg_class UNION ALL SELECT xmin FROM pg_namespace
+        UNION ALL SELECT xmin FROM pg_proc UNION ALL SELECT xmin FROM pg_type
+    ) objects (row_xmin) WHERE lazyrep_internal.is_own_row(row_xmin));
+END $$;
+
 -- The expressions that this transaction has stored, with their constants evaluated.
 CREATE OR REPLACE FUNCTION lazyrep_internal.describe_own_expressions() RETURNS text
 LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$

@@ -180,7 +180,9 @@ BEGIN
             least(lazyrep_internal.take_oid() + 50000, 4294967295)::oid, last_command,
             NULL::bytea, NULL::bytea;
     END IF;
-    IF has_ddl OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')) THEN
+    IF has_ddl OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')
+        AND lazyrep_internal.has_own_object_names())
+    THEN
         RETURN QUERY SELECT 'F'::"char", 0::oid, last_command,
             convert_to(lazyrep_internal.hash_object_names(), 'UTF8'),
             CASE WHEN has_ddl THEN convert_to(lazyrep_internal.hash_own_expressions(), 'UTF8') END;
