@@ -8,6 +8,7 @@ import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param shape the key of its analysis, or null if it is not analyzed
  * @param touchesNoTable whether it neither reads a table nor changes how later names resolve
  * @param readsClientData whether it is {@code COPY ... FROM STDIN}
+ * @param onlyTakesLock whether it does nothing but request one transaction-level advisory lock
  * @param usesObjectIds whether it may read or pass object ids, which differ between replicas
  */
 public record ParsedStatement(
@@ -26,6 +28,7 @@ public record ParsedStatement(
     @Nullable String shape,
     boolean touchesNoTable,
     boolean readsClientData,
+    boolean onlyTakesLock,
     boolean usesObjectIds,
     FenceRequest fences,
     BlockRule blockRule) {
@@ -37,6 +40,9 @@ public record ParsedStatement(
 
   /** PostgreSQL's lowest object id that is not built in. */
   private static final int FIRST_USER_OBJECT_ID = 16_384;
+
+  private static final Pattern LOCK_FUNCTION =
+      Pattern.compile("pg_(try_)?advisory_xact_lock(_shared)?");
 
   /** The first words after {@code SET} of the settings that change what a name means. */
   private static final Set<String> RESOLUTION_WORDS =
@@ -69,6 +75,7 @@ public record ParsedStatement(
         isAnalyzed ? StatementShape.of(tokens).text() : null,
         touchesNoTable(kind, tokens),
         kind == StatementKind.COPY_IN && namesStandardInput(tokens),
+        onlyTakesLock(tokens),
         usesObjectIds(statement, tokens),
         FenceRequest.parse(kind, tokens),
         BlockRule.find(kind, tokens));
@@ -88,6 +95,27 @@ public record ParsedStatement(
                   token -> RESOLUTION_WORDS.contains(token.value().toLowerCase(Locale.ROOT)));
       default -> false;
     };
+  }
+
+  private static boolean onlyTakesLock(List<Token> tokens) {
+    if (tokens.isEmpty() || !tokens.get(0).isWord("select")) {
+      return false;
+    }
+    int lockCallCount = 0;
+    for (int index = 1; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      boolean isCall =
+          token.isIdentifier() && index + 1 < tokens.size() && tokens.get(index + 1).isSymbol("(");
+      if (isCall && LOCK_FUNCTION.matcher(token.value()).matches()) {
+        lockCallCount++;
+      } else if ((isCall && !token.value().startsWith("hashtext"))
+          || token.isWord("from")
+          || token.isWord("table")
+          || token.isWord("into")) {
+        return false;
+      }
+    }
+    return lockCallCount == 1;
   }
 
   private static boolean usesObjectIds(Statement statement, List<Token> tokens) {

@@ -228,6 +228,9 @@ public final class BatchExecution
     } else {
       transaction.hasEffects = !(outcome instanceof Outcome.Open open) || open.hasEffects();
       acceptResult();
+      if (lockCalls != null && lockCalls.hasOnlyFailedToLock()) {
+        transaction.discardSnapshot();
+      }
       listener.onOpen(outcome instanceof Outcome.CopyIn);
     }
   }
@@ -350,6 +353,14 @@ public final class BatchExecution
   @Override
   public boolean canRetry() {
     return isRetryAllowed && !output.isStreaming();
+  }
+
+  @Override
+  public boolean opensWithLock() {
+    return isFirstBatch
+        && !finish
+        && batch.getStatementCount() == 1
+        && batch.getStatements().get(0).onlyTakesLock();
   }
 
   @Override

@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the batch can run again, it waits for a busy lock without an attempt and restarts with the
  * lock held. It then occupies no engine connection, and its snapshot includes the commit of the
- * previous owner.
+ * previous owner. A transaction that starts with nothing but a lock request gets such a snapshot
+ * also if the lock was free at once, or was refused before.
  */
 final class LockCallHandler implements Cancellable {
   /** The execution whose statement made the call. */
   interface Caller {
     boolean canRetry();
+
+    /** Whether the batch starts an interactive transaction and only requests a lock. */
+    boolean opensWithLock();
 
     /** A session-level call cannot be undone. */
     void forbidRetry();
@@ -44,6 +48,8 @@ final class LockCallHandler implements Cancellable {
   private final Set<LockMode> reservedSessionLocks = new HashSet<>();
   private Cancellable pending = () -> {};
   private @Nullable SqlError waitError;
+  private boolean hasRestarted;
+  private boolean wasRefused;
 
   LockCallHandler(
       ClusterAccess cluster, SessionContext session, Transaction transaction, Caller caller) {
@@ -76,6 +82,11 @@ final class LockCallHandler implements Cancellable {
     return waitError;
   }
 
+  /** Whether the batch has had no effect, so that its transaction needs no snapshot yet. */
+  boolean hasOnlyFailedToLock() {
+    return wasRefused && caller.opensWithLock();
+  }
+
   @Override
   public void cancel() {
     pending.cancel();
@@ -93,6 +104,7 @@ final class LockCallHandler implements Cancellable {
               } else if (call.waits()) {
                 awaitLock(attempt, call);
               } else {
+                wasRefused = true;
                 attempt.answerLockCall(false);
               }
             });
@@ -110,6 +122,7 @@ final class LockCallHandler implements Cancellable {
     if (!call.transactionLevel()) {
       reservedSessionLocks.add(lock);
     }
+    hasRestarted = true;
     caller.suspend();
     pending =
         locks.acquire(lock, SessionLocks.Scope.TRANSACTION, limit, caller::restart, caller::fail);
@@ -132,7 +145,14 @@ final class LockCallHandler implements Cancellable {
               locks.removeTransactionScope(lock);
             }
           }
-          attempt.answerLockCall(true);
+          wasRefused = false;
+          if (!hasRestarted && caller.opensWithLock() && caller.canRetry()) {
+            hasRestarted = true;
+            caller.suspend();
+            caller.restart();
+          } else {
+            attempt.answerLockCall(true);
+          }
         },
         errorCallback);
   }

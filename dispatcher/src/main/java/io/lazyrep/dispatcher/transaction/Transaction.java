@@ -120,6 +120,13 @@ public final class Transaction {
     savepoints.subList(index, savepoints.size()).clear();
   }
 
+  /** Makes the next statement start another attempt. The current one must have had no effect. */
+  void discardSnapshot() {
+    abortAttempt();
+    attempt = null;
+    hasEffects = false;
+  }
+
   @Nullable TransactionId getRevealedId() {
     return revealedId;
   }
