@@ -20,6 +20,10 @@ final class QueryTree {
   final Set<Long> functions = new HashSet<>();
   boolean writes;
   boolean locksRows;
+
+  /** The queries and subqueries that lock rows. */
+  int lockingQueryCount;
+
   boolean hasUtilityCommand;
   boolean hasUserType;
 
@@ -41,7 +45,12 @@ final class QueryTree {
       case ":relid" -> addOid(relations, value);
       case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid" -> addOid(functions, value);
       case ":hasForUpdate" -> locksRows |= value.equals("true");
-      case ":rowMarks" -> locksRows |= !value.equals("<>");
+      case ":rowMarks" -> {
+        if (!value.equals("<>")) {
+          locksRows = true;
+          lockingQueryCount++;
+        }
+      }
       case ":commandType" -> {
         writes |= WRITE_COMMANDS.contains(value);
         hasUtilityCommand |= !value.equals(SELECT_COMMAND) && !WRITE_COMMANDS.contains(value);

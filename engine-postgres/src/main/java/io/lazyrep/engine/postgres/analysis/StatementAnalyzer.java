@@ -166,6 +166,7 @@ public final class StatementAnalyzer {
       return StatementFacts.UNKNOWN;
     }
     boolean isPlainRead = !tree.writes && !tree.locksRows && !usesSequence;
-    return new StatementFacts(new Analysis(tables, isPlainRead), tree.locksRows);
+    return new StatementFacts(
+        new Analysis(tables, isPlainRead), tree.locksRows, tree.lockingQueryCount == 1);
   }
 }

@@ -8,12 +8,14 @@ import java.util.List;
  *
  * @param analysis has tables only if the statement can reach no user code
  * @param mayLockRows whether it can contain a locking clause
+ * @param hasOneLockingQuery whether exactly one query locks rows, views and policies included
  */
-public record StatementFacts(Analysis analysis, boolean mayLockRows) {
-  public static final StatementFacts UNKNOWN = new StatementFacts(Analysis.UNKNOWN, true);
+public record StatementFacts(Analysis analysis, boolean mayLockRows, boolean hasOneLockingQuery) {
+  public static final StatementFacts UNKNOWN = new StatementFacts(Analysis.UNKNOWN, true, false);
 
   /** A statement that touches no table and has no effect on its session. */
-  static final StatementFacts INERT = new StatementFacts(new Analysis(List.of(), true), false);
+  static final StatementFacts INERT =
+      new StatementFacts(new Analysis(List.of(), true), false, false);
 
   public boolean isPlainRead() {
     return analysis.isPlainRead();

@@ -19,6 +19,10 @@ final class LockedRows {
     }
   }
 
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
   String formatKinds() {
     return formatArray(entry -> entry.substring(0, 1));
   }

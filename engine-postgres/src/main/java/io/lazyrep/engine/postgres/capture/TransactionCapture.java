@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionCapture {
   private static final String EXTRACT_ROWS =
       "SELECT * FROM lazyrep_internal.extract_rows($1::pg_catalog.bytea)";
+  private static final String EXTRACT_ROWS_AND_LOCKS =
+      "SELECT * FROM lazyrep_internal.extract_rows_and_locks($1::pg_catalog.bytea,"
+          + " $2::pg_catalog.oid[], $3::pg_catalog.tid[], $4::pg_catalog.\"char\"[])";
   private static final String EXTRACT_ALL =
       "SELECT * FROM lazyrep_internal.extract_all($1::pg_catalog.bytea, $2::pg_catalog.bytea,"
           + " $3::pg_catalog.oid[], $4::pg_catalog.tid[], $5::pg_catalog.\"char\"[])";
@@ -61,7 +64,8 @@ public final class TransactionCapture {
    * Must precede each statement that is not a plain read.
    *
    * @param text the statement as the backend gets it, one char for each byte
-   * @param isPlainDml whether it can reach no client code and has no locking clause
+   * @param isPlainDml whether it can reach no client code and locks only the rows that it writes or
+   *     reports
    */
   public void onStatement(String text, boolean isPlainDml, long appliedVersion) {
     unrecordedDdl = null;
@@ -120,18 +124,28 @@ public final class TransactionCapture {
     }
     CapturedChanges changes = new CapturedChanges(context, statementVersions, callEffects);
     Consumer<Row> consumer = row -> changes.addEvent(CaptureEvent.read(row));
-    CompletableFuture<QueryResult> extraction =
-        hasOnlyPlainDml
-            ? connection.enqueueStreaming(EXTRACT_ROWS, consumer, context.secret())
-            : connection.enqueueStreaming(
-                EXTRACT_ALL,
-                consumer,
-                context.secret(),
-                lockingSql.getBytes(StandardCharsets.ISO_8859_1),
-                lockedRows.formatTables(),
-                lockedRows.formatRowIds(),
-                lockedRows.formatKinds());
-    return extraction.thenApply(done -> changes);
+    return enqueueQuery(connection, consumer).thenApply(done -> changes);
+  }
+
+  private CompletableFuture<QueryResult> enqueueQuery(
+      BackendConnection connection, Consumer<Row> consumer) {
+    if (hasOnlyPlainDml && lockedRows.isEmpty()) {
+      return connection.enqueueStreaming(EXTRACT_ROWS, consumer, context.secret());
+    }
+    String tables = lockedRows.formatTables();
+    String rowIds = lockedRows.formatRowIds();
+    String kinds = lockedRows.formatKinds();
+    return hasOnlyPlainDml
+        ? connection.enqueueStreaming(
+            EXTRACT_ROWS_AND_LOCKS, consumer, context.secret(), tables, rowIds, kinds)
+        : connection.enqueueStreaming(
+            EXTRACT_ALL,
+            consumer,
+            context.secret(),
+            lockingSql.getBytes(StandardCharsets.ISO_8859_1),
+            tables,
+            rowIds,
+            kinds);
   }
 
   private static String computeMd5(String text) {

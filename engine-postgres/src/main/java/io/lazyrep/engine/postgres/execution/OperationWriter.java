@@ -66,6 +66,7 @@ final class OperationWriter {
 
   private boolean hasPrivateSchema;
   private boolean reportsAllParameters;
+  private boolean awaitsLockedRows;
 
   OperationWriter(
       TransactionExecutor executor,
@@ -233,7 +234,7 @@ final class OperationWriter {
       runFacts.add(facts);
     }
     if (!facts.isPlainRead()) {
-      trackEffects(profile, lockingText != null ? lockingText : findExecutedText(profile), facts);
+      trackEffects(profile, lockingText, facts);
     }
     if (profile.shape() == null || lockingText != null) {
       specialPortals.put(portal, profile);
@@ -253,6 +254,7 @@ final class OperationWriter {
   }
 
   private ReplyHandler hideLockColumn(ReplyHandler handler) {
+    awaitsLockedRows = true;
     return new LockColumnFilter(
         handler, column -> Objects.requireNonNull(capture).onLockedRow(column));
   }
@@ -266,13 +268,18 @@ final class OperationWriter {
     return preparedText != null ? preparedText : profile.statement().text();
   }
 
-  private void trackEffects(StatementProfile profile, String text, StatementFacts facts) {
+  private void trackEffects(
+      StatementProfile profile, @Nullable String lockingText, StatementFacts facts) {
     if (capture == null) {
       capture = executor.getDatabase().createCapture();
     }
     hasPrivateSchema |= profile.kind() == StatementKind.DDL;
+
+    boolean reportsLocks = lockingText != null && facts.hasOneLockingQuery();
     capture.onStatement(
-        text, !facts.isOpaque() && !facts.mayLockRows(), executor.getAppliedVersion());
+        lockingText != null ? lockingText : findExecutedText(profile),
+        !facts.isOpaque() && (!facts.mayLockRows() || reportsLocks),
+        executor.getAppliedVersion());
     if (facts.isOpaque()) {
       SessionEffects routineEffects = executor.getSchemaFacts().routineEffects();
       getSettingTracker().beforeStatement(profile, routineEffects);
@@ -343,6 +350,13 @@ final class OperationWriter {
   /** Whether a statement can have changed the session. */
   boolean hasSessionEffects() {
     return settingTracker != null;
+  }
+
+  /** Whether the requests since the previous call can return rows that the capture must know. */
+  boolean takeAwaitsLockedRows() {
+    boolean awaited = awaitsLockedRows;
+    awaitsLockedRows = false;
+    return awaited;
   }
 
   boolean reportsAllParameters() {

@@ -216,7 +216,8 @@ final class PostgresTransaction
 
   private void endSegment() {
     BackendConnection connection = getBackend().connection;
-    if (finishes && !isMaintenance) {
+    // The locked rows are a parameter of the extraction, which then needs a segment of its own.
+    if (!getWriter().takeAwaitsLockedRows() && finishes && !isMaintenance) {
       finisher =
           new TransactionFinisher(
               this, executor, start, getBackend(), getWriter(), snapshotVersion);
@@ -272,6 +273,9 @@ final class PostgresTransaction
       completeRun(ExecutionErrors.createFailed(Math.max(0, index), error, start.isExplicit()));
     } else if (finisher != null) {
       finisher.finish();
+    } else if (finishes && !isMaintenance) {
+      state = State.RUNNING;
+      endSegment();
     } else if (finishes) {
       completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     } else {

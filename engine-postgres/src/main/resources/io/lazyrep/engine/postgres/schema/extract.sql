@@ -71,6 +71,18 @@ BEGIN
         WHERE strpos(locking_sql, replace(lower(relname), '"', '""')) > 0));
 END $$;
 
+-- Returns the rows of one table that simple locking queries returned, as events.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_known_locks(
+    locked_table oid, known_tables oid[], known_rows tid[], known_kinds "char"[])
+RETURNS TABLE (kind "char", relation_id oid, image bytea) LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY EXECUTE format(
+        'SELECT known.kind, known.table_id, (SELECT %s FROM ONLY %s t WHERE t.ctid = row_id) '
+            'FROM unnest($1, $2, $3) known (table_id, row_id, kind) WHERE table_id = $4',
+        lazyrep_internal.get_image_expression(locked_table), locked_table::regclass)
+    USING known_tables, known_rows, known_kinds, locked_table;
+END $$;
+
 -- Returns the locks of this transaction as events. The rows that simple locking queries returned
 -- are known. Other locked rows are found by a scan, and a larger table counts as locked whole.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_locks(
@@ -94,11 +106,8 @@ BEGIN
         END IF;
         CONTINUE WHEN locked.is_table IS NOT TRUE OR pg_current_xact_id_if_assigned() IS NULL;
         IF relation_id = ANY (known_tables) THEN
-            RETURN QUERY EXECUTE format(
-                'SELECT known.kind, known.table_id, (SELECT %s FROM ONLY %s t WHERE t.ctid = row_id) '
-                    'FROM unnest($1, $2, $3) known (table_id, row_id, kind) WHERE table_id = $4',
-                lazyrep_internal.get_image_expression(relation_id), relation_id::regclass)
-            USING known_tables, known_rows, known_kinds, relation_id;
+            RETURN QUERY SELECT * FROM lazyrep_internal.list_known_locks(
+                relation_id, known_tables, known_rows, known_kinds);
         END IF;
         IF locking_sql IS NULL THEN
             locking_sql := lower(client_sql) || CASE WHEN has_ddl OR pg_my_temp_schema() <> 0
@@ -138,6 +147,19 @@ BEGIN
     RETURN QUERY SELECT e.kind, e.relation_id, e.cmin, e.first_value, e.second_value
     FROM lazyrep_internal.events e
     WHERE e.transaction_id OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id_if_assigned();
+END $$;
+
+-- Returns the events of a transaction that ran only plain DML and simple locking queries.
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_rows_and_locks(
+    secret bytea, known_tables oid[], known_rows tid[], known_kinds "char"[])
+RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+    SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@ AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
+    RETURN QUERY SELECT l.kind, l.relation_id, '2147483647'::cid, l.image, NULL::bytea
+    FROM (SELECT DISTINCT unnest(known_tables)) locked (table_id),
+        lazyrep_internal.list_known_locks(table_id, known_tables, known_rows, known_kinds) l;
 END $$;
 
 -- Returns the events of any transaction. Those that it computes have the highest command id.
