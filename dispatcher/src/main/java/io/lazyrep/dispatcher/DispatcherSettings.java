@@ -78,8 +78,15 @@ public final class DispatcherSettings {
           0,
           "How much longer an expected wait may be before the next replica in the list is used. Fewer busy replicas batch more work. 0 spreads transactions evenly.");
 
+  public static final Setting<Boolean> CONTENTION_CONTROL =
+      Setting.ofBoolean(
+          "dispatcher.contention_control",
+          true,
+          "Whether transactions that keep conflicting are queued, and autocommit updates among them committed in groups.");
+
   public static final List<Setting<?>> ALL =
       List.of(
+          CONTENTION_CONTROL,
           EVENT_LOOPS,
           PACKING_MICROS,
           MAX_CONNECTIONS,

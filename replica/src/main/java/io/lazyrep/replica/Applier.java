@@ -59,6 +59,7 @@ final class Applier implements CertifierClient.StreamListener {
   private final Scheduler scheduler;
   private final Engine engine;
   private final AppliedVersion appliedVersion;
+  private final RetainedLocks retainedLocks;
   private final Collection<String> heldTables;
   private final long intervalNanos;
   private final Listener listener;
@@ -81,12 +82,14 @@ final class Applier implements CertifierClient.StreamListener {
       Scheduler scheduler,
       Engine engine,
       AppliedVersion appliedVersion,
+      RetainedLocks retainedLocks,
       Collection<String> heldTables,
       Duration interval,
       Listener listener) {
     this.scheduler = scheduler;
     this.engine = engine;
     this.appliedVersion = appliedVersion;
+    this.retainedLocks = retainedLocks;
     this.heldTables = heldTables;
     this.intervalNanos = interval.toNanos();
     this.listener = listener;
@@ -183,9 +186,8 @@ final class Applier implements CertifierClient.StreamListener {
         || queue.size() >= MAX_BATCH_WRITESETS
         || queuedBytes >= MAX_BATCH_BYTES
         || appliedVersion.hasWaiterUpTo(receivedVersion)) {
-      List<CommittedWriteset> batch = takeBatch();
-      if (!batch.isEmpty()) {
-        apply(batch);
+      if (retainedLocks.tryBeginApply()) {
+        apply(takeBatch());
       }
     } else if (intervalTimer == null) {
       intervalTimer =
@@ -220,6 +222,11 @@ final class Applier implements CertifierClient.StreamListener {
   }
 
   private void apply(List<CommittedWriteset> batch) {
+    if (batch.isEmpty()) {
+      retainedLocks.endApply();
+      return;
+    }
+    retainedLocks.releaseLocks(batch);
     CommittedWriteset last = batch.get(batch.size() - 1);
     isEngineBusy = true;
     startedVersion = last.version();
@@ -238,6 +245,7 @@ final class Applier implements CertifierClient.StreamListener {
         () -> {
           if (!isStopped) {
             listener.onApplied(last.version(), batch.size());
+            retainedLocks.endApply();
             isEngineBusy = false;
             advance();
           }

@@ -25,6 +25,7 @@ final class Attempt implements TransactionListener {
   private final DispatcherConnection connection;
   private @Nullable EngineTransaction transaction;
   private @Nullable Cancellable holdBack;
+  private RetainedLocks.@Nullable Run lockingRun;
   private @Nullable Consumer<Boolean> lockCallback;
   private long unacknowledgedBytes;
   private boolean isOutputPaused;
@@ -51,6 +52,12 @@ final class Attempt implements TransactionListener {
   }
 
   private void runInEngine(ReplicaRequest.Run run) {
+    if (start.mode() == TransactionStart.Mode.RETAIN_LOCKS && lockingRun == null) {
+      lockingRun = agent.getRetainedLocks().createRun(() -> runInEngine(run));
+      holdBack = lockingRun;
+      lockingRun.start();
+      return;
+    }
     holdBack = null;
     if (transaction == null) {
       transaction = agent.getEngine().begin(start, this);
@@ -85,6 +92,9 @@ final class Attempt implements TransactionListener {
   void abort() {
     setRunning(false);
     connection.removeAttempt(id);
+    if (lockingRun != null) {
+      lockingRun.cancel();
+    }
     if (holdBack != null) {
       holdBack.cancel();
     }
@@ -119,6 +129,16 @@ final class Attempt implements TransactionListener {
     lockCallback = null;
     if (completion.outcome() instanceof Outcome.Finished finished && finished.isPinned()) {
       connection.addPinnedSession(start.session());
+    }
+    if (lockingRun != null) {
+      lockingRun.cancel();
+      if (completion.outcome() instanceof Outcome.Finished finished
+          && finished.writeset() != null
+          && !finished.awaitsVerdict()) {
+        agent
+            .getRetainedLocks()
+            .retain(Objects.requireNonNull(transaction), finished.writeset().changes());
+      }
     }
     if (endsAttempt(completion.outcome())) {
       connection.removeAttempt(id);

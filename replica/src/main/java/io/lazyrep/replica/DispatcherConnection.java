@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one link from a dispatcher, and owns the attempts and pinned sessions that it created. */
 final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaResponse> {
-  /** The limit of attempts, and separately of lookups. More are refused. */
+  /** The limit of attempts, and separately of lookups and of permits. More are refused. */
   private static final int MAX_PENDING_COUNT = 65_536;
 
   private static final SqlError OUT_OF_SERVICE =
@@ -35,6 +35,7 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
   private final ReplicaAgent agent;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Map<Long, Cancellable> lookups = new LinkedHashMap<>();
+  private final Map<Long, Cancellable> permits = new LinkedHashMap<>();
   private final Set<SessionId> pinnedSessions = new LinkedHashSet<>();
   private @Nullable Link<ReplicaResponse> link;
   private int queueLength;
@@ -52,6 +53,7 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
   @Override
   public void onClose(Link<ReplicaResponse> closed) {
     agent.removeDispatcher(this);
+    permits.values().forEach(Cancellable::cancel);
     failAll();
   }
 
@@ -70,6 +72,13 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
     } else if (message instanceof ReplicaRequest.Resolve resolve) {
       if (!withAttempt(resolve.attemptId(), attempt -> attempt.resolve(resolve.version()))) {
         sendOutcome(resolve.attemptId(), new Outcome.SessionLost("its replica failed"));
+      }
+    } else if (message instanceof ReplicaRequest.AcquirePermit acquire) {
+      acquirePermit(acquire);
+    } else if (message instanceof ReplicaRequest.ReleasePermit release) {
+      Cancellable permit = permits.remove(release.requestId());
+      if (permit != null) {
+        permit.cancel();
       }
     } else if (message instanceof ReplicaRequest.CloseSession close) {
       if (pinnedSessions.remove(close.session())) {
@@ -119,6 +128,22 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
       attempts.put(run.attemptId(), attempt);
       attempt.run(run);
     }
+  }
+
+  private void acquirePermit(ReplicaRequest.AcquirePermit request) {
+    long requestId = request.requestId();
+    if (permits.size() >= MAX_PENDING_COUNT) {
+      send(new ReplicaResponse.Unavailable(requestId));
+      return;
+    }
+    permits.put(
+        requestId,
+        agent
+            .getSemaphores()
+            .acquire(
+                request.key(),
+                request.capacity(),
+                () -> send(new ReplicaResponse.PermitGranted(requestId))));
   }
 
   private void startLookup(

@@ -51,6 +51,8 @@ public final class ReplicaAgent {
   private final Engine engine;
   private final Rebuilder rebuilder;
   private final ImageService images = new ImageService(this);
+  private final SemaphoreTable semaphores;
+  private final RetainedLocks retainedLocks;
   private final Duration applyInterval;
   private final DistributionSummary batchSizes;
   private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
@@ -81,6 +83,8 @@ public final class ReplicaAgent {
     this.certifier = certifier;
     this.engine = engine;
     this.rebuilder = rebuilder;
+    semaphores = new SemaphoreTable(reactor);
+    retainedLocks = new RetainedLocks(reactor, this::advanceApply);
     applyInterval = cluster.get(ReplicaSettings.APPLY_INTERVAL);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
     Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
@@ -194,7 +198,13 @@ public final class ReplicaAgent {
     appliedVersion.set(position.version());
     applier =
         new Applier(
-            reactor, engine, appliedVersion, heldTables, applyInterval, new ApplierEvents());
+            reactor,
+            engine,
+            appliedVersion,
+            retainedLocks,
+            heldTables,
+            applyInterval,
+            new ApplierEvents());
     isHistoryVerified = false;
     applier.start(certifier, position);
   }
@@ -241,6 +251,7 @@ public final class ReplicaAgent {
     }
     sendHeartbeats();
     dispatchers.forEach(DispatcherConnection::failAll);
+    retainedLocks.endApply();
   }
 
   private void sendHeartbeats() {
@@ -305,6 +316,14 @@ public final class ReplicaAgent {
 
   Engine getEngine() {
     return engine;
+  }
+
+  SemaphoreTable getSemaphores() {
+    return semaphores;
+  }
+
+  RetainedLocks getRetainedLocks() {
+    return retainedLocks;
   }
 
   AppliedVersion getAppliedVersion() {

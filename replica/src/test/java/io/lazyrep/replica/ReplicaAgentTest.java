@@ -147,7 +147,13 @@ class ReplicaAgentTest {
   private void startAttempt(long attemptId, long requiredVersion) {
     TransactionStart start =
         new TransactionStart(
-            new SessionId(1, attemptId), STATE, requiredVersion, false, false, false);
+            new SessionId(1, attemptId),
+            STATE,
+            requiredVersion,
+            false,
+            false,
+            false,
+            TransactionStart.Mode.NORMAL);
     link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), true));
   }
 

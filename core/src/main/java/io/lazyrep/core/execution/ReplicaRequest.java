@@ -60,4 +60,13 @@ public sealed interface ReplicaRequest {
   /** Looks a user up once {@code requiredVersion} is applied. The reply is Verifier. */
   record FetchVerifier(long requestId, long requiredVersion, String user)
       implements ReplicaRequest {}
+
+  /**
+   * Waits until fewer than {@code capacity} permits of the semaphore {@code key} are held. The
+   * reply is PermitGranted, or Unavailable. A permit expires by itself.
+   */
+  record AcquirePermit(long requestId, long key, int capacity) implements ReplicaRequest {}
+
+  /** Withdraws an AcquirePermit or releases its permit. No reply. */
+  record ReleasePermit(long requestId) implements ReplicaRequest {}
 }

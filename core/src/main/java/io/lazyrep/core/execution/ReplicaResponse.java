@@ -49,6 +49,12 @@ public sealed interface ReplicaResponse {
   /** The SCRAM verifier in PostgreSQL's format, or null if the user cannot log in. */
   record Verifier(long requestId, @Nullable String verifier) implements ReplicaResponse {}
 
-  /** The replica could not answer an Analyze or a FetchVerifier. Another replica may. */
+  /** The reply to AcquirePermit. */
+  record PermitGranted(long requestId) implements ReplicaResponse {}
+
+  /**
+   * The replica could not serve an Analyze, a FetchVerifier or an AcquirePermit. Another replica
+   * may.
+   */
   record Unavailable(long requestId) implements ReplicaResponse {}
 }

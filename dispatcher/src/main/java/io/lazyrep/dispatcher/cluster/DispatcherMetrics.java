@@ -53,6 +53,9 @@ public final class DispatcherMetrics {
   private final Map<String, Counter> conflicts = new ConcurrentHashMap<>();
   private final Timer startDelay;
   private final Counter retries;
+  private final Counter queuedTransactions;
+  private final Counter groups;
+  private final Counter groupedStatements;
   private final Counter resends;
   private final Counter delayedUpdates;
 
@@ -75,6 +78,10 @@ public final class DispatcherMetrics {
                     .toArray(Duration[]::new))
             .register(registry);
     retries = createCounter("retries", "Transactions that were run again after an abort");
+    queuedTransactions =
+        createCounter("queued_transactions", "Contended transactions that waited for a permit");
+    groups = createCounter("groups", "Committed groups of contended autocommit updates");
+    groupedStatements = createCounter("grouped_statements", "The statements of those groups");
     resends = createCounter("resends", "Duplicate attempts after a slow or silent replica");
     delayedUpdates = createCounter("delayed_updates", "Updates that waited for admission");
   }
@@ -103,6 +110,15 @@ public final class DispatcherMetrics {
 
   public void recordRetry() {
     retries.increment();
+  }
+
+  public void recordQueuedTransaction() {
+    queuedTransactions.increment();
+  }
+
+  public void recordGroup(int statementCount) {
+    groups.increment();
+    groupedStatements.increment(statementCount);
   }
 
   public void recordResend() {

@@ -30,6 +30,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   private static final long MAX_PENALTY_NANOS = 50_000_000;
 
+  private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
+  private static final long MAX_HEALTHY_LAG_NANOS = 100_000_000;
+
   private final String id;
   private final Scheduler scheduler;
   private final CommitHistory history;
@@ -97,6 +100,13 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** How long the next message has been overdue, or 0. */
   public long getOverdueNanos(long nowNanos) {
     return Math.max(0, nowNanos - lastMessageNanos - EXPECTED_SILENCE_NANOS);
+  }
+
+  /** Whether work that must meet on one replica should stay on this one. */
+  boolean isHealthy(long nowNanos) {
+    return isServing
+        && getOverdueNanos(nowNanos) <= MAX_HEALTHY_OVERDUE_NANOS
+        && lagNanos <= MAX_HEALTHY_LAG_NANOS;
   }
 
   /** Diverts new transactions after another replica overtook an attempt. The effect decays. */
@@ -213,6 +223,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       completeLookup(analyzed.requestId(), message);
     } else if (message instanceof ReplicaResponse.Verifier verifier) {
       completeLookup(verifier.requestId(), message);
+    } else if (message instanceof ReplicaResponse.PermitGranted granted) {
+      completeLookup(granted.requestId(), message);
     } else if (message instanceof ReplicaResponse.Unavailable unavailable) {
       completeLookup(unavailable.requestId(), message);
     }

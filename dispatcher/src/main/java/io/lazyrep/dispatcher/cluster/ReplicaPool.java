@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.cluster;
 
+import io.lazyrep.core.Hashing;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
@@ -90,6 +91,20 @@ public final class ReplicaPool {
           best = member;
           bestWaitNanos = waitNanos;
         }
+      }
+    }
+    return best;
+  }
+
+  /** Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. */
+  @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
+    ReplicaConnection best = null;
+    long bestScore = Long.MIN_VALUE;
+    for (ReplicaConnection member : members) {
+      long score = Hashing.combine(key, member.getId().hashCode());
+      if (score >= bestScore && member.isHealthy(nowNanos)) {
+        best = member;
+        bestScore = score;
       }
     }
     return best;

@@ -64,7 +64,8 @@ final class Session implements Pipeline.Owner {
             parameters.engineSettings(),
             Map.of(),
             Map.of());
-    context = new SessionContext(cluster, state, parameters.dispatcherSettings());
+    context =
+        new SessionContext(cluster, server.contention, state, parameters.dispatcherSettings());
     parameters.dispatcherSettings().forEach(context::checkSetting);
     pipeline = new Pipeline(cluster, context, output, this);
     notifications = new NotificationQueue(cluster, context, connection);

@@ -5,6 +5,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.statement.StatementCache;
+import io.lazyrep.dispatcher.transaction.ContentionControl;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class SqlServer {
   final ClusterConfig config;
   final ClusterAccess cluster;
   final SessionRegistry registry;
+  final ContentionControl contention;
   final StatementCache statements = new StatementCache();
   final ClientInput.InputBudget inputBudget;
   final int maxMessageBytes;
@@ -38,6 +40,7 @@ public final class SqlServer {
     this.config = config;
     this.cluster = cluster;
     this.registry = registry;
+    contention = new ContentionControl(cluster, config.get(DispatcherSettings.CONTENTION_CONTROL));
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
     inputBudget =
         new ClientInput.InputBudget(

@@ -69,6 +69,11 @@ final class AttemptRace implements Attempt.Listener {
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
   void start(@Nullable ReplicaConnection avoided) {
     updateRequiredVersion();
+    ReplicaConnection lockingReplica = findLockingReplica(cluster.getNanoTime());
+    if (lockingReplica != null) {
+      launch(lockingReplica);
+      return;
+    }
     ReplicaConnection preferred = session.getPreferredReplica();
     if (preferred != null
         && session.getPinnedReplica() == null
@@ -89,6 +94,9 @@ final class AttemptRace implements Attempt.Listener {
       return;
     }
     ReplicaConnection replica = current.getReplica();
+    if (replica == findLockingReplica(nowNanos)) {
+      return;
+    }
     boolean isBehind =
         current.isHeldBack()
             && replica.getLastMessageNanos() - current.getSentNanos() > REPORT_MARGIN_NANOS;
@@ -194,6 +202,13 @@ final class AttemptRace implements Attempt.Listener {
     }
   }
 
+  /** Returns the healthy replica that holds the row locks which the transaction must skip. */
+  private @Nullable ReplicaConnection findLockingReplica(long nowNanos) {
+    return transaction.mode == TransactionStart.Mode.RETAIN_LOCKS && transaction.permit != null
+        ? transaction.permit.findReplica(nowNanos)
+        : null;
+  }
+
   private void updateRequiredVersion() {
     requiredVersion =
         Math.max(
@@ -228,7 +243,8 @@ final class AttemptRace implements Attempt.Listener {
             requiredVersion,
             transaction.isExplicit(),
             isReadOnly,
-            session.getPinnedReplica() != null);
+            session.getPinnedReplica() != null,
+            transaction.mode);
     newer = replica.createAttempt();
     newer.run(start, 0, batch.getOperations(), finish, this);
   }

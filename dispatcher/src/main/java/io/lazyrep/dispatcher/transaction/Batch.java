@@ -71,6 +71,16 @@ public final class Batch {
     return statements;
   }
 
+  /** Returns the first statement that has a shape. */
+  @Nullable ParsedStatement findFirstAnalyzed() {
+    for (ParsedStatement statement : statements) {
+      if (statement.shape() != null) {
+        return statement;
+      }
+    }
+    return null;
+  }
+
   FenceRequest getFences() {
     return fences;
   }

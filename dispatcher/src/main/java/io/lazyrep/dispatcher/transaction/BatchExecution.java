@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
@@ -15,6 +16,7 @@ import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.ClusterErrors;
 import io.lazyrep.dispatcher.cluster.ReplicaConnection;
 import io.lazyrep.dispatcher.cluster.Watchdog;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
@@ -78,6 +80,7 @@ public final class BatchExecution
             transaction,
             batch.getFences(),
             arrivalNanos,
+            this::tryQueue,
             isFirstBatch ? this::startRace : this::continueAttempt,
             this::fail);
     output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);
@@ -97,7 +100,9 @@ public final class BatchExecution
 
   /** Handles a CancelRequest. A commit that has begun completes. */
   public void cancel() {
-    if (certification != null) {
+    if (transaction.queue != null) {
+      transaction.queue.cancel(transaction);
+    } else if (certification != null) {
       certification.cancel();
     } else if (attempt == null || isFirstBatch || completion != null) {
       fail(ClusterErrors.CANCELED);
@@ -109,6 +114,9 @@ public final class BatchExecution
 
   /** Ends the execution without a result, because the client has gone. */
   public void abandon() {
+    if (transaction.queue != null) {
+      transaction.queue.remove(transaction);
+    }
     if (certification != null) {
       certification.abandon();
     }
@@ -144,6 +152,25 @@ public final class BatchExecution
         abortTransaction(ClusterErrors.NO_FRESH_REPLICA);
       }
     }
+  }
+
+  private boolean tryQueue() {
+    ParsedStatement statement = batch.findFirstAnalyzed();
+    transaction.firstShape = statement == null ? null : statement.shape();
+    Contention contention = session.getContention().findContention(transaction);
+    return contention != null
+        && session
+            .getContention()
+            .tryQueue(
+                contention,
+                new QueuedBatch(
+                    session,
+                    transaction,
+                    batch,
+                    finish,
+                    listener,
+                    preconditions::resumeAfterQueue,
+                    this::end));
   }
 
   private void startRace() {
@@ -221,6 +248,12 @@ public final class BatchExecution
     } else if (batch.needsSnapshot()
         && !getFreshness().checkResult(source, result.snapshotVersion())) {
       onReplicaAbort(source, ClusterErrors.SCHEMA_CHANGED);
+    } else if (transaction.mode == TransactionStart.Mode.GROUP
+        && StatementGroup.hasUngroupableResult(
+            transaction, result, source.getReplica().getSchemaVersion())) {
+      session.discardAttempt(source);
+      completion = null;
+      abortTransaction(ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Finished finished) {
       commit(source, finished);
     } else if (outcome instanceof Outcome.Failed failure) {
@@ -236,8 +269,11 @@ public final class BatchExecution
   }
 
   private void onOperationFailed(Outcome.Failed failure) {
-    if (canRetry() && RetryPolicy.isConflict(failure) && retryAfterLoss(null)) {
-      return;
+    if (RetryPolicy.isConflict(failure)) {
+      session.getContention().recordConflict(transaction);
+      if (canRetry() && retryAfterLoss(null)) {
+        return;
+      }
     }
     List<Operation> operations = batch.getOperations();
     boolean isCommitFailure = finish && failure.operationIndex() >= operations.size();
@@ -295,6 +331,7 @@ public final class BatchExecution
     Outcome.Finished finished = getFinished();
     if (finished.writeset() != null) {
       session.setLastUpdateNanos(transaction.runNanos);
+      session.getContention().recordCommit(transaction);
     }
     acceptResult();
     session.applyCommit(Objects.requireNonNull(attempt).getReplica(), finished);
@@ -304,6 +341,9 @@ public final class BatchExecution
   @Override
   public void onAborted(Verdict.Aborted abort) {
     preconditions.raiseMinimumVersion(abort.retryVersion());
+    if (abort.cause() == Verdict.Cause.CONFLICT) {
+      session.getContention().recordConflict(transaction);
+    }
     SqlError error = ClusterErrors.describeAbort(abort);
     if (!canRetry()
         || transaction.getRevealedId() != null
@@ -450,6 +490,9 @@ public final class BatchExecution
   }
 
   private void end() {
+    if (transaction.permit != null) {
+      transaction.permit.stopWaiting();
+    }
     hasEnded = true;
     cluster.watchdog().remove(this);
     session.getLocks().startFenceTimer();

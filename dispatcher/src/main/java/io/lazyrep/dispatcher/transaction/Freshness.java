@@ -158,7 +158,7 @@ final class Freshness {
   }
 
   /** Returns null while the analysis is being fetched. */
-  private @Nullable Analysis findAnalysis(ParsedStatement statement) {
+  @Nullable Analysis findAnalysis(ParsedStatement statement) {
     if (statement.touchesNoTable()) {
       return new Analysis(List.of(), false);
     }

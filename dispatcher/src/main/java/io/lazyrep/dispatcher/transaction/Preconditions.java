@@ -10,6 +10,7 @@ import io.lazyrep.dispatcher.statement.FenceRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Preconditions {
   private final SessionContext session;
   private final Transaction transaction;
   private final long arrivalNanos;
+  private final BooleanSupplier queueHook;
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
   private FenceRequest fences;
@@ -34,12 +36,14 @@ final class Preconditions {
   private @Nullable SqlError timeoutError;
   private long timeoutNanos;
 
+  /** {@code queueHook} precedes the barrier, and returns true if it has taken the batch over. */
   Preconditions(
       ClusterAccess cluster,
       SessionContext session,
       Transaction transaction,
       FenceRequest fences,
       long arrivalNanos,
+      BooleanSupplier queueHook,
       Runnable readyCallback,
       Consumer<SqlError> errorCallback) {
     this.cluster = cluster;
@@ -47,6 +51,7 @@ final class Preconditions {
     this.transaction = transaction;
     this.fences = fences;
     this.arrivalNanos = arrivalNanos;
+    this.queueHook = queueHook;
     this.readyCallback = readyCallback;
     this.errorCallback = errorCallback;
     renewStartDeadline();
@@ -77,12 +82,22 @@ final class Preconditions {
       acquireFence(table.get());
     } else if (transaction.hasStarted()) {
       proceed(readyCallback);
-    } else {
-      setTimedWait(
-          cluster.barriers().await(() -> proceed(readyCallback)),
-          cluster.timeouts().startNanos(),
-          ClusterErrors.NO_QUORUM);
+    } else if (!queueHook.getAsBoolean()) {
+      awaitBarrier();
     }
+  }
+
+  /** Continues after the queue hook. */
+  void resumeAfterQueue() {
+    renewStartDeadline();
+    awaitBarrier();
+  }
+
+  private void awaitBarrier() {
+    setTimedWait(
+        cluster.barriers().await(() -> proceed(readyCallback)),
+        cluster.timeouts().startNanos(),
+        ClusterErrors.NO_QUORUM);
   }
 
   void awaitAfter(Duration delay) {

@@ -24,6 +24,7 @@ public final class SessionContext {
       List.of("search_path", "role", "session_authorization", "row_security", "client_encoding");
 
   private final ClusterAccess cluster;
+  private final ContentionControl contention;
   private final SessionId id;
   private final SessionLocks locks;
   private final ReportedParameters parameters = new ReportedParameters();
@@ -40,8 +41,12 @@ public final class SessionContext {
 
   /** {@code startupSettings} are the defaults of the settings that the engine does not know. */
   public SessionContext(
-      ClusterAccess cluster, SessionState state, Map<TrackedSetting, String> startupSettings) {
+      ClusterAccess cluster,
+      ContentionControl contention,
+      SessionState state,
+      Map<TrackedSetting, String> startupSettings) {
     this.cluster = cluster;
+    this.contention = contention;
     id = cluster.ids().createSessionId();
     locks = new SessionLocks(cluster, id);
     this.state = state;
@@ -137,6 +142,14 @@ public final class SessionContext {
     if (attempt.isFinishing() && pinnedReplica == null) {
       attempt.getReplica().closeSession(id);
     }
+  }
+
+  ContentionControl getContention() {
+    return contention;
+  }
+
+  void setLastReplicaId(String replicaId) {
+    lastReplicaId = replicaId;
   }
 
   SessionId getId() {

@@ -2,9 +2,11 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.cluster.Attempt;
 import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.cluster.Permit;
 import io.lazyrep.dispatcher.cluster.TransactionIds;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import java.util.ArrayList;
@@ -36,6 +38,20 @@ public final class Transaction {
 
   /** The time that its completed Runs took. */
   long runNanos;
+
+  /** The key of its {@link Contention}. */
+  @Nullable String firstShape;
+
+  /** Held from before its barrier until its end, if its shape is contended. */
+  @Nullable Permit permit;
+
+  /** Present while it waits for a group or runs in one. */
+  @Nullable StatementQueue queue;
+
+  /** The schema version at which its statement was found fit for a group. */
+  long analyzedSchemaVersion;
+
+  TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
 
   public boolean isExplicit() {
     return isExplicit;
@@ -95,6 +111,17 @@ public final class Transaction {
     if (attempt != null) {
       attempt.abort();
     }
+    if (permit != null) {
+      permit.cancel();
+      permit = null;
+    }
+  }
+
+  /** Returns false if it had already left, because its client has gone. */
+  boolean leaveQueue() {
+    boolean wasQueued = queue != null;
+    queue = null;
+    return wasQueued;
   }
 
   public void addSavepoint(Savepoint savepoint) {

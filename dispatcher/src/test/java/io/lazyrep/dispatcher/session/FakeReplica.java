@@ -87,6 +87,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   ? Analysis.UNKNOWN
                   : new Analysis(List.of("public." + table), false),
               0));
+    } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
+      source.send(new ReplicaResponse.PermitGranted(acquire.requestId()));
     } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {
       source.send(
           new ReplicaResponse.Verifier(

@@ -121,7 +121,13 @@ final class TestEngine implements AutoCloseable {
             () ->
                 engine.begin(
                     new TransactionStart(
-                        new SessionId(1, 1), sessionState, 0, true, isReadOnly, false),
+                        new SessionId(1, 1),
+                        sessionState,
+                        0,
+                        true,
+                        isReadOnly,
+                        false,
+                        TransactionStart.Mode.NORMAL),
                     client));
     return client;
   }

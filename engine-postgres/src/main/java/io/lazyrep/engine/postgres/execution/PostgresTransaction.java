@@ -160,6 +160,10 @@ final class PostgresTransaction
     acquired.connection.setNoticeListener(this::onNotice);
     if (!isMaintenance) {
       writer.writeCommand(start.isReadOnly() ? BEGIN_READ_ONLY : BEGIN_READ_WRITE, 0);
+      if (start.mode() == TransactionStart.Mode.GROUP
+          && executor.getDatabase().getCatalog().hasDeferrableTriggers()) {
+        writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);
+      }
     }
     sendOperations();
   }
@@ -354,7 +358,7 @@ final class PostgresTransaction
     operations = List.of();
     if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
       state = State.AWAITING_VERDICT;
-    } else if (finishes) {
+    } else if (finishes && !retainsLocks(outcome)) {
       end();
     } else {
       state = State.IDLE;
@@ -365,6 +369,12 @@ final class PostgresTransaction
           output,
           new Completion(outcome, snapshotVersion, changedParameters, variables.takeChanges()));
     }
+  }
+
+  private boolean retainsLocks(Outcome outcome) {
+    return start.mode() == TransactionStart.Mode.RETAIN_LOCKS
+        && outcome instanceof Outcome.Finished finished
+        && finished.writeset() != null;
   }
 
   /** Drops the server's debug output, which shows the engine's statements and their parameters. */

@@ -54,7 +54,7 @@ final class TransactionFinisher {
     extraction = capture == null ? null : capture.enqueueExtraction(backend.connection);
     if (writer.hasSessionEffects()) {
       sessionProbe = writer.getSettingTracker().enqueueProbe();
-    } else {
+    } else if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS) {
       writer.writeCommand("ROLLBACK", operationCount);
     }
   }
@@ -113,7 +113,9 @@ final class TransactionFinisher {
   /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */
   private void submitChanges(CapturedChanges changes) {
     Map<String, String> parameters = backend.connection.getReportedParameters();
-    transaction.releaseBackend();
+    if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS || changes.changesSchema()) {
+      transaction.releaseBackend();
+    }
     transaction.continueAfter(
         changes.buildWriteset(snapshotVersion),
         writeset ->

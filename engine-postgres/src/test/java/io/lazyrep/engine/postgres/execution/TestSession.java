@@ -95,7 +95,9 @@ final class TestSession {
     private final EngineTransaction transaction;
 
     private Transaction(boolean isExplicit) {
-      TransactionStart start = new TransactionStart(id, state, 0, isExplicit, false, isPinned);
+      TransactionStart start =
+          new TransactionStart(
+              id, state, 0, isExplicit, false, isPinned, TransactionStart.Mode.NORMAL);
       transaction =
           replica.await(() -> CompletableFuture.completedFuture(replica.engine.begin(start, this)));
     }

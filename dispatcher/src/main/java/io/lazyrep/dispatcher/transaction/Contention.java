@@ -1,0 +1,79 @@
+package io.lazyrep.dispatcher.transaction;
+
+/**
+ * The conflict history of the transactions that begin with one statement shape.
+ *
+ * <p>A shape is contended once a quarter of its recent attempts have lost. The countermeasures hide
+ * the conflicts, so that state expires, after a period that doubles each time it is needed again.
+ */
+final class Contention {
+  private static final double CONTENDED_LOSS_RATIO = 0.25;
+  private static final double SAMPLE_WEIGHT = 1.0 / 32;
+  private static final long MIN_PERIOD_NANOS = 1_000_000_000L;
+  private static final long MAX_PERIOD_NANOS = 16_000_000_000L;
+  private static final double INITIAL_CAPACITY = 32;
+  private static final double MAX_CAPACITY = 128;
+  private static final double MAX_SKIPPING_CAPACITY = 48;
+  private static final double CAPACITY_STEP = 0.25;
+
+  /** Optimistic transactions commit most per second while most of their attempts still lose. */
+  private static final double TARGET_LOSS_RATIO = 0.85;
+
+  private static final double TARGET_SKIPPING_LOSS_RATIO = 0.2;
+
+  private final boolean skipsLockedRows;
+  private double lossRatio;
+  private double capacity = INITIAL_CAPACITY;
+  private long periodNanos;
+  private long expiryNanos;
+  private boolean isGroupable = true;
+
+  Contention(String shape, long nowNanos) {
+    skipsLockedRows = shape.contains(" skip locked");
+    expiryNanos = nowNanos;
+  }
+
+  boolean isContended(long nowNanos) {
+    return nowNanos - expiryNanos < 0;
+  }
+
+  /** Whether its transactions avoid each other if they run on one replica and keep their locks. */
+  boolean skipsLockedRows() {
+    return skipsLockedRows;
+  }
+
+  /** How many of its transactions the cluster should run at once. */
+  int getCapacity() {
+    return (int) capacity;
+  }
+
+  boolean isGroupable() {
+    return isGroupable;
+  }
+
+  /** Keeps its statements out of groups until the current period ends. */
+  void suspendGrouping() {
+    isGroupable = false;
+  }
+
+  /** Records a verdict. Only an attempt that held a permit tells whether the capacity is right. */
+  void recordAttempt(boolean hasLost, boolean heldPermit, long nowNanos) {
+    double loss = hasLost ? 1 : 0;
+    if (heldPermit) {
+      double target = skipsLockedRows ? TARGET_SKIPPING_LOSS_RATIO : TARGET_LOSS_RATIO;
+      double limit = skipsLockedRows ? MAX_SKIPPING_CAPACITY : MAX_CAPACITY;
+      capacity = Math.max(1, Math.min(limit, capacity + CAPACITY_STEP * (target - loss)));
+    }
+    if (isContended(nowNanos)) {
+      return;
+    }
+    lossRatio += SAMPLE_WEIGHT * (loss - lossRatio);
+    if (lossRatio >= CONTENDED_LOSS_RATIO) {
+      boolean isRenewal = nowNanos - expiryNanos < periodNanos;
+      periodNanos = isRenewal ? Math.min(MAX_PERIOD_NANOS, 2 * periodNanos) : MIN_PERIOD_NANOS;
+      expiryNanos = nowNanos + periodNanos;
+      lossRatio = CONTENDED_LOSS_RATIO / 2;
+      isGroupable = true;
+    }
+  }
+}

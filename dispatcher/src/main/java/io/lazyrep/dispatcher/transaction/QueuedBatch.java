@@ -1,0 +1,16 @@
+package io.lazyrep.dispatcher.transaction;
+
+/**
+ * The first batch of a transaction, while {@link ContentionControl} delays it.
+ *
+ * @param runAlone continues the batch's own execution
+ * @param endExecution ends that execution, before {@code listener} gets the result of a group
+ */
+record QueuedBatch(
+    SessionContext session,
+    Transaction transaction,
+    Batch batch,
+    boolean finish,
+    ResultListener listener,
+    Runnable runAlone,
+    Runnable endExecution) {}
