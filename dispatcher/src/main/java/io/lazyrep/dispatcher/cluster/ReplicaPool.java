@@ -75,6 +75,17 @@ public final class ReplicaPool {
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
+    return chooseWithPacking(requiredVersion, excluded, packingNanos);
+  }
+
+  /** Like {@link #choose}, without the preference, for transactions that would block each other. */
+  public @Nullable ReplicaConnection chooseEvenly(
+      long requiredVersion, @Nullable ReplicaConnection excluded) {
+    return chooseWithPacking(requiredVersion, excluded, 0);
+  }
+
+  private @Nullable ReplicaConnection chooseWithPacking(
+      long requiredVersion, @Nullable ReplicaConnection excluded, long preferenceNanos) {
     long nowNanos = reactor.getNanoTime();
     ReplicaConnection best = null;
     long bestWaitNanos = Long.MAX_VALUE;
@@ -86,7 +97,7 @@ public final class ReplicaPool {
       if (member.isServing() && member != excluded) {
         long waitNanos =
             member.estimateWaitNanos(requiredVersion, nowNanos)
-                + (long) (packingNanos * Math.sqrt(rank));
+                + (long) (preferenceNanos * Math.sqrt(rank));
         if (waitNanos < bestWaitNanos) {
           best = member;
           bestWaitNanos = waitNanos;

@@ -220,7 +220,9 @@ final class AttemptRace implements Attempt.Listener {
     if (fixed == null) {
       String forcedId = session.getSetting(TrackedSetting.REPLICA);
       if (forcedId.isEmpty()) {
-        return cluster.replicas().choose(requiredVersion, excluded);
+        return transaction.permit == null
+            ? cluster.replicas().choose(requiredVersion, excluded)
+            : cluster.replicas().chooseEvenly(requiredVersion, excluded);
       }
       fixed = cluster.replicas().find(forcedId);
     }

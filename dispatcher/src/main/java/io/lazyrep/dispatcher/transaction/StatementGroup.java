@@ -132,7 +132,9 @@ final class StatementGroup implements ResultListener {
   /** Rolls the group back, unless it has been submitted. */
   void cancel(Transaction member) {
     cancelled.add(member);
-    Objects.requireNonNull(execution).cancel();
+    if (execution != null) {
+      execution.cancel();
+    }
   }
 
   @Override
@@ -144,8 +146,7 @@ final class StatementGroup implements ResultListener {
   @Override
   public void awaitClient(Runnable callback) {
     Objects.requireNonNull(execution).abandon();
-    endSession();
-    listener.onUngroupable(members);
+    endSession(() -> listener.onUngroupable(members));
   }
 
   @Override
@@ -155,12 +156,15 @@ final class StatementGroup implements ResultListener {
 
   @Override
   public void onCommitted(boolean isUpdate) {
+    endSession(() -> reportCommit(isUpdate));
+  }
+
+  private void reportCommit(boolean isUpdate) {
     List<byte[]> results = splitOutput();
     if (results.size() != members.size() + 1) {
       throw new IllegalStateException(
           "resultCount=" + (results.size() - 1) + ", memberCount=" + members.size());
     }
-    endSession();
     cluster.metrics().recordGroup(members.size());
     listener.onCommitted(members.size(), transaction.runNanos);
     for (int index = 0; index < members.size(); index++) {
@@ -175,7 +179,10 @@ final class StatementGroup implements ResultListener {
 
   @Override
   public void onFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
-    endSession();
+    endSession(() -> handleFailure(sqlState, errorResponse, isCommitFailure));
+  }
+
+  private void handleFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
     List<byte[]> results = splitOutput();
     int successCount = results.size() - 1;
     if ((sqlState.equals(SqlError.TRANSACTION_RESOLUTION_UNKNOWN) && isCommitFailure)
@@ -236,9 +243,15 @@ final class StatementGroup implements ResultListener {
     return parts;
   }
 
-  private void endSession() {
+  /** Runs {@code next} once the fences that a starved group has taken are free. */
+  private void endSession(Runnable next) {
+    execution = null;
     transaction.abortAttempt();
-    session.getLocks().endTransaction(() -> {});
     session.getLocks().releaseSessionLocks(() -> {});
+    if (session.getLocks().hasTransactionLocks()) {
+      session.getLocks().endTransaction(next);
+    } else {
+      next.run();
+    }
   }
 }
