@@ -198,7 +198,11 @@ public final class Rebuilder {
                   .thenCompose(ignored -> copyFinalFiles(source, image))
                   .thenCompose(
                       ignored -> source.call(new ImageRequest.Close(image.getManifest().id())))
-                  .thenApply(ignored -> Optional.of(image));
+                  .thenApply(
+                      ignored -> {
+                        LOG.info("the copy holds version {}", getVersion(image.getManifest()));
+                        return Optional.of(image);
+                      });
             })
         .whenComplete((image, failure) -> source.close());
   }
@@ -232,8 +236,8 @@ public final class Rebuilder {
     return Collections.max(offer.backups(), Comparator.comparingLong(Rebuilder::getVersion));
   }
 
-  private static long getVersion(ImageManifest backup) {
-    return Objects.requireNonNull(backup.position()).version();
+  private static long getVersion(ImageManifest manifest) {
+    return Objects.requireNonNull(manifest.position()).version();
   }
 
   private void setDetail(RebuildCause cause, Supplier<String> progress) {

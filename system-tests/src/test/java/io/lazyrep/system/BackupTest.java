@@ -21,7 +21,7 @@ class BackupTest {
   @EnumSource(EngineKind.class)
   void replicaBehindTheLogIsRebuiltFromAPeerUnderLoad(EngineKind engine) {
     try (TestCluster cluster = configureCluster(engine).replicas(3).start()) {
-      BackgroundOnSale load = BackgroundOnSale.start(cluster, 30);
+      BackgroundOnSale load = BackgroundOnSale.start(cluster, 20);
       cluster.kill("replica-3");
       waitForTruncation(cluster);
       cluster.startNode("replica-3");
@@ -30,6 +30,10 @@ class BackupTest {
       cluster.assertReplicasIdentical();
       assertThat(cluster.readLog("replica-3"))
           .contains("the log starts at", "copying the data from replica-");
+      assertThat(readLog(cluster, "replica-3"))
+          .as("the engine starts at exactly the image's version")
+          .containsPattern(
+              "(?s)the copy holds version ([0-9]+)\\n.*the engine holds version \\1\\n");
     }
   }
 
