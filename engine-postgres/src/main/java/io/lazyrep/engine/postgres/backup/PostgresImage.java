@@ -128,9 +128,11 @@ public final class PostgresImage implements EngineImage {
 
   @Override
   public CompletableFuture<List<ImageFile>> listFinalFiles() {
-    // The switch writes everything before it to the segment files.
+    // The switch writes everything before it to the segment files. It does nothing in an empty
+    // segment, whose file an idle server has not created, so a record must precede it.
     return connection
-        .query("SELECT pg_switch_wal()")
+        .query("SELECT pg_create_restore_point('lazyrep_image')")
+        .thenCompose(ignored -> connection.query("SELECT pg_switch_wal()"))
         .thenCompose(ignored -> connection.query(LIST_SEGMENTS, startLsn, capturedLsn))
         .thenApply(
             segments -> {
