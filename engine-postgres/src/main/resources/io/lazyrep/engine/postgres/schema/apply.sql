@@ -143,6 +143,7 @@ DECLARE
     fillfactor integer := current_setting('lazyrep_internal.fillfactor');
     table_id regclass;
 BEGIN
+    LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS EXCLUSIVE MODE;
     PERFORM lazyrep_internal.run_as(quote_ident(settings ->> 'role')::regrole,
         settings || '{"enable_seqscan": "on"}', statement, 0, false);
     FOR table_id IN

@@ -33,6 +33,10 @@ CREATE INDEX IF NOT EXISTS events_index ON lazyrep_internal.events (transaction_
 -- The client transactions that commit on this replica, and so must write nothing more.
 CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.sealed_transactions (transaction_id xid8);
 
+-- A generated name, such as orders_pkey, avoids the uncommitted relations of other transactions too.
+-- Client DDL therefore locks this table, and the applier excludes it before it repeats any DDL.
+CREATE TABLE IF NOT EXISTS lazyrep_internal.name_generation_lock ();
+
 CREATE OR REPLACE VIEW lazyrep_internal.own_events AS
     SELECT kind, relation_id, cmin::text::bigint AS command_id, first_value, second_value
     FROM lazyrep_internal.events

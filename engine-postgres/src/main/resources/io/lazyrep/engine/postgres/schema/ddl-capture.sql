@@ -111,6 +111,11 @@ BEGIN
     GET DIAGNOSTICS context = PG_CONTEXT;
     -- The first line of the context is this function.
     context := substr(context, nullif(strpos(context, E'\n'), 0) + 1);
+    IF TG_TAG ~ '^(CREATE|ALTER|SELECT)'
+        AND (context IS NOT NULL OR current_query() !~* '^\s*create\s+temp(orary)?\s')
+    THEN
+        LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS SHARE MODE;
+    END IF;
     PERFORM lazyrep_internal.record_ddl_start(current_setting('lazyrep_internal.ddl_settings'),
         context IS NOT NULL, coalesce(context, current_query()));
 END $$;
@@ -237,6 +242,11 @@ BEGIN
         FROM lazyrep_internal.own_events WHERE kind = 'D' AND command_id > start_id
     ) objects (is_temporary);
     IF NOT has_permanent THEN
+        IF TG_TAG ~ '^CREATE TABLE' AND source ~* '\mon\s+commit\s+drop\M' THEN
+            PERFORM set_config('lazyrep_internal.transaction_tables', concat_ws(' ',
+                current_setting('lazyrep_internal.transaction_tables', true), objid), true)
+            FROM pg_event_trigger_ddl_commands() WHERE command_tag = TG_TAG;
+        END IF;
         INSERT INTO lazyrep_internal.events (kind, first_value)
         VALUES (']', lazyrep_internal.encode_fields('skip', ''));
         RETURN;
@@ -297,6 +307,24 @@ BEGIN
     PERFORM lazyrep_internal.record_agent_statement(
         format('SELECT lazyrep_internal.mark_foreign_key_valid(%L, %L)', conrelid::regclass, conname))
     FROM pg_constraint WHERE confrelid = ANY (copied_tables) AND convalidated;
+END $$;
+
+-- Drops the ON COMMIT DROP tables of a transaction that changes the schema. It cannot commit on its
+-- replica, and is refused if it leaves temporary tables. No catalog records that clause.
+CREATE OR REPLACE FUNCTION lazyrep_internal.drop_transaction_tables() RETURNS void
+LANGUAGE plpgsql SET session_replication_role = replica AS $$
+DECLARE
+    table_ids text[] :=
+        string_to_array(current_setting('lazyrep_internal.transaction_tables', true), ' ');
+    table_names text := (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
+        WHERE table_ids <> '{}' AND oid::text = ANY (table_ids) AND relnamespace = pg_my_temp_schema());
+BEGIN
+    IF table_names IS NOT NULL AND EXISTS (
+        SELECT FROM lazyrep_internal.own_events
+        WHERE kind = 'Q' OR (kind = ']' AND first_value <> lazyrep_internal.encode_fields('skip', '')))
+    THEN
+        EXECUTE format('DROP TABLE %s CASCADE', table_names);
+    END IF;
 END $$;
 
 -- The agent calls this after REASSIGN OWNED, which fires no event trigger.

@@ -181,6 +181,7 @@ BEGIN
         has_ddl := EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('[', 'Q'));
     END IF;
     IF has_ddl THEN
+        PERFORM lazyrep_internal.drop_transaction_tables();
         PERFORM lazyrep_internal.check_final_definitions();
         IF NOT current_setting('transaction_read_only')::boolean THEN
             PERFORM lazyrep_internal.record_table_names();
