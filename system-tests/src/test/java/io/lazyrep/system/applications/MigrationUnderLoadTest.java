@@ -1,0 +1,135 @@
+package io.lazyrep.system.applications;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.system.Sql;
+import io.lazyrep.system.TestCluster;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Schema changes commit, without a retry by the client, while clients write the same tables. */
+class MigrationUnderLoadTest {
+  private static final int WRITER_COUNT = 4;
+  private static final int ACCOUNT_COUNT = 1000;
+  private static final int DEPOSITS_BETWEEN_MIGRATIONS = 10;
+
+  private static final List<String> MIGRATIONS =
+      List.of(
+          "ALTER TABLE accounts ADD COLUMN note text",
+          "ALTER TABLE accounts ADD COLUMN opened_at timestamptz NOT NULL DEFAULT now()",
+          "ALTER TABLE deposits ADD COLUMN token uuid NOT NULL DEFAULT gen_random_uuid()",
+          "CREATE UNIQUE INDEX deposits_token ON deposits (token)",
+          "CREATE INDEX CONCURRENTLY deposits_account ON deposits (account_id)",
+          "ALTER TABLE deposits ADD CONSTRAINT deposits_account FOREIGN KEY (account_id) REFERENCES accounts NOT VALID",
+          "ALTER TABLE deposits VALIDATE CONSTRAINT deposits_account",
+          "ALTER TABLE accounts ALTER COLUMN balance TYPE numeric",
+          "ALTER TABLE accounts ADD CHECK (balance >= 0)",
+          """
+      BEGIN;
+      ALTER TABLE accounts ADD COLUMN code text;
+      UPDATE accounts SET code = md5(id::text);
+      ALTER TABLE accounts ALTER COLUMN code SET NOT NULL;
+      COMMIT
+      """,
+          "CREATE TABLE balance_report AS SELECT id, balance, random() AS sample FROM accounts",
+          """
+      BEGIN;
+      LOCK TABLE deposits;
+      CREATE TABLE audit AS SELECT id FROM deposits;
+      CREATE FUNCTION record_deposit() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NULL; END';
+      CREATE TRIGGER record_deposit AFTER INSERT ON deposits FOR EACH ROW EXECUTE FUNCTION record_deposit();
+      COMMIT
+      """,
+          "TRUNCATE page_views",
+          "VACUUM ANALYZE accounts",
+          "ALTER TABLE accounts RENAME COLUMN note TO remark",
+          "ALTER TABLE accounts DROP COLUMN remark",
+          "GRANT SELECT ON accounts TO PUBLIC",
+          "DROP INDEX CONCURRENTLY deposits_account");
+
+  @RegisterExtension static final ApplicationCluster CLUSTER = new ApplicationCluster();
+
+  private final AtomicInteger depositCount = new AtomicInteger();
+  private final AtomicBoolean isFinished = new AtomicBoolean();
+
+  @Test
+  void migratesBusyTablesAndLosesNoWrite() throws Exception {
+    TestCluster cluster = CLUSTER.get();
+    cluster.execute(
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL DEFAULT 0)",
+        "INSERT INTO accounts SELECT generate_series(1, " + ACCOUNT_COUNT + ")",
+        "CREATE TABLE deposits (id bigserial PRIMARY KEY, account_id int NOT NULL)",
+        "CREATE TABLE page_views (account_id int)");
+
+    Transactions.runConcurrently(
+        WRITER_COUNT + 1,
+        clientIndex -> {
+          try (Connection connection = Transactions.connectClient(cluster, clientIndex)) {
+            if (clientIndex == WRITER_COUNT) {
+              runMigrations(cluster, connection);
+            }
+            while (!isFinished.get()) {
+              Transactions.commitWithRetry(connection, () -> depositOneUnit(connection));
+              depositCount.incrementAndGet();
+            }
+            return null;
+          } finally {
+            isFinished.set(true);
+          }
+        });
+
+    try (Connection connection = cluster.connect()) {
+      assertThat(
+              Sql.queryColumn(
+                  connection,
+                  """
+          SELECT sum(balance) FROM accounts
+          UNION ALL SELECT count(DISTINCT token) FROM deposits
+          UNION ALL SELECT count(*) FROM audit
+          """))
+          .containsOnly(depositCount.toString());
+    }
+  }
+
+  private void runMigrations(TestCluster cluster, Connection connection) throws SQLException {
+    for (String migration : MIGRATIONS) {
+      waitForDeposits(cluster);
+      try {
+        Sql.execute(connection, migration);
+      } catch (SQLException exception) {
+        throw new SQLException(migration, exception);
+      }
+    }
+    waitForDeposits(cluster);
+    isFinished.set(true);
+  }
+
+  private void waitForDeposits(TestCluster cluster) {
+    int targetCount = depositCount.get() + DEPOSITS_BETWEEN_MIGRATIONS;
+    cluster.waitUntil(
+        targetCount + " deposits", () -> isFinished.get() || depositCount.get() >= targetCount);
+  }
+
+  private static int depositOneUnit(Connection connection) throws SQLException {
+    int accountId = 1 + ThreadLocalRandom.current().nextInt(ACCOUNT_COUNT);
+    for (String sql :
+        List.of(
+            "UPDATE accounts SET balance = balance + 1 WHERE id = ?",
+            "INSERT INTO deposits (account_id) VALUES (?)",
+            "INSERT INTO page_views VALUES (?)")) {
+      try (PreparedStatement statement = connection.prepareStatement(sql)) {
+        statement.setInt(1, accountId);
+        assertThat(statement.executeUpdate()).as(sql).isOne();
+      }
+    }
+    return accountId;
+  }
+}

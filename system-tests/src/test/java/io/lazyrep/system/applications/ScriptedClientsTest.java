@@ -1,0 +1,63 @@
+package io.lazyrep.system.applications;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.system.Programs;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Clients in other languages. Their scripts hold the assertions. */
+class ScriptedClientsTest {
+  private static final String PYTHON = "/usr/bin/python3";
+
+  @RegisterExtension static final ApplicationCluster CLUSTER = new ApplicationCluster();
+
+  @Test
+  void runsDjangoMigrationsForwardsAndBackwards() {
+    runDjango("migrate");
+    runDjango("migrate", "--check");
+    runDjango("shell", "--command=import shop.checks; shop.checks.check_models()");
+    assertThat(runDjango("inspectdb", "shop_product")).contains("models.DecimalField");
+    CLUSTER.get().assertReplicasIdentical();
+
+    runDjango("migrate", "shop", "zero");
+    runDjango("flush", "--no-input");
+
+    assertThat(runDjango("showmigrations", "shop"))
+        .contains("[ ] 0001_initial")
+        .doesNotContain("[X]");
+  }
+
+  @Test
+  void runsPsycopg3() {
+    Path script = ApplicationCluster.getResource("psycopg_test.py");
+    Programs.run(CLUSTER.createProcess(PYTHON, script.toString())).requireSuccess();
+  }
+
+  @Test
+  void runsNodePostgres() {
+    var directory = ApplicationCluster.getResource("node").toFile();
+    Programs.run(
+            new ProcessBuilder("npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit")
+                .directory(directory))
+        .requireSuccess();
+
+    Programs.run(
+            CLUSTER
+                .get()
+                .addEnvironment(new ProcessBuilder("node", "pg.test.js"))
+                .directory(directory))
+        .requireSuccess();
+  }
+
+  private static String runDjango(String... arguments) {
+    ProcessBuilder builder = CLUSTER.createProcess(PYTHON, "-m", "django");
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("DJANGO_SETTINGS_MODULE", "settings");
+    return Programs.run(
+            builder.directory(ApplicationCluster.getResource("django-project").toFile()))
+        .requireSuccess();
+  }
+}

@@ -1,0 +1,1 @@
+"""A Django application whose migrations mix schema and data changes."""
