@@ -30,7 +30,7 @@ class BackupTest {
       cluster.assertReplicasIdentical();
       assertThat(cluster.readLog("replica-3"))
           .contains("the log starts at", "copying the data from replica-");
-      assertThat(readLog(cluster, "replica-3"))
+      assertThat(cluster.readLog("replica-3"))
           .as("the engine starts at exactly the image's version")
           .containsPattern(
               "(?s)the copy holds version ([0-9]+)\\n.*the engine holds version \\1\\n");
