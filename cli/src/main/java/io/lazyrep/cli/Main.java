@@ -4,6 +4,7 @@ import io.lazyrep.bench.BenchCommand;
 import io.lazyrep.check.CheckCommand;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.FormatVersion;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
@@ -32,6 +33,9 @@ public final class Main {
     COMMANDS.put("certificates", CertificatesCommand.class);
     COMMANDS.put("format", FormatCommand.class);
     COMMANDS.put("node", NodeCommand.class);
+    COMMANDS.put("import", ImportCommand.class);
+    COMMANDS.put("backup", BackupCommand.class);
+    COMMANDS.put("restore", RestoreCommand.class);
   }
 
   private Main() {}
@@ -66,6 +70,8 @@ public final class Main {
                 command.getErr().println("lazyrep: " + exception.getMessage());
               } else if (exception instanceof FileSystemException) {
                 command.getErr().println("lazyrep: " + exception);
+              } else if (exception instanceof IOException) {
+                command.getErr().println("lazyrep: " + exception.getMessage());
               } else {
                 throw exception;
               }

@@ -182,7 +182,12 @@ public final class BackupManager {
           reportBackup(candidate);
         }
       } else if (backup == null || !backup.id().equals(manifest.id())) {
-        if (image.isComplete()
+        if (manifest.isSeed()) {
+          // Only Command.Seed logs such an image, and only while the cluster is empty.
+          if (view.committedVersion() > 0) {
+            store.deleteImage(manifest.id());
+          }
+        } else if (image.isComplete()
             && position != null
             && (latest == null || position.version() > latest.position().version())) {
           reportBackup(

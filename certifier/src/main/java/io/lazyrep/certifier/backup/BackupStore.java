@@ -126,13 +126,50 @@ public final class BackupStore implements ImageConnection.Handler {
         throw new ImageTransferException("it does not hold backup " + read.imageId());
       }
       return readBlock(image, read.blockIndex());
+    } else if (request instanceof ImageRequest.StoreManifest upload) {
+      return storeSeedManifest(upload.manifest()).thenApply(ignored -> new ImageResponse.Done());
+    } else if (request instanceof ImageRequest.Write write) {
+      ImageDirectory image = getIncompleteSeed(write.imageId());
+      return disk.perform(() -> image.writeBlock(write.blockIndex(), write.block()))
+          .thenApply(ignored -> new ImageResponse.Done());
+    } else if (request instanceof ImageRequest.Sync sync) {
+      ImageDirectory image = getIncompleteSeed(sync.imageId());
+      return disk.perform(() -> image.syncBlocks(sync.blockCount()))
+          .thenApply(ignored -> new ImageResponse.Done());
     } else if (request instanceof ImageRequest.Close) {
       return CompletableFuture.completedFuture(new ImageResponse.Done());
     }
     throw new ImageTransferException("a certifier only serves stored backups");
   }
 
+  /** A new upload discards the interrupted ones, which could otherwise fill the disk. */
+  private CompletableFuture<?> storeSeedManifest(ImageManifest manifest) {
+    if (!manifest.isSeed()) {
+      throw new ImageTransferException("image " + manifest.id() + " is not a seed");
+    }
+    if (manifest.position() != null) {
+      ImageDirectory image = getIncompleteSeed(manifest.id());
+      return disk.perform(() -> image.extendManifest(manifest));
+    }
+    listImages().stream()
+        .filter(image -> image.getManifest().isSeed() && !image.isComplete())
+        .forEach(image -> deleteImage(image.getManifest().id()));
+    return createImage(manifest);
+  }
+
+  private ImageDirectory getIncompleteSeed(String id) {
+    ImageDirectory image = images.get(id);
+    if (image == null || !image.getManifest().isSeed() || image.isComplete()) {
+      throw new ImageTransferException(
+          "it has no open upload "
+              + id
+              + ", because the cluster is no longer empty or another upload began");
+    }
+    return image;
+  }
+
   private Path resolveImage(String id) {
-    return directory.resolve(UUID.fromString(id).toString());
+    String prefix = id.startsWith(ImageManifest.SEED_PREFIX) ? ImageManifest.SEED_PREFIX : "";
+    return directory.resolve(prefix + UUID.fromString(id.substring(prefix.length())));
   }
 }

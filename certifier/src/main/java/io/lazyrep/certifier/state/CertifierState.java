@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.state;
 
+import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
@@ -93,6 +94,12 @@ public final class CertifierState {
       long first = counters.getOrDefault(block.name(), 0L);
       counters.put(block.name(), first + Math.min(block.count(), Long.MAX_VALUE - first));
       return new CommandResult.Value(first);
+    } else if (command instanceof Command.Seed seed) {
+      return new CommandResult.Value(adoptBackup(seed.backup()) ? 1 : 0);
+    } else if (command instanceof Command.ReadCounters) {
+      return new CommandResult.Counters(new LinkedHashMap<>(counters));
+    } else if (command instanceof Command.RaiseCounter raise) {
+      counters.merge(raise.name(), raise.value(), Math::max);
     } else if (command instanceof Command.Unlock unlock) {
       locks.unlock(
           clientId,
@@ -114,6 +121,22 @@ public final class CertifierState {
       throw new IllegalArgumentException("unknown command " + command.getClass());
     }
     return DONE;
+  }
+
+  /**
+   * The log starts with a record without changes, against which replicas check the backup's hash.
+   */
+  private boolean adoptBackup(BackupInfo backup) {
+    if (position.version() == 0 && backup.position().version() > 0) {
+      position = backup.position();
+      storage = storage.withSeed(backup);
+      conflicts.recordCommit(
+          new Writeset(0, true, List.of(), List.of(), new byte[0]), position.version());
+      newCommits.add(
+          new CommittedWriteset(
+              position.version(), position.hash(), true, List.of(), List.of(), new byte[0]));
+    }
+    return backup.equals(storage.backup());
   }
 
   private CommandResult createResult(Verdict verdict) {

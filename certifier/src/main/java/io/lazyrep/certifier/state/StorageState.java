@@ -43,6 +43,10 @@ public record StorageState(
     return new StorageState(certifierCount, nodes, backup, candidate, candidateHolders);
   }
 
+  StorageState withSeed(BackupInfo seed) {
+    return new StorageState(certifierCount, lowDiskNodes, seed, null, List.of());
+  }
+
   StorageState withBackup(Command.ReportBackup report) {
     BackupInfo reported = report.backup();
     BackupInfo latest = getLatestBackup();

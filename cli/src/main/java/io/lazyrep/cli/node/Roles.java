@@ -7,14 +7,17 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.dispatcher.Dispatcher;
 import io.lazyrep.engine.h2.H2Engine;
+import io.lazyrep.engine.h2.storage.CheckpointFile;
 import io.lazyrep.engine.postgres.PostgresEngine;
 import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.migration.StagingDatabase;
 import io.lazyrep.replica.Replica;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** The only class that knows the implementations of the roles and the engines. */
 public final class Roles {
@@ -28,7 +31,7 @@ public final class Roles {
     };
   }
 
-  private static Engine createEngine(EngineContext context) {
+  public static Engine createEngine(EngineContext context) {
     if (context.cluster().engine() == EngineKind.POSTGRES) {
       return new PostgresEngine(context);
     }
@@ -54,6 +57,23 @@ public final class Roles {
       Certifier.format(cluster, node);
     } catch (IllegalStateException exception) {
       throw new CommandException(String.valueOf(exception.getMessage()), exception);
+    }
+  }
+
+  /** Lets an engine of {@code cluster} start on files that an engine of another cluster wrote. */
+  public static void reassignEngineFiles(
+      Path engineDirectory, String oldClusterId, ClusterConfig cluster) throws IOException {
+    if (cluster.engine() == EngineKind.EMBEDDED) {
+      Path file = engineDirectory.resolve(H2Engine.CHECKPOINT_FILE_NAME);
+      CheckpointFile.write(file, cluster.clusterId(), CheckpointFile.read(file, oldClusterId));
+    }
+  }
+
+  /** Gives the owner the password of {@code cluster}, in a running engine that stores passwords. */
+  public static void resetOwnerPassword(Path engineDirectory, ClusterConfig cluster)
+      throws IOException {
+    if (cluster.engine() == EngineKind.POSTGRES) {
+      new StagingDatabase(cluster, engineDirectory).resetOwnerPassword();
     }
   }
 }

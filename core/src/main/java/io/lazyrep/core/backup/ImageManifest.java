@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param position null while only the base files are listed
  */
 public record ImageManifest(String id, List<ImageFile> files, @Nullable LogPosition position) {
+  /** Starts the id of an image that a command has uploaded as the first state of a cluster. */
+  public static final String SEED_PREFIX = "seed-";
+
+  public boolean isSeed() {
+    return id.startsWith(SEED_PREFIX);
+  }
+
   public long getSizeBytes() {
     return files.stream().mapToLong(ImageFile::sizeBytes).sum();
   }

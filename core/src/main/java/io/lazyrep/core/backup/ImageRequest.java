@@ -43,4 +43,15 @@ public sealed interface ImageRequest {
 
   /** Takes a replica whose checksums differ from the majority's out of service and rebuilds it. */
   record Rebuild(String reason) implements ImageRequest {}
+
+  /** Begins the upload of a seed to a certifier, or extends its manifest with the final files. */
+  record StoreManifest(ImageManifest manifest) implements ImageRequest {}
+
+  record Write(String imageId, long blockIndex, ImageResponse.Block block)
+      implements ImageRequest {}
+
+  /**
+   * Makes the first {@code blockCount} blocks durable. Each of their writes must have succeeded.
+   */
+  record Sync(String imageId, long blockCount) implements ImageRequest {}
 }

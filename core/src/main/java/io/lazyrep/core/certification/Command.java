@@ -51,4 +51,16 @@ public sealed interface Command {
    * the report of a quorum lets them truncate the log below it.
    */
   record ReportBackup(String nodeId, BackupInfo backup) implements Command {}
+
+  /**
+   * Makes {@code backup}, which a quorum has stored, the state of a cluster that has committed
+   * nothing. The result is 1 if the cluster starts from that backup, and otherwise 0.
+   */
+  record Seed(BackupInfo backup) implements Command {}
+
+  /** Returns every counter of {@link ReserveBlock}. */
+  record ReadCounters() implements Command {}
+
+  /** Makes the counter {@code name} at least {@code value}. */
+  record RaiseCounter(String name, long value) implements Command {}
 }

@@ -1,5 +1,7 @@
 package io.lazyrep.core.certification;
 
+import java.util.Map;
+
 /** The outcome of a {@link Command}. */
 public sealed interface CommandResult {
   record Decided(Verdict verdict, long committedVersion) implements CommandResult {}
@@ -12,4 +14,7 @@ public sealed interface CommandResult {
 
   /** The fragment was dropped, and the upload must start again at offset 0. */
   record UploadRejected() implements CommandResult {}
+
+  /** The next number of each counter, by name. */
+  record Counters(Map<String, Long> values) implements CommandResult {}
 }

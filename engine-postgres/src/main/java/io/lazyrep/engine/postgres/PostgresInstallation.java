@@ -48,6 +48,14 @@ public record PostgresInstallation(Path binDirectory, int majorVersion) {
             PostgresSettings.BIN_DIRECTORY.key()));
   }
 
+  /**
+   * Returns a program beside the server's real file, because a directory on PATH may link only
+   * some.
+   */
+  public Path locateProgram(String name) throws IOException {
+    return binDirectory.resolve("postgres").toRealPath().resolveSibling(name);
+  }
+
   private static List<String> listCandidates() {
     String searchPath = System.getenv().getOrDefault("PATH", "");
     List<String> candidates = new ArrayList<>(List.of(searchPath.split(File.pathSeparator, -1)));

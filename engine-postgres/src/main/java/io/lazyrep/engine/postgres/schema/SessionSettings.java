@@ -9,7 +9,7 @@ public final class SessionSettings {
   public static final String IS_AGENT = "lazyrep_internal.is_agent";
 
   /** The settings that the text form of a value depends on. */
-  static final Map<String, String> OUTPUT =
+  public static final Map<String, String> OUTPUT =
       Map.ofEntries(
           Map.entry("TimeZone", "UTC"),
           Map.entry("DateStyle", "ISO, MDY"),

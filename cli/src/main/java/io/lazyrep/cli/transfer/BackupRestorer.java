@@ -1,0 +1,69 @@
+package io.lazyrep.cli.transfer;
+
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.cli.node.Roles;
+import io.lazyrep.cli.transfer.BackupDirectory.Manifest;
+import io.lazyrep.core.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/**
+ * Replays a backup up to a version in a staging engine, and seeds a new cluster with the result.
+ */
+public final class BackupRestorer {
+  private BackupRestorer() {}
+
+  public static void restoreBackup(
+      BackupDirectory backup, long version, ClusterConfig cluster, Path workParent)
+      throws IOException {
+    Manifest manifest = backup.readManifest();
+    if (version < manifest.getFirstVersion() || version > manifest.end().version()) {
+      throw new CommandException(
+          "--version: expected %d to %d, the versions in %s, got %d"
+              .formatted(
+                  manifest.getFirstVersion(), manifest.end().version(), backup.path(), version));
+    }
+    requireEqual(
+        "engine",
+        manifest.engine().name().toLowerCase(Locale.ROOT),
+        cluster.engine().name().toLowerCase(Locale.ROOT));
+    requireEqual("database", manifest.database(), cluster.database());
+    requireEqual("owner", manifest.owner(), cluster.owner());
+    Roles.checkEngineInstalled(cluster);
+    try (BlockingReactor loop = new BlockingReactor(cluster);
+        WorkDirectory work = WorkDirectory.create(workParent)) {
+      ClusterSeeder seeder = new ClusterSeeder(loop);
+      Path engineDirectory = work.path().resolve("engine");
+      try (var ignored =
+          ProgressReporter.watchDirectory(
+              "Checking and copying the base image to " + work.path(), work.path())) {
+        backup.extractImage(manifest, engineDirectory, cluster);
+      }
+      try (StagingEngine engine = new StagingEngine(loop, engineDirectory)) {
+        engine.start();
+        if (!engine.getPosition().equals(manifest.base())) {
+          throw new CommandException(
+              "the image in %s holds %s, expected %s"
+                  .formatted(backup.path(), engine.getPosition(), manifest.base()));
+        }
+        try (var ignored =
+            new ProgressReporter(
+                "Replaying the log up to version " + version,
+                () -> "at version " + engine.getPosition().version())) {
+          backup.readLog(manifest, version, engine::applyWritesets);
+        }
+        Roles.resetOwnerPassword(engineDirectory, cluster);
+        seeder.seedCluster(engine, manifest.counters());
+      }
+    }
+  }
+
+  private static void requireEqual(String name, String backupValue, String clusterValue) {
+    if (!backupValue.equals(clusterValue)) {
+      throw new CommandException(
+          "the backup has %s \"%s\", but the cluster has \"%s\""
+              .formatted(name, backupValue, clusterValue));
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package io.lazyrep.cli.transfer;
+
+import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.cli.transfer.BackupDirectory.Manifest;
+import io.lazyrep.core.backup.ImageClient;
+import io.lazyrep.core.backup.ImageDirectory;
+import io.lazyrep.core.backup.ImageDownload;
+import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.WritesetList;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.core.storage.WorkerThread;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Copies the certifiers' base backup and log to a directory, or appends to an earlier copy. */
+public final class BackupWriter {
+  private static final long LOG_FILE_BYTES = 8 << 20;
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
+  private static final String LOCK_FILE_NAME = "lock";
+
+  private final BlockingReactor loop;
+  private final BackupDirectory directory;
+
+  public BackupWriter(BlockingReactor loop, BackupDirectory directory) {
+    this.loop = loop;
+    this.directory = directory;
+  }
+
+  /** The result includes every commit that was acknowledged before this call. */
+  public Manifest writeBackup() throws IOException {
+    if (loop.fetchCommittedVersion() == 0) {
+      throw new CommandException(
+          "the cluster has committed nothing, so there is nothing to back up");
+    }
+    Path lockFile = Files.createDirectories(directory.path()).resolve(LOCK_FILE_NAME);
+    if (!Files.exists(lockFile)
+        && !Files.exists(directory.getManifestFile())
+        && !RecordFiles.listDirectory(directory.path()).isEmpty()) {
+      throw new CommandException(directory.path() + " is neither empty nor a backup");
+    }
+    Files.setPosixFilePermissions(directory.path(), PosixFilePermissions.fromString("rwx------"));
+    try (FileChannel lock =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new CommandException("another backup is writing to " + directory.path());
+      }
+      Files.createDirectories(directory.getLogDirectory());
+      RecordFiles.syncPath(directory.path().toAbsolutePath().resolve(".."));
+      Manifest manifest =
+          appendLog(
+              Files.exists(directory.getManifestFile()) ? directory.readManifest() : copyBase());
+      RecordFiles.writeRecord(directory.getManifestFile(), Manifest.class, manifest);
+      return manifest;
+    }
+  }
+
+  /** While the certifiers have no base backup, their log is complete. */
+  private Manifest copyBase() throws IOException {
+    LogPosition base = LogPosition.START;
+    Map.Entry<String, ImageManifest> latest = null;
+    for (var offer :
+        loop.runStep(() -> ImageClient.collectOffers(loop.getReactor(), loop.listCertifierIds()))
+            .entrySet()) {
+      for (ImageManifest image : offer.getValue().backups()) {
+        LogPosition position = Objects.requireNonNull(image.position());
+        if (position.version() > base.version()) {
+          base = position;
+          latest = Map.entry(offer.getKey(), image);
+        }
+      }
+    }
+    if (latest != null) {
+      copyImage(latest.getKey(), latest.getValue());
+    }
+    ClusterConfig cluster = loop.getCluster();
+    return new Manifest(
+        cluster.clusterId(),
+        cluster.engine(),
+        cluster.database(),
+        cluster.owner(),
+        base,
+        base,
+        List.of(),
+        Map.of());
+  }
+
+  private void copyImage(String nodeId, ImageManifest manifest) throws IOException {
+    ImageDirectory image = ImageDirectory.create(directory.getImageDirectory(), manifest);
+    ImageClient source = loop.connectForImages(nodeId);
+    try (WorkerThread worker = new WorkerThread("backup-files");
+        var ignored =
+            new ProgressReporter(
+                "Copying the base image from " + nodeId,
+                () -> ImageDownload.describeProgress(image))) {
+      DiskQueue disk = new DiskQueue(worker, loop.getReactor());
+      loop.runStep(
+          () ->
+              ImageDownload.copyBlocks(
+                      loop.getReactor(), disk, source, image, ImageDownload.Pace.UNLIMITED)
+                  .whenComplete((done, failure) -> source.close()));
+    }
+  }
+
+  private Manifest appendLog(Manifest earlier) {
+    if (!earlier.clusterId().equals(loop.getCluster().clusterId())) {
+      throw new CommandException(
+          "%s is a backup of cluster %s, expected %s"
+              .formatted(directory.path(), earlier.clusterId(), loop.getCluster().clusterId()));
+    }
+    LogCopy copy = new LogCopy(earlier, loop.fetchCommittedVersion());
+    Cancellable subscription =
+        loop.runStep(
+            () ->
+                CompletableFuture.completedFuture(
+                    loop.getCertifier().subscribe(earlier.end(), copy)));
+    try (var ignored =
+        new ProgressReporter(
+            "Copying the log after version " + earlier.end().version(),
+            () -> "at version " + copy.position.version() + " of " + copy.targetVersion)) {
+      while (!copy.completion.isDone()) {
+        LogPosition previous = copy.position;
+        Polling.waitForAll(STALL_TIMEOUT, List.of(copy.completion));
+        if (copy.position.equals(previous)) {
+          copy.completion.completeExceptionally(
+              new CommandException(
+                  "no certifier sent version %d within %d s"
+                      .formatted(previous.version() + 1, STALL_TIMEOUT.toSeconds())));
+        }
+      }
+      BlockingReactor.waitForResult(copy.completion);
+    } finally {
+      loop.getReactor().execute(subscription::cancel);
+    }
+    // Counters only grow, so these exceed every number that a copied writeset has used.
+    var counters =
+        (CommandResult.Counters)
+            BlockingReactor.waitForResult(loop.submitCommand(new Command.ReadCounters()));
+    return new Manifest(
+        earlier.clusterId(),
+        earlier.engine(),
+        earlier.database(),
+        earlier.owner(),
+        earlier.base(),
+        copy.position,
+        copy.fileNames,
+        counters.values());
+  }
+
+  /** Writes on the event loop, which bounds the memory by keeping the stream from running ahead. */
+  private final class LogCopy implements CertifierClient.StreamListener {
+    final CompletableFuture<Void> completion = new CompletableFuture<>();
+    final List<String> fileNames;
+    final long targetVersion;
+    volatile LogPosition position;
+    private final List<CommittedWriteset> buffer = new ArrayList<>();
+    private long bufferedBytes;
+
+    LogCopy(Manifest earlier, long targetVersion) {
+      fileNames = new ArrayList<>(earlier.logFiles());
+      position = earlier.end();
+      this.targetVersion = targetVersion;
+    }
+
+    @Override
+    public void onWritesets(List<CommittedWriteset> writesets) {
+      if (completion.isDone()) {
+        return;
+      }
+      buffer.addAll(writesets);
+      bufferedBytes += new WritesetList(writesets).estimateBytes();
+      position = writesets.get(writesets.size() - 1).getPosition();
+      if (bufferedBytes >= LOG_FILE_BYTES || position.version() >= targetVersion) {
+        flushBuffer();
+      }
+      onCommittedVersion(position.version());
+    }
+
+    private void flushBuffer() {
+      String name = "%020d".formatted(buffer.get(0).version());
+      try {
+        RecordFiles.writeRecord(
+            directory.getLogDirectory().resolve(name),
+            WritesetList.class,
+            new WritesetList(buffer));
+      } catch (IOException exception) {
+        completion.completeExceptionally(exception);
+      }
+      fileNames.add(name);
+      buffer.clear();
+      bufferedBytes = 0;
+    }
+
+    /** The stream calls it only after it has found the start position in the log. */
+    @Override
+    public void onCommittedVersion(long version) {
+      if (position.version() >= targetVersion) {
+        completion.complete(null);
+      }
+    }
+
+    @Override
+    public void onUnavailable(String reason, boolean isOtherHistory) {
+      completion.completeExceptionally(
+          new CommandException(
+              "cannot extend "
+                  + directory.path()
+                  + ", because "
+                  + reason
+                  + "; back up to a new directory"));
+    }
+  }
+}

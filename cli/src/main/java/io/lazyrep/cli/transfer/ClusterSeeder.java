@@ -1,0 +1,209 @@
+package io.lazyrep.cli.transfer;
+
+import io.lazyrep.cli.admin.ChecksumComparison;
+import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.admin.ClusterStatus;
+import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.cli.admin.ReplicaVerifier;
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.backup.BlockLayout;
+import io.lazyrep.core.backup.ImageClient;
+import io.lazyrep.core.backup.ImageFile;
+import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.backup.ImageRequest;
+import io.lazyrep.core.backup.ImageResponse;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.engine.EngineImage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * Makes the state of a {@link StagingEngine} the first state of a running, empty cluster.
+ *
+ * <p>The image is uploaded to every certifier, and one logged command then makes it the cluster's
+ * base backup. Until that command the cluster stays empty. After it, the replicas find the log
+ * truncated and rebuild themselves from the backup.
+ */
+public final class ClusterSeeder {
+  private static final int BLOCKS_IN_FLIGHT = 16;
+  private static final int BLOCKS_PER_SYNC = 128;
+  private static final int COUNTERS_IN_FLIGHT = 1000;
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
+  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(1);
+
+  private final BlockingReactor loop;
+  private final List<ImageClient> certifiers = new ArrayList<>();
+  private final AtomicLong uploadedBytes = new AtomicLong();
+  private volatile String replicaProgress = "";
+
+  /** Throws unless the cluster runs and is empty. */
+  public ClusterSeeder(BlockingReactor loop) {
+    this.loop = loop;
+    long version = loop.fetchCommittedVersion();
+    if (version != 0) {
+      throw new CommandException(
+          "the cluster is at version "
+              + version
+              + ", expected a new cluster that has committed nothing");
+    }
+  }
+
+  /** {@code counters} are those from which the sequences in {@code engine} have drawn. */
+  public void seedCluster(StagingEngine engine, Map<String, Long> counters) throws IOException {
+    Map<String, String> checksums;
+    try (var ignored =
+        new ProgressReporter("Computing the checksums of the copy", () -> "reading the tables")) {
+      checksums = engine.computeChecksums();
+    }
+    LogPosition position = engine.getPosition();
+    ImageManifest manifest;
+    try (var ignored =
+        new ProgressReporter(
+            "Uploading the image to the certifiers",
+            () -> (uploadedBytes.get() >> 20) + " MB uploaded")) {
+      manifest = uploadImage(engine.openImage(), position);
+    }
+    raiseCounters(counters);
+    BackupInfo backup = new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), 0);
+    if (!BlockingReactor.waitForResult(loop.submitCommand(new Command.Seed(backup)))
+        .equals(new CommandResult.Value(1))) {
+      throw new CommandException(
+          "a client committed to the cluster meanwhile, so the image was not installed; use a new cluster");
+    }
+    try (ClusterClient client = new ClusterClient(loop.getCluster())) {
+      try (var ignored =
+          new ProgressReporter(
+              "The cluster is at version "
+                  + position.version()
+                  + ". Waiting for the replicas to copy the image",
+              () -> replicaProgress)) {
+        while (!haveReplicasReached(client, position.version())) {
+          Polling.sleep(STATUS_INTERVAL);
+        }
+      }
+      compareReplicas(client, position.version(), checksums);
+    }
+  }
+
+  private ImageManifest uploadImage(EngineImage image, LogPosition position) throws IOException {
+    loop.listCertifierIds().forEach(nodeId -> certifiers.add(loop.connectForImages(nodeId)));
+    try {
+      ImageManifest base =
+          new ImageManifest(
+              ImageManifest.SEED_PREFIX + UUID.randomUUID(), image.getBaseFiles(), null);
+      long baseBlockCount = uploadBlocks(image, base, 0);
+      List<ImageFile> finalFiles =
+          loop.runStep(
+              () ->
+                  image
+                      .endBaseCopy()
+                      .thenCompose(ended -> image.capture())
+                      .thenCompose(captured -> image.listFinalFiles()));
+      ImageManifest complete = base.withFinalFiles(finalFiles, position);
+      uploadBlocks(image, complete, baseBlockCount);
+      return complete;
+    } finally {
+      loop.getReactor()
+          .execute(
+              () -> {
+                image.close();
+                certifiers.forEach(ImageClient::close);
+              });
+    }
+  }
+
+  /** Returns the number of blocks in {@code manifest}, all of which are then durable. */
+  private long uploadBlocks(EngineImage image, ImageManifest manifest, long firstIndex)
+      throws IOException {
+    BlockingReactor.waitForResult(broadcastRequest(new ImageRequest.StoreManifest(manifest)));
+    BlockLayout layout = new BlockLayout(manifest.files());
+    Deque<CompletableFuture<Void>> writes = new ArrayDeque<>();
+    for (long index = firstIndex; index < layout.getBlockCount(); index++) {
+      BlockLayout.Block block = layout.getBlock(index);
+      byte[] bytes = image.readRange(block.path(), block.offset(), block.length());
+      writes.add(
+          broadcastRequest(
+              new ImageRequest.Write(manifest.id(), index, ImageResponse.Block.of(bytes))));
+      uploadedBytes.addAndGet(bytes.length);
+      boolean isSyncDue = (index + 1) % BLOCKS_PER_SYNC == 0 || index + 1 == layout.getBlockCount();
+      while (writes.size() > (isSyncDue ? 0 : BLOCKS_IN_FLIGHT)) {
+        BlockingReactor.waitForResult(writes.remove());
+      }
+      if (isSyncDue) {
+        BlockingReactor.waitForResult(
+            broadcastRequest(new ImageRequest.Sync(manifest.id(), index + 1)));
+      }
+    }
+    return layout.getBlockCount();
+  }
+
+  private CompletableFuture<Void> broadcastRequest(ImageRequest request) {
+    return loop.startStep(
+        () ->
+            CompletableFuture.allOf(
+                certifiers.stream()
+                    .map(certifier -> certifier.call(request))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private void raiseCounters(Map<String, Long> counters) {
+    Deque<CompletableFuture<CommandResult>> results = new ArrayDeque<>();
+    counters.forEach(
+        (name, value) -> {
+          results.add(loop.submitCommand(new Command.RaiseCounter(name, value)));
+          if (results.size() > COUNTERS_IN_FLIGHT) {
+            BlockingReactor.waitForResult(results.remove());
+          }
+        });
+    results.forEach(BlockingReactor::waitForResult);
+  }
+
+  private boolean haveReplicasReached(ClusterClient client, long version) {
+    replicaProgress =
+        ClusterStatus.collect(client, STATUS_TIMEOUT, node -> node.role() == Role.REPLICA)
+            .nodes()
+            .stream()
+            .filter(node -> node.config().role() == Role.REPLICA)
+            .filter(
+                node ->
+                    !node.status().isUp()
+                        || Objects.requireNonNullElse(node.status().appliedVersion(), 0L) < version)
+            .map(node -> node.config().id() + ": " + node.status().detail())
+            .collect(Collectors.joining("; "));
+    return replicaProgress.isEmpty();
+  }
+
+  private static void compareReplicas(
+      ClusterClient client, long version, Map<String, String> expectedChecksums) {
+    ChecksumComparison replicas = ReplicaVerifier.compare(client, VERIFY_TIMEOUT);
+    Map<String, Map<String, String>> checksums = new LinkedHashMap<>(replicas.checksumsByReplica());
+    boolean isUnchanged = replicas.version() == version;
+    if (isUnchanged) {
+      checksums.put("the copy", expectedChecksums);
+    }
+    ChecksumComparison comparison =
+        new ChecksumComparison(replicas.version(), checksums, replicas.failuresByReplica());
+    if (!comparison.isIdentical()) {
+      throw new CommandException(String.join("\n", comparison.describe()));
+    }
+    System.out.println(
+        replicas.describe().get(0)
+            + (isUnchanged ? ", and equal to the copy" : "; clients have already changed them"));
+  }
+}

@@ -1,0 +1,157 @@
+package io.lazyrep.engine.postgres.migration;
+
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Writes directly to the running server of an engine that belongs to no replica, and whose image
+ * becomes the first state of a cluster. The methods block.
+ */
+public final class StagingDatabase {
+  private static final int SOCKET_DIRECTORY_LINE_INDEX = 4;
+
+  /** An entry of {@code pg_restore --list} that creates or comments on an extension. */
+  private static final Pattern EXTENSION_ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ (?:EXTENSION -|COMMENT - EXTENSION) \"?([^\" ]+).*");
+
+  private static final Pattern RESTORE_ERROR =
+      Pattern.compile("could not execute query: ERROR: +(.*)(?s:.*?)Command was: (.*)");
+
+  private final ClusterConfig cluster;
+  private final ClientPrograms programs;
+
+  public StagingDatabase(ClusterConfig cluster, Path engineDirectory) throws IOException {
+    this.cluster = cluster;
+    String socketDirectory =
+        Files.readAllLines(engineDirectory.resolve(PostgresServer.DATA).resolve("postmaster.pid"))
+            .get(SOCKET_DIRECTORY_LINE_INDEX);
+    programs =
+        new ClientPrograms(
+            PostgresInstallation.locate(cluster),
+            "user=" + Connector.SUPERUSER,
+            Map.of(
+                "PGHOST",
+                socketDirectory,
+                "PGDATABASE",
+                cluster.database(),
+                "PGOPTIONS",
+                "-c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c role=none"
+                    + " -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c maintenance_work_mem=256MB"));
+  }
+
+  public void resetOwnerPassword() throws IOException {
+    executeScript(
+        "ALTER ROLE %s PASSWORD %s"
+            .formatted(
+                SqlText.quoteIdentifier(cluster.owner()),
+                SqlText.quoteLiteral(cluster.ownerVerifier())));
+  }
+
+  /** Returns the source's extensions that a client of the cluster could not create. */
+  public List<String> listOmittedExtensions(SourceDatabase source) throws IOException {
+    List<String> extensions = new ArrayList<>(source.listExtensions());
+    try (PsqlSession session = new PsqlSession(programs)) {
+      extensions.removeAll(
+          session.queryColumn(
+              "SELECT name::text FROM pg_available_extension_versions WHERE trusted OR NOT superuser"));
+    }
+    return extensions;
+  }
+
+  /** Restores a schema-only {@code archive}, and returns everything in it that is refused. */
+  public List<String> checkSchema(SourceDatabase source, Path archive) throws IOException {
+    List<String> arguments = prepareRestore(source, archive);
+    ClientPrograms.Result result = programs.runProgram("pg_restore", arguments);
+    List<String> refusals = new ArrayList<>();
+    for (Matcher error = RESTORE_ERROR.matcher(result.output()); error.find(); ) {
+      refusals.add(error.group(1) + ", in: " + error.group(2));
+    }
+    if (result.exitCode() != 0 && refusals.isEmpty()) {
+      throw new IOException("pg_restore failed: " + result.output().strip());
+    }
+    try (PsqlSession session = new PsqlSession(programs)) {
+      session.executeScript(ClientPrograms.readScript("collect-refusals.sql"));
+      refusals.addAll(
+          session.queryColumn("SELECT DISTINCT message FROM pg_temp.refusals ORDER BY 1"));
+    }
+    return refusals;
+  }
+
+  /** Loads the rows before it builds the indexes and validates the constraints. */
+  public void restoreDatabase(SourceDatabase source, Path archive, int jobCount)
+      throws IOException {
+    List<String> arguments = prepareRestore(source, archive);
+    restoreSections(arguments, "--section=pre-data");
+    int fillfactor = cluster.get(PostgresSettings.FILLFACTOR);
+    executeScript(
+        """
+        SELECT format('ALTER TABLE %%s SET (fillfactor = %1$d)', oid::regclass)
+        FROM lazyrep_internal.user_relations JOIN pg_class c USING (oid)
+        WHERE c.relkind = 'r' AND coalesce(reloptions::text, '') !~ 'fillfactor=' AND %1$d < 100 \\gexec"""
+            .formatted(fillfactor));
+    restoreSections(arguments, "--section=data", "--section=post-data", "--jobs=" + jobCount);
+  }
+
+  /** Starts the capture of changes, and stores {@code position}. The engine must then restart. */
+  public void activateReplication(LogPosition position) throws IOException {
+    executeScript(
+        ClientPrograms.readScript("activate-import.sql")
+            + "INSERT INTO lazyrep_internal.applied_positions VALUES (%d, %d); CHECKPOINT"
+                .formatted(position.version(), position.hash()));
+  }
+
+  /** Reports one line for each table and sequence, and returns whether all tables are equal. */
+  public boolean compareWithSource(SourceDatabase source, Consumer<String> report)
+      throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      return ContentSummary.compareDatabases(source.getSession(), session, report);
+    }
+  }
+
+  /** Creates the roles, suspends the capture of DDL, and returns the arguments of pg_restore. */
+  private List<String> prepareRestore(SourceDatabase source, Path archive) throws IOException {
+    executeScript(
+        "SELECT format('ALTER EVENT TRIGGER %I DISABLE', evtname) FROM pg_event_trigger WHERE evtenabled = 'O' \\gexec\n"
+            + String.join(";\n", source.listRoleStatements()));
+    List<String> omittedExtensions = listOmittedExtensions(source);
+    List<String> entries =
+        programs
+            .runSuccessfully("pg_restore", List.of("--list", archive.toString()))
+            .lines()
+            .filter(
+                line -> {
+                  Matcher extension = EXTENSION_ENTRY.matcher(line);
+                  return !extension.matches() || !omittedExtensions.contains(extension.group(1));
+                })
+            .toList();
+    Path list = Files.write(archive.resolveSibling(archive.getFileName() + ".list"), entries);
+    return List.of("--no-tablespaces", "--use-list=" + list, archive.toString());
+  }
+
+  private void restoreSections(List<String> commonArguments, String... options) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add("--exit-on-error");
+    arguments.addAll(commonArguments);
+    programs.runSuccessfully("pg_restore", arguments);
+  }
+
+  private void executeScript(String script) throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      session.executeScript(script);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+-- Gives the restored objects what they would have received if a client had created them.
+BEGIN;
+SET LOCAL session_replication_role = replica;
+UPDATE pg_extension SET extowner = (SELECT datdba FROM pg_database WHERE datname = current_database())
+WHERE extname <> 'plpgsql';
+COMMIT;
+
+SET session_replication_role = replica;
+
+-- One transaction for each object, because the lock table is too small for a large schema.
+SELECT format('SELECT lazyrep_internal.install_capture_triggers(%L)', ARRAY[oid])
+FROM lazyrep_internal.user_relations WHERE relkind IN ('r', 'p') \gexec
+
+SELECT format('SELECT lazyrep_internal.register_sequence(%1$L, gen_random_uuid()::text, '
+  'last_value, is_called) FROM %1$s', oid::regclass)
+FROM lazyrep_internal.user_relations WHERE relkind = 'S' \gexec
+
+SELECT format('ALTER EVENT TRIGGER %I ENABLE', evtname)
+FROM pg_event_trigger WHERE evtenabled = 'D' \gexec
+
+-- The owner takes over from the source's superuser, which could act as every role.
+SELECT format('GRANT %I TO %s WITH ADMIN OPTION', rolname, datdba::regrole)
+FROM pg_roles r, pg_database
+WHERE datname = current_database() AND r.oid >= 16384 AND NOT pg_has_role(r.oid, datdba, 'MEMBER') \gexec
+
+VACUUM (FREEZE, ANALYZE);

@@ -1,0 +1,32 @@
+-- What the import changes or leaves out, apart from extensions and passwords.
+SELECT format('the collation %s of the database becomes C, so ORDER BY sorts text by code point '
+    'unless a column or query names a collation',
+    coalesce(locales ->> 'datlocale', locales ->> 'daticulocale', datcollate))
+FROM pg_database d, to_jsonb(d) locales
+WHERE datname = current_database()
+  AND coalesce(locales ->> 'datlocale', locales ->> 'daticulocale', datcollate) !~ '^(C|POSIX)(\.|$)'
+UNION ALL
+SELECT format('role %I loses the attribute %s', rolname, attribute)
+FROM pg_roles, LATERAL (VALUES (rolsuper, 'SUPERUSER'), (rolbypassrls AND NOT rolsuper, 'BYPASSRLS'),
+  (rolreplication AND NOT rolsuper, 'REPLICATION')) attributes (is_set, attribute)
+WHERE is_set AND rolname !~ '^pg_'
+UNION ALL
+SELECT format('role %s loses its membership in %s', member::regrole, roleid::regrole)
+FROM pg_auth_members WHERE pg_get_userbyid(roleid) ~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'
+UNION ALL
+SELECT format('the stored default for %s of %s is left out', setting_name,
+  CASE setrole WHEN 0 THEN 'the database' ELSE 'role ' || setrole::regrole END)
+FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name
+WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+  AND NOT @IS_IMPORTED_SETTING@
+UNION ALL
+SELECT format('publication %I is left out', pubname) FROM pg_publication
+UNION ALL
+SELECT format('subscription %I is left out', subname) FROM pg_subscription
+WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+UNION ALL
+SELECT DISTINCT format('the relations of tablespace %I move to the default one', spcname)
+FROM pg_class JOIN pg_tablespace t ON t.oid = reltablespace WHERE spcname !~ '^pg_'
+UNION ALL
+SELECT format('materialized view %s is refreshed, not copied', oid::regclass)
+FROM pg_class WHERE relkind = 'm' AND relispopulated
