@@ -167,16 +167,19 @@ public final class RaftNode implements PeerNetwork.Handler {
     PeerId localId = PeerIds.toPeerId(context.nodeId());
     NodeManager.getInstance().addAddress(localId.getEndpoint());
     NodeImpl node = new NodeImpl(context.workers().getGroupId(), localId);
+    PreVoteArbiter arbiter = new PreVoteArbiter(context.nodeId());
     try {
       if (node.init(
           RaftOptionsFactory.createOptions(
               context,
-              new RequestSender(context, rule),
+              new RequestSender(context, rule, arbiter),
               new StateMachineBridge(context, node, deliveries, this::onLeaderStart)))) {
         LeaderMonitor monitor = new LeaderMonitor(context, node);
         setStarted(
             new Started(
-                node, monitor, new RequestHandler(context, node, rule, deliveries, monitor)));
+                node,
+                monitor,
+                new RequestHandler(context, node, rule, arbiter, deliveries, monitor)));
       } else {
         context.reportFailure(new IOException("JRaft did not start; its log gives the cause"));
       }

@@ -1,6 +1,7 @@
 package io.lazyrep.certifier.consensus.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.FileService;
@@ -20,6 +21,7 @@ final class RequestHandler {
   private final RaftContext context;
   private final NodeImpl node;
   private final RestartRule rule;
+  private final PreVoteArbiter arbiter;
   private final DeliveryQueue deliveries;
   private final LeaderMonitor leaderMonitor;
   private final AtomicBoolean isInstallingSnapshot = new AtomicBoolean();
@@ -28,11 +30,13 @@ final class RequestHandler {
       RaftContext context,
       NodeImpl node,
       RestartRule rule,
+      PreVoteArbiter arbiter,
       DeliveryQueue deliveries,
       LeaderMonitor leaderMonitor) {
     this.context = context;
     this.node = node;
     this.rule = rule;
+    this.arbiter = arbiter;
     this.deliveries = deliveries;
     this.leaderMonitor = leaderMonitor;
   }
@@ -80,9 +84,13 @@ final class RequestHandler {
     var message =
         ProtobufMessages.parseMessage(RpcRequests.RequestVoteRequest.parser(), vote.message());
     VoterState voter = context.storage().getVoter();
+    EntryId lastId = new EntryId(message.getLastLogTerm(), message.getLastLogIndex());
+    String candidateId = PeerIds.toNodeId(PeerId.parsePeer(message.getServerId()));
     boolean isAllowed =
-        voter.allowsCandidate(new EntryId(message.getLastLogTerm(), message.getLastLogIndex()))
-            && (message.getPreVote() || vote.nonce() == rule.getVoteNonce());
+        voter.allowsCandidate(lastId)
+            && (message.getPreVote()
+                ? arbiter.allowsPreVote(candidateId, lastId)
+                : vote.nonce() == rule.getVoteNonce());
     callNode(
         response ->
             responder.accept(

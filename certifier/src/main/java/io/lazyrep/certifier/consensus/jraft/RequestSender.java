@@ -23,11 +23,13 @@ final class RequestSender {
   private final RaftContext context;
   private final PeerNetwork network;
   private final RestartRule rule;
+  private final PreVoteArbiter arbiter;
 
-  RequestSender(RaftContext context, RestartRule rule) {
+  RequestSender(RaftContext context, RestartRule rule, PreVoteArbiter arbiter) {
     this.context = context;
     this.network = context.network();
     this.rule = rule;
+    this.arbiter = arbiter;
   }
 
   void sendRequest(String peerId, Object request, long timeoutMillis, InvokeCallback callback) {
@@ -69,10 +71,16 @@ final class RequestSender {
     long nonce = request.getPreVote() ? 0 : rule.getElectionNonce(peerId, request.getTerm());
     Consumer<PeerResponse> handler =
         createHandler(RpcRequests.RequestVoteResponse.parser(), callback);
+    if (request.getPreVote()) {
+      arbiter.onRequestSent(peerId, lastId);
+    }
     network.sendControlRequest(
         peerId,
         new PeerRequest.VoteRequest(nonce, request.toByteArray()),
         response -> {
+          if (request.getPreVote()) {
+            arbiter.onRequestEnded(peerId);
+          }
           if (response instanceof PeerResponse.VoteResponse vote) {
             rule.onVoteNonce(peerId, vote.nonce());
             handler.accept(new PeerResponse.RaftResponse(vote.message()));
