@@ -74,9 +74,9 @@ public final class DispatcherSettings {
   public static final Setting<Integer> PACKING_MICROS =
       Setting.ofInt(
           "dispatcher.packing_us",
-          1000,
+          4000,
           0,
-          "How much longer an expected wait may be before the next replica in the list is used. Fewer busy replicas batch more work. 0 spreads transactions evenly.");
+          "How much longer an expected wait may be before the next replica on a host is used. Fewer busy replicas batch more work. 0 spreads transactions evenly.");
 
   public static final Setting<Boolean> CONTENTION_CONTROL =
       Setting.ofBoolean(

@@ -61,7 +61,7 @@ final class Applier implements CertifierClient.StreamListener {
   private final AppliedVersion appliedVersion;
   private final RetainedLocks retainedLocks;
   private final Collection<String> heldTables;
-  private final long intervalNanos;
+  private final ApplyPacing pacing;
   private final Listener listener;
   private final Deque<CommittedWriteset> queue = new ArrayDeque<>();
   private final PriorityQueue<SnapshotRequest> snapshotRequests =
@@ -72,7 +72,7 @@ final class Applier implements CertifierClient.StreamListener {
   private long receivedVersion;
   private long startedVersion;
   private long startedHash;
-  private long nextBatchNanoTime;
+  private long lastBatchNanoTime;
   private boolean isStreamPaused;
   private boolean isEngineBusy;
   private boolean isStopped;
@@ -84,16 +84,16 @@ final class Applier implements CertifierClient.StreamListener {
       AppliedVersion appliedVersion,
       RetainedLocks retainedLocks,
       Collection<String> heldTables,
-      Duration interval,
+      ApplyPacing pacing,
       Listener listener) {
     this.scheduler = scheduler;
     this.engine = engine;
     this.appliedVersion = appliedVersion;
     this.retainedLocks = retainedLocks;
     this.heldTables = heldTables;
-    this.intervalNanos = interval.toNanos();
+    this.pacing = pacing;
     this.listener = listener;
-    this.nextBatchNanoTime = scheduler.getNanoTime();
+    this.lastBatchNanoTime = scheduler.getNanoTime();
   }
 
   void start(CertifierClient certifier, LogPosition position) {
@@ -181,7 +181,7 @@ final class Applier implements CertifierClient.StreamListener {
   }
 
   private void applyWhenDue() {
-    long delayNanos = nextBatchNanoTime - scheduler.getNanoTime();
+    long delayNanos = lastBatchNanoTime + pacing.getIntervalNanos() - scheduler.getNanoTime();
     if (delayNanos <= 0
         || queue.size() >= MAX_BATCH_WRITESETS
         || queuedBytes >= MAX_BATCH_BYTES
@@ -231,7 +231,7 @@ final class Applier implements CertifierClient.StreamListener {
     isEngineBusy = true;
     startedVersion = last.version();
     startedHash = last.hash();
-    nextBatchNanoTime = scheduler.getNanoTime() + intervalNanos;
+    lastBatchNanoTime = scheduler.getNanoTime();
     if (intervalTimer != null) {
       intervalTimer.cancel();
       intervalTimer = null;

@@ -125,6 +125,7 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
       sendOutcome(run.attemptId(), new Outcome.Aborted(OUT_OF_SERVICE));
     } else {
       Attempt attempt = new Attempt(run.attemptId(), start, agent, this);
+      agent.getPacing().recordTransaction();
       attempts.put(run.attemptId(), attempt);
       attempt.run(run);
     }

@@ -53,7 +53,7 @@ public final class ReplicaAgent {
   private final ImageService images = new ImageService(this);
   private final SemaphoreTable semaphores;
   private final RetainedLocks retainedLocks;
-  private final Duration applyInterval;
+  private final ApplyPacing pacing;
   private final DistributionSummary batchSizes;
   private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
   private final Set<DispatcherConnection> dispatchers = new LinkedHashSet<>();
@@ -85,7 +85,7 @@ public final class ReplicaAgent {
     this.rebuilder = rebuilder;
     semaphores = new SemaphoreTable(reactor);
     retainedLocks = new RetainedLocks(reactor, this::advanceApply);
-    applyInterval = cluster.get(ReplicaSettings.APPLY_INTERVAL);
+    pacing = new ApplyPacing(reactor, cluster);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
     Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
     Gauge.builder(
@@ -203,7 +203,7 @@ public final class ReplicaAgent {
             appliedVersion,
             retainedLocks,
             heldTables,
-            applyInterval,
+            pacing,
             new ApplierEvents());
     isHistoryVerified = false;
     applier.start(certifier, position);
@@ -260,7 +260,11 @@ public final class ReplicaAgent {
       queueLength += dispatcher.getQueueLength();
     }
     ReplicaResponse.Heartbeat heartbeat =
-        new ReplicaResponse.Heartbeat(isServing && !isDraining, appliedVersion.get(), queueLength);
+        new ReplicaResponse.Heartbeat(
+            isServing && !isDraining,
+            appliedVersion.get(),
+            queueLength,
+            pacing.getIdleDelayNanos());
     dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
   }
 
@@ -312,6 +316,10 @@ public final class ReplicaAgent {
 
   Scheduler getScheduler() {
     return reactor;
+  }
+
+  ApplyPacing getPacing() {
+    return pacing;
   }
 
   Engine getEngine() {

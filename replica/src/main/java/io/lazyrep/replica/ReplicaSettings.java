@@ -12,7 +12,13 @@ public final class ReplicaSettings {
           2,
           "The least time between two apply batches while no transaction waits for them.");
 
-  public static final List<Setting<?>> ALL = List.of(APPLY_INTERVAL);
+  static final Setting<Duration> IDLE_APPLY_INTERVAL =
+      Setting.ofMillis(
+          "replica.idle_apply_interval_ms",
+          25,
+          "The same interval on a replica that gets no transactions. Larger batches cost less CPU.");
+
+  public static final List<Setting<?>> ALL = List.of(APPLY_INTERVAL, IDLE_APPLY_INTERVAL);
 
   private ReplicaSettings() {}
 }

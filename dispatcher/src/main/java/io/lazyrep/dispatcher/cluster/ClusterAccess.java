@@ -2,7 +2,6 @@ package io.lazyrep.dispatcher.cluster;
 
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
@@ -67,7 +66,7 @@ public record ClusterAccess(
   }
 
   public void updateReplicas(ClusterConfig config) {
-    replicas.setMembers(config.getNodes(Role.REPLICA).stream().map(NodeConfig::id).toList());
+    replicas.setMembers(config.getNodes(Role.REPLICA));
   }
 
   public long getNanoTime() {

@@ -245,7 +245,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     isServing = heartbeat.isServing();
     appliedVersion = heartbeat.appliedVersion();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
-    lagNanos = (lagNanos + history.getLagNanos(appliedVersion, lastMessageNanos)) / 2;
+    long sampleNanos =
+        history.getLagNanos(appliedVersion, lastMessageNanos) - heartbeat.idleDelayNanos();
+    lagNanos = (lagNanos + Math.max(0, sampleNanos)) / 2;
     penaltyNanos = penaltyNanos * 7 / 8;
     if (isServing && !wasServing) {
       servingListener.run();

@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.cluster;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,10 @@ public final class ReplicaPool {
   private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
   private ReplicaConnection[] members = new ReplicaConnection[0];
   private final long packingNanos;
+
+  /** What is added to the expected wait of each member, by its rank among those on its host. */
+  private long[] handicapNanos = new long[0];
+
   private int rotation;
   private volatile boolean hasServingReplica;
 
@@ -43,9 +49,16 @@ public final class ReplicaPool {
   }
 
   /** A replica that is no longer listed gets no new transaction, and its open ones finish. */
-  public void setMembers(List<String> replicaIds) {
+  public void setMembers(List<NodeConfig> replicas) {
+    Map<String, Integer> countsByHost = new HashMap<>();
+    handicapNanos =
+        replicas.stream()
+            .mapToInt(replica -> countsByHost.merge(replica.host(), 1, Integer::sum) - 1)
+            .mapToLong(rank -> (long) (packingNanos * Math.sqrt(rank)))
+            .toArray();
     members =
-        replicaIds.stream()
+        replicas.stream()
+            .map(NodeConfig::id)
             .map(
                 id -> {
                   ReplicaConnection member = find(id);
@@ -69,9 +82,9 @@ public final class ReplicaPool {
   }
 
   /**
-   * Returns the serving replica with the least expected wait, with a preference for those early in
-   * the list. A few busy replicas use less CPU than many that each wake for one transaction. Ties
-   * go round-robin.
+   * Returns the serving replica with the least expected wait. Among replicas that share a host it
+   * prefers the first ones, because a few busy replicas use less CPU than many that each wake for
+   * one transaction. Ties go round-robin.
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {

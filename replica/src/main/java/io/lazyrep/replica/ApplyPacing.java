@@ -1,0 +1,39 @@
+package io.lazyrep.replica;
+
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Scheduler;
+import java.time.Duration;
+
+/**
+ * How long writesets may wait for a larger batch while no transaction needs them. Each batch wakes
+ * the engine with cold caches, so an idle replica waits longer. See journal/batching.md.
+ */
+final class ApplyPacing {
+  private static final long IDLE_AFTER_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final Scheduler scheduler;
+  private final long intervalNanos;
+  private final long extraIdleNanos;
+  private long lastTransactionNanos;
+
+  ApplyPacing(Scheduler scheduler, ClusterConfig cluster) {
+    this.scheduler = scheduler;
+    intervalNanos = cluster.get(ReplicaSettings.APPLY_INTERVAL).toNanos();
+    extraIdleNanos =
+        Math.max(0, cluster.get(ReplicaSettings.IDLE_APPLY_INTERVAL).toNanos() - intervalNanos);
+    lastTransactionNanos = scheduler.getNanoTime();
+  }
+
+  void recordTransaction() {
+    lastTransactionNanos = scheduler.getNanoTime();
+  }
+
+  long getIntervalNanos() {
+    return intervalNanos + getIdleDelayNanos();
+  }
+
+  /** The part of the interval that is due to having no transactions. */
+  long getIdleDelayNanos() {
+    return scheduler.getNanoTime() - lastTransactionNanos > IDLE_AFTER_NANOS ? extraIdleNanos : 0;
+  }
+}
