@@ -123,6 +123,13 @@ public final class ReplicatedDatabase {
     return client.sync();
   }
 
+  /** Suspends the row triggers for the session of {@code client}, until its next RESET ALL. */
+  public void enqueueTriggerSuspension(BackendConnection client) {
+    client.enqueue(
+        "SELECT lazyrep_internal.suspend_row_triggers($1::pg_catalog.bytea)",
+        captureContext.secret());
+  }
+
   public TransactionCapture createCapture() {
     return new TransactionCapture(captureContext);
   }

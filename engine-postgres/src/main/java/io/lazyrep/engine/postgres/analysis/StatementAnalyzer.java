@@ -3,17 +3,20 @@ package io.lazyrep.engine.postgres.analysis;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
-import java.util.Collection;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +33,13 @@ public final class StatementAnalyzer {
         Function<BackendConnection, CompletableFuture<T>> action);
   }
 
-  /** Maps relation ids to the names of the tables that they reach, or to null if unknown. */
-  @FunctionalInterface
-  public interface TableResolver {
-    @Nullable List<String> findTableSet(Collection<Long> relationOids, boolean writes);
-  }
-
   private record Key(StatementShape shape, List<Integer> parameterTypes, String parsingKey) {}
 
   /** The OID that sequences.sql gives its replacement of {@code nextval}. */
   private static final long NEXTVAL_OID = 9574;
+
+  private static final String FIND_RETURNING_TABLE =
+      "SELECT lazyrep_internal.find_returning_table($1::pg_catalog.text, $2::pg_catalog.bool)";
 
   private static final int MAX_CACHED_CHARS = 8 << 20;
   private static final int ENTRY_OVERHEAD_CHARS = 256;
@@ -47,7 +47,7 @@ public final class StatementAnalyzer {
   /** Limits the analyses that no caller waits for. */
   private static final int MAX_BACKGROUND_COUNT = 4;
 
-  private final TableResolver tableResolver;
+  private final Supplier<Catalog> catalog;
   private final Cache<Key, StatementFacts> results =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -60,8 +60,8 @@ public final class StatementAnalyzer {
   /** Incomplete while a schema change is applied. */
   private CompletableFuture<SchemaFacts> schema;
 
-  public StatementAnalyzer(TableResolver tableResolver, SchemaFacts schemaFacts) {
-    this.tableResolver = tableResolver;
+  public StatementAnalyzer(Supplier<Catalog> catalog, SchemaFacts schemaFacts) {
+    this.catalog = catalog;
     this.schema = CompletableFuture.completedFuture(schemaFacts);
   }
 
@@ -109,11 +109,7 @@ public final class StatementAnalyzer {
     CompletableFuture<SchemaFacts> startSchema = schema;
     startSchema
         .thenCompose(
-            facts ->
-                context
-                    .useConnection(
-                        connection -> QueryTreeReader.readTree(connection, profile.statement()))
-                    .thenApply(tree -> classifyTree(tree, facts)))
+            facts -> context.useConnection(connection -> readFacts(connection, profile, facts)))
         .handle(
             (facts, failure) -> {
               running.remove(key, result);
@@ -153,20 +149,50 @@ public final class StatementAnalyzer {
     };
   }
 
-  private StatementFacts classifyTree(QueryTree tree, SchemaFacts facts) {
+  private CompletableFuture<StatementFacts> readFacts(
+      BackendConnection connection, StatementProfile profile, SchemaFacts facts) {
+    SimpleDml dml = SimpleDml.parse(profile.statement().text());
+    CompletableFuture<@Nullable ReturningClause> clause =
+        dml == null
+            ? CompletableFuture.completedFuture(null)
+            : enqueueClauseLookup(connection, dml);
+    return QueryTreeReader.readTree(connection, profile.statement())
+        .thenApply(tree -> classifyTree(tree, facts, clause.join()));
+  }
+
+  private CompletableFuture<@Nullable ReturningClause> enqueueClauseLookup(
+      BackendConnection connection, SimpleDml dml) {
+    return connection
+        .enqueue(
+            FIND_RETURNING_TABLE,
+            dml.tableName().getBytes(StandardCharsets.ISO_8859_1),
+            dml.command() == SimpleDml.Command.DELETE)
+        .<@Nullable ReturningClause>thenApply(
+            result -> {
+              Table table = catalog.get().findTable(result.getOnlyRow().getLong(0));
+              return table == null ? null : ReturningClause.create(dml, table);
+            });
+  }
+
+  private StatementFacts classifyTree(
+      QueryTree tree, SchemaFacts facts, @Nullable ReturningClause clause) {
     boolean usesSequence = tree.functions.remove(NEXTVAL_OID);
     if (tree.hasUtilityCommand
         || (tree.hasUserType && facts.hasTypeWithCode())
         || !facts.pureFunctions().containsAll(tree.functions)) {
       return StatementFacts.UNKNOWN;
     }
-    List<String> tables = tableResolver.findTableSet(tree.relations, tree.writes);
-    List<String> tablesWithCode = tableResolver.findTableSet(facts.relationsWithCode(), false);
+    List<String> tables = catalog.get().findTableSet(tree.relations, tree.writes);
+    List<String> tablesWithCode = catalog.get().findTableSet(facts.relationsWithCode(), false);
     if (tables == null || tablesWithCode == null || !Collections.disjoint(tables, tablesWithCode)) {
       return StatementFacts.UNKNOWN;
     }
     boolean isPlainRead = !tree.writes && !tree.locksRows && !usesSequence;
     return new StatementFacts(
-        new Analysis(tables, isPlainRead), tree.locksRows, tree.lockingQueryCount == 1);
+        new Analysis(tables, isPlainRead),
+        tree.locksRows,
+        tree.lockingQueryCount == 1,
+        tree.writes,
+        clause);
   }
 }

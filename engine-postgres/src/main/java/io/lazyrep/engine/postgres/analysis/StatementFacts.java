@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.analysis;
 
 import io.lazyrep.core.execution.Analysis;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a statement can do at one schema version.
@@ -9,13 +10,21 @@ import java.util.List;
  * @param analysis has tables only if the statement can reach no user code
  * @param mayLockRows whether it can contain a locking clause
  * @param hasOneLockingQuery whether exactly one query locks rows, views and policies included
+ * @param mayWriteRows whether it can write a row, directly or through other code
+ * @param returningClause present if that clause would report every row that it writes
  */
-public record StatementFacts(Analysis analysis, boolean mayLockRows, boolean hasOneLockingQuery) {
-  public static final StatementFacts UNKNOWN = new StatementFacts(Analysis.UNKNOWN, true, false);
+public record StatementFacts(
+    Analysis analysis,
+    boolean mayLockRows,
+    boolean hasOneLockingQuery,
+    boolean mayWriteRows,
+    @Nullable ReturningClause returningClause) {
+  public static final StatementFacts UNKNOWN =
+      new StatementFacts(Analysis.UNKNOWN, true, false, true, null);
 
   /** A statement that touches no table and has no effect on its session. */
   static final StatementFacts INERT =
-      new StatementFacts(new Analysis(List.of(), true), false, false);
+      new StatementFacts(new Analysis(List.of(), true), false, false, false, null);
 
   public boolean isPlainRead() {
     return analysis.isPlainRead();

@@ -19,6 +19,12 @@ record CaptureEvent(
 
   static final char TEXT_ROW = 't';
 
+  /** As both values, the new image of a row whose conflict keys are unchanged. */
+  static final char RETURNED_UPDATE = 'r';
+
+  /** The command id of the events of {@link ReturnedRows}, which precede all others. */
+  static final int RETURNED_COMMAND_ID = -1;
+
   /** As the second value, a row that DDL has computed. */
   static final char COPIED_BINARY_ROW = 'B';
 
@@ -83,7 +89,7 @@ record CaptureEvent(
   }
 
   boolean isRowWrite() {
-    return kind == BINARY_ROW || kind == TEXT_ROW;
+    return kind == BINARY_ROW || kind == TEXT_ROW || kind == RETURNED_UPDATE;
   }
 
   boolean isRowLock() {

@@ -71,6 +71,7 @@ final class StepBuilder {
       long oid = event.relationOid();
       switch (event.kind()) {
         case CaptureEvent.BINARY_ROW,
+            CaptureEvent.RETURNED_UPDATE,
             CaptureEvent.TEXT_ROW,
             CaptureEvent.COPIED_BINARY_ROW,
             CaptureEvent.COPIED_TEXT_ROW ->
@@ -111,12 +112,28 @@ final class StepBuilder {
       rowEvents.forEach(event -> rows.inserted().add(Objects.requireNonNull(event.second())));
     } else {
       ImageMultiset images = new ImageMultiset();
+      Table table = catalog.findTable(oid);
+      Map<ByteString, byte[]> returnedImages = new HashMap<>();
       for (CaptureEvent event : rowEvents) {
-        Optional.ofNullable(event.first()).ifPresent(images::remove);
-        Optional.ofNullable(event.second()).ifPresent(images::add);
+        byte[] oldImage = event.first();
+        byte[] newImage = event.second();
+        if (event.commandId() == CaptureEvent.RETURNED_COMMAND_ID && newImage != null) {
+          if (table == null) {
+            throw CaptureErrors.createSchemaConflict();
+          }
+          byte[] previous = returnedImages.put(selectFixedFields(table, newImage), newImage);
+          if (event.kind() == CaptureEvent.RETURNED_UPDATE) {
+            oldImage = previous;
+            if (previous == null) {
+              // The old image is unknown. A deletion needs only its identity, which is unchanged.
+              rows.deleted().add(newImage);
+            }
+          }
+        }
+        Optional.ofNullable(oldImage).ifPresent(images::remove);
+        Optional.ofNullable(newImage).ifPresent(images::add);
       }
       images.drainTo(rows.deleted(), rows.inserted());
-      Table table = catalog.findTable(oid);
       if (!changesSchema && table != null && !table.identity().isEmpty()) {
         pairUpdates(table, rows);
       }

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
@@ -51,6 +52,7 @@ public final class TransactionCapture {
   private final CaptureContext context;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
   private final LockedRows lockedRows = new LockedRows();
+  private final ReturnedRows returnedRows = new ReturnedRows();
   private final CallEffects callEffects = new CallEffects();
   private String lockingSql = "";
   private boolean hasOnlyPlainDml = true;
@@ -98,6 +100,27 @@ public final class TransactionCapture {
     lockedRows.add(new String(lockColumn, StandardCharsets.US_ASCII));
   }
 
+  /**
+   * Takes a row that a statement with {@code clause} returned while the triggers were suspended.
+   */
+  public void onReturnedRow(ReturningClause clause, byte[] image) {
+    returnedRows.add(clause, image);
+  }
+
+  /** Whether it needs {@link #enqueueExtraction} even if the row triggers have stayed suspended. */
+  public boolean needsExtraction() {
+    return mayHaveDeferredChecks() || !lockedRows.isEmpty();
+  }
+
+  /** Takes the place of an extraction that is not needed. Throws if the changes are too large. */
+  public CapturedChanges collectReturnedRows() {
+    return returnedRows.addTo(new CapturedChanges(context, statementVersions, callEffects));
+  }
+
+  private boolean mayHaveDeferredChecks() {
+    return !hasOnlyPlainDml || context.applier().getCatalog().hasDeferrableTriggers();
+  }
+
   public CallEffects getCallEffects() {
     return callEffects;
   }
@@ -118,13 +141,13 @@ public final class TransactionCapture {
    * reach the client, because it can show the secret parameter.
    */
   public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
-    if (!hasOnlyPlainDml || context.applier().getCatalog().hasDeferrableTriggers()) {
+    if (mayHaveDeferredChecks()) {
       // If this fails, the extraction is skipped with the same error.
       connection.enqueue("SET CONSTRAINTS ALL IMMEDIATE");
     }
     CapturedChanges changes = new CapturedChanges(context, statementVersions, callEffects);
     Consumer<Row> consumer = row -> changes.addEvent(CaptureEvent.read(row));
-    return enqueueQuery(connection, consumer).thenApply(done -> changes);
+    return enqueueQuery(connection, consumer).thenApply(done -> returnedRows.addTo(changes));
   }
 
   private CompletableFuture<QueryResult> enqueueQuery(

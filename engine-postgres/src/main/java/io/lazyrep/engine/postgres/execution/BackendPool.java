@@ -6,6 +6,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
@@ -37,6 +38,9 @@ final class BackendPool {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_OPENING_COUNT = 4;
 
+  /** The longest time for which an idle backend keeps the locks of a finished transaction. */
+  private static final Duration ROLLBACK_DELAY = Duration.ofMillis(1);
+
   /** Interactive transactions and pinned sessions leave this fraction to autocommit statements. */
   private static final int RESERVE_DIVISOR = 10;
 
@@ -53,6 +57,7 @@ final class BackendPool {
   private record Waiter(Borrower borrower, long arrivalNanos) {}
 
   private final Connector connector;
+  private final ReplicatedDatabase database;
   private final ServerMonitor monitor;
   private final Scheduler scheduler;
   private final Consumer<Throwable> failureHandler;
@@ -80,14 +85,17 @@ final class BackendPool {
   private long loginEpoch;
   private boolean isDispatchScheduled;
   private boolean isDispatching;
+  private boolean isRollbackFlushScheduled;
 
   BackendPool(
       Connector connector,
+      ReplicatedDatabase database,
       ServerMonitor monitor,
       Scheduler scheduler,
       ClusterConfig cluster,
       Consumer<Throwable> failureHandler) {
     this.connector = connector;
+    this.database = database;
     this.monitor = monitor;
     this.scheduler = scheduler;
     this.failureHandler = failureHandler;
@@ -179,6 +187,23 @@ final class BackendPool {
     abortWaiters(waiter -> true, ExecutionErrors.ENGINE_FAILED);
   }
 
+  ReplicatedDatabase getDatabase() {
+    return database;
+  }
+
+  /** Sends the deferred ROLLBACK of each backend that stays idle. */
+  void scheduleRollbackFlush() {
+    if (!isRollbackFlushScheduled) {
+      isRollbackFlushScheduled = true;
+      scheduler.schedule(
+          ROLLBACK_DELAY,
+          () -> {
+            isRollbackFlushScheduled = false;
+            List.copyOf(idleBackends).forEach(PooledBackend::flushDeferredRollback);
+          });
+    }
+  }
+
   void onReleased(PooledBackend backend) {
     backend.isIdle = true;
     backend.ownerChangeNanos = scheduler.getNanoTime();
@@ -209,6 +234,7 @@ final class BackendPool {
     backend.borrower = borrower;
     backend.ownerChangeNanos = scheduler.getNanoTime();
     backend.busySinceNanos = backend.ownerChangeNanos;
+    backend.writeDeferredRollback();
     borrower.onAcquired(backend);
   }
 

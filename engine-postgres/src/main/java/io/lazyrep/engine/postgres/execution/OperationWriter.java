@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
@@ -52,6 +53,12 @@ final class OperationWriter {
   /** The portals whose statements need more than an Execute message. */
   private final Map<String, StatementProfile> specialPortals = new HashMap<>();
 
+  /** The portals whose statements have the clause. */
+  private final Map<String, ReturningClause> returningPortals = new HashMap<>();
+
+  /** Null outside a transaction block, where statements have no replicated effect. */
+  private @Nullable RowCaptureMode captureMode;
+
   /** What the statements of the current run can touch. */
   private final List<StatementFacts> runFacts = new ArrayList<>(2);
 
@@ -84,6 +91,12 @@ final class OperationWriter {
     this.variables = variables;
     isParsingAltered = start.isPinned();
     hasPrivateSchema = start.isPinned();
+  }
+
+  /** Writes the {@code command} that begins the transaction block. */
+  void writeBegin(String command) {
+    writeCommand(command, 0);
+    captureMode = new RowCaptureMode(connection);
   }
 
   /** Writes a transaction command of the engine. It replaces the unnamed portal. */
@@ -123,6 +136,11 @@ final class OperationWriter {
           refusal.hint());
       return;
     }
+    StatementFacts facts = findFacts(profile);
+    ReturningClause clause =
+        captureMode == null
+            ? null
+            : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
     if (profile.preparedName() != null) {
       unnamedStatement = null;
       getSqlStatements()
@@ -134,15 +152,21 @@ final class OperationWriter {
     // The catalog does not know the session's temporary objects or its uncommitted DDL.
     String lockingText =
         hasPrivateSchema ? null : entry.findLockingText(executor.getDatabase().getCatalog());
-    String name = prepareStatement(index, entry, lockingText);
+    String name =
+        prepareStatement(
+            index, entry, clause == null ? lockingText : entry.getReturningText(clause));
     if (operation instanceof Operation.Parse) {
       replies.addLocalReply(index, PARSE_COMPLETE);
     } else if (operation instanceof Operation.DescribeStatement) {
-      connection.writeDescribe('S', name, lockingText == null ? handler : hideLockColumn(handler));
+      ReplyHandler filtered = lockingText == null ? handler : hideLockColumn(handler);
+      connection.writeDescribe('S', name, clause == null ? filtered : hideReturnedRows(handler));
     } else if (operation instanceof Operation.Bind bind) {
-      writeBind(bind.portal(), profile, lockingText, name, bind.arguments(), handler);
+      trackPortal(bind.portal(), profile, facts, lockingText, clause);
+      connection.writeBind(
+          bind.portal(), name, adaptArguments(bind.arguments(), lockingText, clause), handler);
     } else {
-      writeBind("", profile, lockingText, name, NO_ARGUMENTS, handler);
+      trackPortal("", profile, facts, lockingText, clause);
+      connection.writeBind("", name, adaptArguments(NO_ARGUMENTS, lockingText, clause), handler);
       connection.writeDescribe('P', "", filterReplies("", handler));
       writeExecute(index, "", 0, handler);
       if (copyHandler == null) {
@@ -159,6 +183,7 @@ final class OperationWriter {
       connection.writeDescribe('P', describe.portal(), filterReplies(describe.portal(), handler));
     } else if (operation instanceof Operation.ClosePortal close) {
 
+      returningPortals.remove(close.portal());
       connection.writeClose('P', close.portal(), handler);
     } else if (operation instanceof Operation.Echo echo) {
       replies.addLocalReply(index, echo.messages());
@@ -200,10 +225,10 @@ final class OperationWriter {
 
   /** Returns the name under which the backend has the statement, after a Parse if it needs one. */
   private String prepareStatement(
-      int index, ProfileCache.Entry entry, @Nullable String lockingText) {
+      int index, ProfileCache.Entry entry, @Nullable String rewrittenText) {
     Statement original = entry.profile.statement();
     Statement statement =
-        lockingText == null ? original : new Statement(lockingText, original.parameterTypes());
+        rewrittenText == null ? original : new Statement(rewrittenText, original.parameterTypes());
     if (entry.isWorthPreparing() && !isParsingAltered && !executor.isSchemaChanging()) {
       return connection.prepare(
           new StatementKey(statement, context.getParsingKey()),
@@ -222,14 +247,12 @@ final class OperationWriter {
     return "";
   }
 
-  private void writeBind(
+  private void trackPortal(
       String portal,
       StatementProfile profile,
+      StatementFacts facts,
       @Nullable String lockingText,
-      String name,
-      byte[] arguments,
-      ReplyHandler handler) {
-    StatementFacts facts = findFacts(profile);
+      @Nullable ReturningClause clause) {
     if (profile.kind() != StatementKind.SET) {
       runFacts.add(facts);
     }
@@ -241,14 +264,29 @@ final class OperationWriter {
     } else {
       specialPortals.remove(portal);
     }
-    connection.writeBind(
-        portal,
-        name,
-        lockingText == null ? arguments : LockColumnFilter.extendArguments(arguments),
-        handler);
+    if (clause == null) {
+      returningPortals.remove(portal);
+    } else {
+      returningPortals.put(portal, clause);
+    }
+  }
+
+  private static byte[] adaptArguments(
+      byte[] arguments, @Nullable String lockingText, @Nullable ReturningClause clause) {
+    if (clause != null) {
+      return ReturnedRowFilter.requestBinaryResult(arguments);
+    }
+    return lockingText == null ? arguments : LockColumnFilter.extendArguments(arguments);
+  }
+
+  private static ReplyHandler hideReturnedRows(ReplyHandler handler) {
+    return new ReturnedRowFilter(handler, image -> {});
   }
 
   private ReplyHandler filterReplies(String portal, ReplyHandler handler) {
+    if (returningPortals.containsKey(portal)) {
+      return hideReturnedRows(handler);
+    }
     StatementProfile profile = specialPortals.get(portal);
     return profile != null && profile.mayHaveLockingClause() ? hideLockColumn(handler) : handler;
   }
@@ -291,7 +329,19 @@ final class OperationWriter {
 
   private void writeExecute(
       int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
-    connection.writeExecute(portal, maxRows, filterReplies(portal, handler));
+    ReturningClause clause = returningPortals.get(portal);
+    // A row limit has no effect on a statement without a result.
+    int rowLimit = clause == null ? maxRows : 0;
+    if (clause != null
+        && Objects.requireNonNull(captureMode).beforeExecute(createHiddenHandler(index))) {
+      TransactionCapture receiver = Objects.requireNonNull(capture);
+      connection.writeExecute(
+          portal,
+          rowLimit,
+          new ReturnedRowFilter(handler, image -> receiver.onReturnedRow(clause, image)));
+    } else {
+      connection.writeExecute(portal, rowLimit, filterReplies(portal, handler));
+    }
     unnamedStatement = null;
     StatementProfile profile = specialPortals.get(portal);
     if (profile == null) {
@@ -340,6 +390,28 @@ final class OperationWriter {
       }
     }
     return true;
+  }
+
+  /** Must follow each run. Returns false if the transaction's writeset could lack rows. */
+  boolean checkCaptureAfterRun() {
+    if (captureMode == null) {
+      return true;
+    }
+    captureMode.afterRun(
+        executor.isSchemaChanging() || backend.schemaEpoch != executor.getSchemaEpoch());
+    return capture == null || !captureMode.mayHaveMissedRows();
+  }
+
+  /**
+   * Whether the backend knows effects that its replies have not shown. In a failed transaction, the
+   * extraction fails too.
+   */
+  boolean needsExtraction() {
+    return capture != null
+        && (captureMode == null
+            || captureMode.usesTriggers()
+            || capture.needsExtraction()
+            || connection.getTransactionStatus() == 'E');
   }
 
   /** Null while the transaction has only run plain reads. */

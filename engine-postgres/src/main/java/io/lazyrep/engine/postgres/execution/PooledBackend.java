@@ -5,6 +5,7 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
@@ -70,6 +71,8 @@ final class PooledBackend {
   private final ServerMonitor monitor;
   private final Scheduler scheduler;
   private @Nullable Cancellable cancelTimer;
+  private boolean mayDeferRollback;
+  private boolean owesRollback;
   private @Nullable CompletableFuture<?> lastSignal;
 
   PooledBackend(
@@ -90,6 +93,7 @@ final class PooledBackend {
     settings = null;
     connection.enqueue("RESET ALL");
     connection.enqueue("RESET ROLE");
+    pool.getDatabase().enqueueTriggerSuspension(connection);
     target
         .getValues()
         .forEach(
@@ -139,6 +143,28 @@ final class PooledBackend {
     }
   }
 
+  /** Lets the next {@link #release} leave the ROLLBACK to the next borrower's first write. */
+  void allowDeferredRollback() {
+    mayDeferRollback = true;
+  }
+
+  /** Puts a deferred ROLLBACK before the requests of the new borrower, who flushes it. */
+  void writeDeferredRollback() {
+    if (owesRollback) {
+      owesRollback = false;
+      connection.writeInternalStatement("ROLLBACK", ReplyHandler.IGNORE);
+    }
+  }
+
+  /** Sends a deferred ROLLBACK for which no borrower has come. */
+  void flushDeferredRollback() {
+    if (owesRollback) {
+      writeDeferredRollback();
+      connection.writeSync(ReplyHandler.IGNORE);
+      connection.flush();
+    }
+  }
+
   /** Stops whatever runs, rolls back, and returns this backend to the pool. */
   void release() {
     borrower = null;
@@ -166,7 +192,13 @@ final class PooledBackend {
     if (!connection.isOpen()) {
       return;
     }
+    owesRollback =
+        mayDeferRollback && connection.getTransactionStatus() == 'T' && pinnedSession == null;
+    mayDeferRollback = false;
     if (connection.getTransactionStatus() == 'I') {
+      pool.onReleased(this);
+    } else if (owesRollback) {
+      pool.scheduleRollbackFlush();
       pool.onReleased(this);
     } else {
       connection.executeScript("ROLLBACK").whenComplete((result, failure) -> rollBack());

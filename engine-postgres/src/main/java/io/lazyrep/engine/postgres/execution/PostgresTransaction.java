@@ -159,7 +159,7 @@ final class PostgresTransaction
     reportedParameters = initialParameters;
     acquired.connection.setNoticeListener(this::onNotice);
     if (!isMaintenance) {
-      writer.writeCommand(start.isReadOnly() ? BEGIN_READ_ONLY : BEGIN_READ_WRITE, 0);
+      writer.writeBegin(start.isReadOnly() ? BEGIN_READ_ONLY : BEGIN_READ_WRITE);
       if (start.mode() == TransactionStart.Mode.GROUP
           && executor.getDatabase().getCatalog().hasDeferrableTriggers()) {
         writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);
@@ -225,6 +225,14 @@ final class PostgresTransaction
       finisher =
           new TransactionFinisher(
               this, executor, start, getBackend(), getWriter(), snapshotVersion);
+      if (connection.isIdle()
+          && connection.getTransactionStatus() == 'T'
+          && !getWriter().needsExtraction()) {
+        // The agent already has everything that a round trip could tell.
+        getBackend().allowDeferredRollback();
+        continueWhenUncancelled(this::onSegmentEnd);
+        return;
+      }
       finisher.writeStatements(operations.size());
     }
     ReplyHandler errorHandler =
@@ -263,7 +271,7 @@ final class PostgresTransaction
     BackendConnection connection = getBackend().connection;
     recordCost();
     PostgresException error = replies.getError();
-    if (!getWriter().isSnapshotValid(snapshotVersion)) {
+    if (!getWriter().checkCaptureAfterRun() || !getWriter().isSnapshotValid(snapshotVersion)) {
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
     } else if (error != null && ExecutionErrors.isStaleStatement(error, connection)) {
       connection.clearStatementCache();

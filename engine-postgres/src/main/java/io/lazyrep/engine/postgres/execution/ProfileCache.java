@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.LockingSelect;
 import io.lazyrep.engine.postgres.catalog.Catalog;
@@ -23,6 +24,8 @@ final class ProfileCache {
 
     private @Nullable Catalog rewriteCatalog;
     private @Nullable String lockingText;
+    private @Nullable ReturningClause returningClause;
+    private String returningText = "";
 
     private Entry(StatementProfile profile, ShapeSpeed speed) {
       this.profile = profile;
@@ -36,6 +39,15 @@ final class ProfileCache {
         lockingText = LockingSelect.rewrite(profile.statement().text(), catalog);
       }
       return lockingText;
+    }
+
+    /** Returns the text with {@code clause}. */
+    String getReturningText(ReturningClause clause) {
+      if (!clause.equals(returningClause)) {
+        returningClause = clause;
+        returningText = clause.appendTo(profile.statement().text());
+      }
+      return returningText;
     }
 
     /** Whether backends should keep it as a prepared statement. */

@@ -83,13 +83,12 @@ public final class TransactionExecutor {
             context.cluster().get(PostgresSettings.RESPONSE_TIMEOUT),
             failureHandler);
     catalogConnection.getCloseFuture().thenAccept(failureHandler);
-    pool = new BackendPool(connector, monitor, scheduler, context.cluster(), failureHandler);
+    pool =
+        new BackendPool(connector, database, monitor, scheduler, context.cluster(), failureHandler);
     pool.updateLogins(schemaFacts.readOnlyRoles());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, scheduler);
-    analyzer =
-        new StatementAnalyzer(
-            (oids, writes) -> database.getCatalog().findTableSet(oids, writes), schemaFacts);
+    analyzer = new StatementAnalyzer(database::getCatalog, schemaFacts);
   }
 
   /** Opens its connections and reads the schema. */

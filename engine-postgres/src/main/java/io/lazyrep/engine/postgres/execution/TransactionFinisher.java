@@ -51,7 +51,9 @@ final class TransactionFinisher {
   /** Adds the extraction to the last segment, and the ROLLBACK too if nothing can prevent it. */
   void writeStatements(int operationCount) {
     TransactionCapture capture = writer.getCapture();
-    extraction = capture == null ? null : capture.enqueueExtraction(backend.connection);
+    if (capture != null && writer.needsExtraction()) {
+      extraction = capture.enqueueExtraction(backend.connection);
+    }
     if (writer.hasSessionEffects()) {
       sessionProbe = writer.getSettingTracker().enqueueProbe();
     } else if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS) {
@@ -61,10 +63,16 @@ final class TransactionFinisher {
 
   /** Continues after that segment has succeeded. */
   void finish() {
-    if (extraction == null) {
-      transaction.completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
-    } else {
+    TransactionCapture capture = writer.getCapture();
+    if (extraction != null) {
       transaction.continueAfter(extraction, this::finishWithChanges);
+    } else if (capture != null) {
+      transaction.continueAfter(
+          CompletableFuture.completedFuture(capture)
+              .thenApply(TransactionCapture::collectReturnedRows),
+          this::finishWithChanges);
+    } else {
+      transaction.completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     }
   }
 

@@ -15,7 +15,37 @@ BEGIN
     END IF;
 END $$;
 
--- This is the hot path. It runs under the client's search_path, because a SET clause costs as
+-- The trigger of capture_binary_row does not fire while log_replication_commands is on. That
+-- parameter is used because it does not affect these sessions and only a superuser can set it.
+-- RESET ALL turns it off, so a client can resume the triggers but never suspend them.
+CREATE OR REPLACE FUNCTION lazyrep_internal.suspend_row_triggers(secret bytea) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can suspend the row triggers';
+    END IF;
+    SET log_replication_commands = on;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.resume_row_triggers() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    SET LOCAL log_replication_commands = off;
+END $$;
+
+-- Returns the OID of the table if the current role's DML on it writes no other table and can take a
+-- RETURNING clause without a change of its outcome. Otherwise it returns 0.
+CREATE OR REPLACE FUNCTION lazyrep_internal.find_returning_table(table_name text, is_delete boolean)
+RETURNS bigint LANGUAGE sql STABLE
+RETURN coalesce((
+    SELECT c.oid::bigint FROM pg_class c
+    WHERE c.oid = to_regclass(table_name) AND relkind = 'r'
+        AND NOT (relhasrules OR relrowsecurity OR relhassubclass OR relispartition)
+        AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')
+        AND NOT (is_delete AND EXISTS (
+            SELECT FROM pg_constraint WHERE confrelid = c.oid AND confdeltype IN ('c', 'n', 'd')))), 0);
+
+-- This is a hot path. It runs under the client's search_path, because a SET clause costs as
 -- much as the insert, so every name and operator is qualified.
 CREATE OR REPLACE FUNCTION lazyrep_internal.capture_binary_row() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER AS $$
@@ -62,9 +92,13 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.install_trigger(
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     trigger_id oid;
+    when_clause text := CASE WHEN trigger_function = 'lazyrep_internal.capture_binary_row'::regproc
+        THEN $when$WHEN (pg_catalog.starts_with(
+            pg_catalog.current_setting('log_replication_commands'), 'off'))$when$ END;
 BEGIN
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgname = trigger_name
-        AND tgfoid = trigger_function AND tgisinternal AND tgenabled = 'O')
+        AND tgfoid = trigger_function AND tgisinternal AND tgenabled = 'O'
+        AND (tgqual IS NULL) = (when_clause IS NULL))
     THEN
         RETURN;
     END IF;
@@ -76,8 +110,8 @@ BEGIN
             'Replication depends on it. Leave it unchanged.');
     END IF;
     UPDATE pg_trigger SET tgisinternal = false WHERE tgrelid = table_id AND tgname = trigger_name;
-    EXECUTE format('CREATE OR REPLACE TRIGGER %I %s ON %s FOR EACH %s EXECUTE FUNCTION %s()',
-        trigger_name, firing_clause, table_id::regclass, level, trigger_function);
+    EXECUTE format('CREATE OR REPLACE TRIGGER %I %s ON %s FOR EACH %s %s EXECUTE FUNCTION %s()',
+        trigger_name, firing_clause, table_id::regclass, level, when_clause, trigger_function);
     UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = table_id AND tgname = trigger_name
     RETURNING oid INTO STRICT trigger_id;
     UPDATE pg_depend SET deptype = 'i'

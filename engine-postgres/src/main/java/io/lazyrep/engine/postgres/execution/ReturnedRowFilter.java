@@ -1,0 +1,58 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * Takes the result of a {@code ReturningClause} out of the replies, so that the client sees none.
+ */
+record ReturnedRowFilter(ReplyHandler next, Consumer<byte[]> imageConsumer)
+    implements ReplyHandler {
+  private static final byte[] NO_DATA = WireFormat.toBytes(BackendMessages::writeNoData);
+  private static final int IMAGE_OFFSET = WireFormat.HEADER_BYTES + Short.BYTES + Integer.BYTES;
+
+  /** Returns the Bind {@code arguments} with the binary result format. */
+  static byte[] requestBinaryResult(byte[] arguments) {
+    ByteBuf input = Unpooled.wrappedBuffer(arguments);
+    input.skipBytes(Short.BYTES * input.readUnsignedShort());
+    WireFormat.readValues(input);
+    int formatIndex = input.readerIndex();
+    byte[] replaced = Arrays.copyOf(arguments, formatIndex + 2 * Short.BYTES);
+    Unpooled.wrappedBuffer(replaced)
+        .setShort(formatIndex, 1)
+        .setShort(formatIndex + Short.BYTES, 1);
+    return replaced;
+  }
+
+  @Override
+  public void onMessage(byte type, ByteBuf message) {
+    if (type == 'D') {
+      imageConsumer.accept(
+          ByteBufUtil.getBytes(
+              message,
+              message.readerIndex() + IMAGE_OFFSET,
+              message.readableBytes() - IMAGE_OFFSET));
+    } else if (type == 'T') {
+      next.onMessage((byte) 'n', Unpooled.wrappedBuffer(NO_DATA));
+    } else {
+      next.onMessage(type, message);
+    }
+  }
+
+  @Override
+  public void onError(PostgresException error) {
+    next.onError(error);
+  }
+
+  @Override
+  public void onSkipped(PostgresException cause) {
+    next.onSkipped(cause);
+  }
+}

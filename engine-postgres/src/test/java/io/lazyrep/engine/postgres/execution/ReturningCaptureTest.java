@@ -1,0 +1,182 @@
+package io.lazyrep.engine.postgres.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.Step;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements are analyzed beforehand, so the eligible ones return their row images. */
+class ReturningCaptureTest extends SharedReplica {
+  private static final String CONTENT =
+      "SELECT t::text FROM t UNION ALL SELECT 'child' || child::text FROM child ORDER BY 1";
+
+  @BeforeEach
+  void createTables() {
+    session.query(
+        "DROP SCHEMA public CASCADE",
+        "CREATE SCHEMA public",
+        "CREATE TABLE t (id int PRIMARY KEY, dropped int, code int UNIQUE, v text)",
+        "ALTER TABLE t DROP dropped",
+        "CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t ON DELETE CASCADE, v int)",
+        "INSERT INTO t VALUES (1, 1, 'a'), (2, 2, 'b'), (3, 3, 'c')",
+        "INSERT INTO child VALUES (1, 1, 0), (2, 2, 0)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET v = 'x' WHERE id < 3; -- comment",
+        "UPDATE ONLY public.t AS \"A\" SET v = c.v FROM child c WHERE c.id = \"A\".id",
+        "UPDATE t u SET v = 'x' # UPDATE t SET v = 'a' WHERE id = 1 # UPDATE t SET v = v",
+        "INSERT INTO t VALUES (4, 4, 'd') # UPDATE t SET v = 'x' # DELETE FROM child",
+        "UPDATE child SET v = 1 # DELETE FROM child c WHERE c.id = 1 # INSERT INTO child VALUES (1, 3, 0) # UPDATE child SET v = 2",
+        "UPDATE t SET v = 'x' # UPDATE t SET id = 9 WHERE id = 3 # UPDATE t SET v = 'a'",
+        "UPDATE t SET v = 'x' # DELETE FROM t WHERE id = 1",
+        "UPDATE t SET v = (1 IS DISTINCT FROM 2)::text, code = code + 10",
+        "UPDATE t SET (v, code) = ('x', code + 10)",
+        "INSERT INTO t VALUES (1, 1, 'x'), (4, 4, 'd') ON CONFLICT DO NOTHING",
+        "INSERT INTO t VALUES (1, 1, 'x'), (4, 4, 'd') ON CONFLICT (id) DO UPDATE SET v = 'x'",
+        "UPDATE t SET v = 'x' WHERE id = 1 # SAVEPOINT s # UPDATE t SET v = 'y' # ROLLBACK TO s # INSERT INTO t VALUES (4)",
+        "INSERT INTO t VALUES (4) # RESET ALL # INSERT INTO t VALUES (5)",
+        "INSERT INTO t VALUES (4) # DO $$ BEGIN RESET ALL; INSERT INTO t VALUES (5); END $$",
+        "UPDATE t SET v = 'x' # ALTER TABLE t ADD added int DEFAULT 7 # UPDATE t SET v = 'y' WHERE id = 1",
+        "UPDATE child SET v = 1 # TRUNCATE child # INSERT INTO child VALUES (1, 1, 5)",
+        "SELECT FROM t WHERE id = 1 FOR UPDATE # UPDATE t SET v = 'x' WHERE id = 1",
+      })
+  void appliesWhatTheTransactionSaw(String script) {
+    String[] statements = script.split(" # ", -1);
+    List<String> initialRows = session.query(CONTENT);
+    analyzeAll(statements);
+    TestSession.Transaction transaction = session.begin();
+    Arrays.stream(statements).forEach(transaction::query);
+    List<String> expectedRows = transaction.query(CONTENT);
+    assertThat(transaction.commit().getSqlState()).isEqualTo("ok");
+    assertThat(otherSession.query(CONTENT)).isEqualTo(expectedRows).isNotEqualTo(initialRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO child VALUES (3, 3, 0)",
+        "UPDATE child SET v = 1",
+        "UPDATE child SET parent = 3",
+        "DELETE FROM child WHERE id = 1"
+      })
+  void buildsTheSameWritesetAsTheTriggers(String statement) {
+    analyzeAll(statement);
+    assertThat(captureWriteset(statement))
+        .usingRecursiveComparison()
+        .isEqualTo(captureWriteset("SAVEPOINT s", statement));
+  }
+
+  /** Without the old image, an update that changes nothing cannot be omitted. */
+  @Test
+  void simpleUpdateBypassesTheTriggers() {
+    String statement = "UPDATE t SET v = v";
+    analyzeAll(statement);
+    assertThat(countUpdatedRows(captureWriteset(statement))).isEqualTo(3);
+    assertThat(countUpdatedRows(captureWriteset("SAVEPOINT s", statement))).isZero();
+  }
+
+  @Test
+  void clientSeesNoResultAndRowLimitHasNoEffect() {
+    String statement = "UPDATE t SET v = 'x'";
+    analyzeAll(statement);
+    assertThat(session.run(statement).getMessageTypes()).isEqualTo("C");
+    TestSession.Result result =
+        session.run(
+            List.of(
+                new Operation.DescribeStatement(Statement.of(statement)),
+                new Operation.Bind("", Statement.of(statement), OperationWriter.NO_ARGUMENTS),
+                new Operation.DescribePortal(""),
+                new Operation.Execute("", 1)));
+    assertThat(result.getMessageTypes()).isEqualTo("tn2nC");
+    assertThat(countUpdatedRows(((Outcome.Finished) result.getOutcome()).writeset())).isEqualTo(3);
+  }
+
+  @Test
+  void portalThatRunsAfterASavepointIsCapturedOnce() {
+    String statement = "INSERT INTO t VALUES (4)";
+    analyzeAll(statement);
+    TestSession.Result result =
+        session.run(
+            List.of(
+                new Operation.Bind("p", Statement.of(statement), OperationWriter.NO_ARGUMENTS),
+                new Operation.Query(Statement.of("SAVEPOINT s")),
+                new Operation.Execute("p", 0)));
+    assertThat(result.getMessageTypes()).isEqualTo("2CC");
+    assertThat(session.query("SELECT count(*) FROM t")).containsExactly("4");
+  }
+
+  @Test
+  void failedTransactionHasNoWriteset() {
+    analyzeAll("INSERT INTO t VALUES (4)");
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("INSERT INTO t VALUES (4)");
+    assertThat(transaction.run("INSERT INTO t VALUES (1)").getSqlState()).isEqualTo("23505");
+    assertThat(transaction.commit().getSqlState()).isEqualTo("25P02");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE SELECT ON t FROM lazyrep",
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY p ON t FOR INSERT WITH CHECK (true)",
+        "CREATE RULE r AS ON INSERT TO t DO ALSO DELETE FROM child"
+      })
+  void insertWorksWhereReturningWouldNot(String script) {
+    session.query(script.split("; ", -1));
+    analyzeAll("INSERT INTO t VALUES (4)");
+    session.query("INSERT INTO t VALUES (4)");
+    session.query("GRANT SELECT ON t TO lazyrep", "ALTER TABLE t DISABLE ROW LEVEL SECURITY");
+    assertThat(session.query("SELECT count(*) FROM t")).containsExactly("4");
+    assertThat(session.query("SELECT count(*) FROM child"))
+        .containsExactly(script.contains("RULE") ? "0" : "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET log_replication_commands = on",
+        "SELECT set_config('log_replication_commands', 'on', true)",
+        "SELECT lazyrep_internal.suspend_row_triggers('guess')"
+      })
+  void clientCannotSuspendTheTriggers(String statement) {
+    assertThat(session.run(statement).getSqlState()).isEqualTo("42501");
+  }
+
+  @Test
+  void commitReleasesLocksWithoutAnotherTransaction() {
+    analyzeAll("UPDATE t SET v = 'x'");
+    TestSession.Transaction observer = otherSession.begin();
+    observer.query("SELECT 1");
+    captureWriteset("UPDATE t SET v = 'x'");
+    observer.query("SET LOCAL lock_timeout = '10s'", "LOCK TABLE t");
+    observer.finishWithoutCommit();
+  }
+
+  private void analyzeAll(String... statements) {
+    Arrays.stream(statements).forEach(session::analyze);
+    session.analyze(CONTENT);
+  }
+
+  private Writeset captureWriteset(String... statements) {
+    TestSession.Transaction transaction = session.begin();
+    transaction.query(statements);
+    return transaction.finishWithoutCommit();
+  }
+
+  private static int countUpdatedRows(Writeset writeset) {
+    return ((Step.Rows) Changes.decode(writeset.changes()).steps().get(0)).updated().size();
+  }
+}
