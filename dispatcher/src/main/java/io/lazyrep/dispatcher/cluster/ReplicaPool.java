@@ -88,17 +88,17 @@ public final class ReplicaPool {
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return chooseWithPacking(requiredVersion, excluded, packingNanos);
+    return chooseWithPacking(requiredVersion, excluded, true);
   }
 
   /** Like {@link #choose}, without the preference, for transactions that would block each other. */
   public @Nullable ReplicaConnection chooseEvenly(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return chooseWithPacking(requiredVersion, excluded, 0);
+    return chooseWithPacking(requiredVersion, excluded, false);
   }
 
   private @Nullable ReplicaConnection chooseWithPacking(
-      long requiredVersion, @Nullable ReplicaConnection excluded, long preferenceNanos) {
+      long requiredVersion, @Nullable ReplicaConnection excluded, boolean isPacking) {
     long nowNanos = reactor.getNanoTime();
     ReplicaConnection best = null;
     long bestWaitNanos = Long.MAX_VALUE;
@@ -110,7 +110,7 @@ public final class ReplicaPool {
       if (member.isServing() && member != excluded) {
         long waitNanos =
             member.estimateWaitNanos(requiredVersion, nowNanos)
-                + (long) (preferenceNanos * Math.sqrt(rank));
+                + (isPacking ? handicapNanos[rank] : 0);
         if (waitNanos < bestWaitNanos) {
           best = member;
           bestWaitNanos = waitNanos;
