@@ -137,7 +137,7 @@ final class Attempt implements TransactionListener {
           && !finished.awaitsVerdict()) {
         agent
             .getRetainedLocks()
-            .retain(Objects.requireNonNull(transaction), finished.writeset().changes());
+            .retain(Objects.requireNonNull(transaction)::abort, finished.writeset().changes());
       }
     }
     if (endsAttempt(completion.outcome())) {

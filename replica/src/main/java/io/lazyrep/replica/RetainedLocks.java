@@ -3,7 +3,6 @@ package io.lazyrep.replica;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
-import io.lazyrep.replica.engine.EngineTransaction;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -82,11 +81,14 @@ final class RetainedLocks {
     return new Run(task);
   }
 
-  /** Takes over {@code transaction}, which has finished with {@code changes}. */
-  void retain(EngineTransaction transaction, byte[] changes) {
+  /**
+   * Takes over a transaction that has finished with {@code changes}, and ends it with {@code
+   * rollback}.
+   */
+  void retain(Runnable rollback, byte[] changes) {
     ByteBuffer key = ByteBuffer.wrap(changes);
     if (changes.length == 0 || releasers.containsKey(key)) {
-      transaction.abort();
+      rollback.run();
       return;
     }
     Cancellable timeout = scheduler.schedule(RETENTION_TIMEOUT, () -> release(key));
@@ -94,7 +96,7 @@ final class RetainedLocks {
         key,
         () -> {
           timeout.cancel();
-          transaction.abort();
+          rollback.run();
         });
   }
 

@@ -27,6 +27,10 @@ final class BackgroundOnSale {
     settings.warmupSeconds = 1;
     settings.rate = 400;
     settings.durationSeconds = durationSeconds;
+    return start(cluster, settings);
+  }
+
+  static BackgroundOnSale start(TestCluster cluster, BenchSettings settings) {
     BackgroundOnSale load = new BackgroundOnSale();
     new Thread(() -> load.run(cluster.getTarget(), settings), "on-sale").start();
     CompletableFuture.anyOf(load.measurementStart, load.report).join();

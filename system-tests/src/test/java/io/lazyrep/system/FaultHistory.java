@@ -30,9 +30,15 @@ final class FaultHistory {
   /** Overwrites the duration, the client count and the rate of {@code settings}. */
   static CheckReport recordHistory(TestCluster cluster, CheckSettings settings, Faults faults)
       throws Exception {
-    settings.durationSeconds = 500;
     settings.clientCount = 8;
     settings.maxRate = 500;
+    return recordHistoryAtRate(cluster, settings, faults);
+  }
+
+  /** Overwrites only the duration of {@code settings}. */
+  static CheckReport recordHistoryAtRate(TestCluster cluster, CheckSettings settings, Faults faults)
+      throws Exception {
+    settings.durationSeconds = 500;
     CompletableFuture<Void> loadStart = new CompletableFuture<>();
     CompletableFuture<Void> faultsEnd = loadStart.thenRunAsync(() -> injectFaults(cluster, faults));
     BenchListener listener =
