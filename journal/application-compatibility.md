@@ -28,7 +28,7 @@ while a second connection commits the DDL. Every schema change aborted every old
 | option | result |
 |---|---|
 | Document `flyway.postgresql.transactional.lock=false` | It works, but the default would leave a migration applied and unrecorded. |
-| List the harmless kinds of DDL | The first draft missed that `INHERITS` changes a table's conflict name without a lock that blocks writers. |
+| List the harmless kinds of DDL | Not built. The list is easy to get wrong: `INHERITS` changes a table's conflict name without a lock that blocks writers. |
 | **Compare the catalog before and after the trial** | Chosen. DDL takes the key of each table whose name, tree or index names changed. A writer whose tables have only built-in types and expressions then needs no schema check. |
 
 Reading the same code showed a second fault. Flyway polls for the lock inside one transaction, and
@@ -38,13 +38,21 @@ granted one runs again after a new barrier. That costs one more round trip for s
 
 ## Generated names: a divergence that `verify` could not see
 
-On PostgreSQL 18, 2 of about 45 tests failed with `relation "orders_id_seq" does not exist` in the
+On PostgreSQL 18, 2 of 42 tests failed with `relation "orders_id_seq" does not exist` in the
 trial. The first guess was a difference between versions. In fact PostgreSQL, also 15.18, avoids the
 *uncommitted* relations of other transactions when it generates a name, and the origin's rollback was
-still in flight. With an open `CREATE SEQUENCE o_pkey` on one replica, that replica alone named the
+probably still in flight. With an open `CREATE SEQUENCE o_pkey` on one replica, that replica alone named the
 index of a committed table `o_pkey1`. Conflict keys are seeded with index names, so two replicas could
 then both have committed the same primary key. Client DDL now holds a shared lock that the applier
 takes exclusively, which aborts the open DDL first. It would have lost at certification anyway.
+
+The origin can still generate `t_id_seq1` while another open transaction creates the same table and
+then rolls back. The trial refuses that with `0A000`, and nothing changes.
+
+## The differential test
+
+17 seeds of 250 steps found no difference on PostgreSQL 15. To see that it can fail, the deletions
+were removed from `StepBuilder.pairUpdates`: seed 1 then failed on a `SELECT`.
 
 ## Left as differences
 
