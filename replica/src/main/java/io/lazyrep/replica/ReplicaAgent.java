@@ -98,7 +98,7 @@ public final class ReplicaAgent {
   public void start() {
     reactor.serve(ReplicaRequest.PROTOCOL, () -> new DispatcherConnection(this));
     reactor.serve(ReplicaAdminRequest.PROTOCOL, () -> new AdminConnection(this));
-    reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::sendHeartbeats);
+    reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::onHeartbeatTimer);
     rebuilder.findUnfinishedRebuild(
         cause -> cause.ifPresentOrElse(this::rebuildData, this::startEngine));
   }
@@ -252,6 +252,13 @@ public final class ReplicaAgent {
     sendHeartbeats();
     dispatchers.forEach(DispatcherConnection::failAll);
     retainedLocks.endApply();
+  }
+
+  /** With a paused server the agent is silent too, so that dispatchers route around both alike. */
+  private void onHeartbeatTimer() {
+    if (!isServing || engine.isResponsive()) {
+      sendHeartbeats();
+    }
   }
 
   private void sendHeartbeats() {

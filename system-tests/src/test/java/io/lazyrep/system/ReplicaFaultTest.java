@@ -9,6 +9,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -65,6 +66,28 @@ class ReplicaFaultTest {
           // One child, after which the postmaster runs crash recovery by itself.
           restartServer(cluster, () -> Processes.kill(findServerProcesses(cluster).subList(1, 2)));
         });
+  }
+
+  @Test
+  void pausedServerAbortsItsOpenTransactionWithoutARestart() throws SQLException {
+    try (TestCluster cluster =
+            TestCluster.builder(EngineKind.POSTGRES)
+                .certifiers(1)
+                .replicas(1)
+                .dispatchers(1)
+                .set(PostgresSettings.RESPONSE_TIMEOUT.key(), 60_000)
+                .start();
+        Connection connection = cluster.connect()) {
+      connection.setAutoCommit(false);
+      Sql.execute(connection, "SELECT 1");
+      List<ProcessHandle> server = findServerProcesses(cluster);
+      Processes.sendSignal("STOP", server);
+      Sql.assertFails(connection, "SELECT 2", "40001");
+      Processes.sendSignal("CONT", server);
+      connection.rollback();
+      assertThat(Sql.queryValue(connection, "SELECT 3")).isEqualTo("3");
+      assertThat(readStartVersions(cluster)).hasSize(1);
+    }
   }
 
   /** The agent keeps running and has announced a version that its server no longer holds. */

@@ -177,6 +177,11 @@ public final class PostgresEngine implements Engine {
   }
 
   @Override
+  public boolean isResponsive() {
+    return run.executor == null || run.executor.isServerResponsive();
+  }
+
+  @Override
   public @Nullable Long getProcessId() {
     return server.getProcessId();
   }

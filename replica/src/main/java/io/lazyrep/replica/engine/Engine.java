@@ -60,6 +60,11 @@ public interface Engine extends AutoCloseable {
    */
   CompletableFuture<Void> stop();
 
+  /** False while a separate database server is paused or hangs, before that counts as a failure. */
+  default boolean isResponsive() {
+    return true;
+  }
+
   /** The process id of a separate database server. May be called from any thread. */
   @Nullable Long getProcessId();
 

@@ -11,7 +11,10 @@ import java.util.function.Consumer;
 
 /** Signals backends and detects a dead or paused server, on a superuser's connection. */
 final class ServerMonitor {
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+  /** Dispatchers keep sending transactions to a paused server for up to two of these. */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(25);
+
+  private static final Duration TIMEOUT_STEP = Duration.ofMillis(250);
 
   private final BackendConnection connection;
   private final Cancellable probeTimer;
@@ -20,6 +23,7 @@ final class ServerMonitor {
   private final Consumer<Throwable> failureHandler;
 
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
+  private long missedProbeCount;
 
   ServerMonitor(
       BackendConnection connection,
@@ -59,14 +63,19 @@ final class ServerMonitor {
 
   /** Like {@link Scheduler#schedule}, but a pause of the agent itself does not count. */
   static Cancellable scheduleTimeout(Scheduler scheduler, Duration timeout, Runnable task) {
-    long[] remainingIntervals = {Math.max(2, timeout.dividedBy(PROBE_INTERVAL))};
+    long[] remainingIntervals = {Math.max(2, timeout.dividedBy(TIMEOUT_STEP))};
     return scheduler.scheduleRepeating(
-        PROBE_INTERVAL,
+        TIMEOUT_STEP,
         () -> {
           if (--remainingIntervals[0] == 0) {
             task.run();
           }
         });
+  }
+
+  /** False while a probe has been unanswered for a whole interval. */
+  boolean isResponsive() {
+    return missedProbeCount == 0 || lastProbe.isDone();
   }
 
   void close() {
@@ -75,8 +84,10 @@ final class ServerMonitor {
 
   private void probe() {
     if (lastProbe.isDone()) {
-      Cancellable timeout = scheduleTimeout(scheduler, responseTimeout, this::reportTimeout);
-      lastProbe = connection.query("SELECT").whenComplete((result, failure) -> timeout.cancel());
+      missedProbeCount = 0;
+      lastProbe = connection.query("SELECT");
+    } else if (++missedProbeCount == Math.max(2, responseTimeout.dividedBy(PROBE_INTERVAL))) {
+      reportTimeout();
     }
   }
 

@@ -198,6 +198,10 @@ public final class TransactionExecutor {
     scheduler.schedule(DRAIN_POLL_INTERVAL, () -> drainUnwrappedReads(drained, deadlineNanos));
   }
 
+  public boolean isServerResponsive() {
+    return monitor.isResponsive();
+  }
+
   public int getConnectionCount() {
     return pool.getBackendCount();
   }
