@@ -44,7 +44,7 @@ final class Contention {
 
   /** How many of its transactions the cluster should run at once. */
   int getCapacity() {
-    return Tuning.getValue("capacity", (int) capacity);
+    return (int) capacity;
   }
 
   boolean isGroupable() {
