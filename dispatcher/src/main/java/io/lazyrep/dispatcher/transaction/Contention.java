@@ -44,7 +44,7 @@ final class Contention {
 
   /** How many of its transactions the cluster should run at once. */
   int getCapacity() {
-    return (int) capacity;
+    return Tuning.getValue("capacity", (int) capacity);
   }
 
   boolean isGroupable() {
