@@ -1,5 +1,7 @@
 package io.lazyrep.dispatcher.transaction;
 
+import io.lazyrep.core.Tuning;
+
 /**
  * The conflict history of the transactions that begin with one statement shape.
  *
