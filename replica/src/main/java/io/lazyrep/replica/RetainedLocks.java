@@ -1,6 +1,5 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.core.Tuning;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -88,7 +87,7 @@ final class RetainedLocks {
    */
   void retain(Runnable rollback, byte[] changes) {
     ByteBuffer key = ByteBuffer.wrap(changes);
-    if (changes.length == 0 || Tuning.getValue("retain", 1) == 0 || releasers.containsKey(key)) {
+    if (changes.length == 0 || releasers.containsKey(key)) {
       rollback.run();
       return;
     }
@@ -103,7 +102,7 @@ final class RetainedLocks {
 
   /** Returns whether the applier may start a batch. If so, it must call {@link #endApply} later. */
   boolean tryBeginApply() {
-    if (phase == Phase.EXECUTING && !releasers.isEmpty() && Tuning.getValue("alternate", 1) == 1) {
+    if (phase == Phase.EXECUTING && !releasers.isEmpty()) {
       phase = activeRuns.isEmpty() ? Phase.APPLYING : Phase.DRAINING;
       if (phase == Phase.DRAINING) {
         drainTimer = scheduler.schedule(DRAIN_TIMEOUT, this::endDrain);

@@ -1,6 +1,5 @@
 package io.lazyrep.dispatcher.transaction;
 
-import io.lazyrep.core.Tuning;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
@@ -221,7 +220,7 @@ final class AttemptRace implements Attempt.Listener {
     if (fixed == null) {
       String forcedId = session.getSetting(TrackedSetting.REPLICA);
       if (forcedId.isEmpty()) {
-        return transaction.permit == null || Tuning.getValue("pack", 0) == 1
+        return transaction.permit == null
             ? cluster.replicas().choose(requiredVersion, excluded)
             : cluster.replicas().chooseEvenly(requiredVersion, excluded);
       }

@@ -1,7 +1,5 @@
 package io.lazyrep.dispatcher.transaction;
 
-import io.lazyrep.core.Tuning;
-
 /**
  * The conflict history of the transactions that begin with one statement shape.
  *
@@ -46,7 +44,7 @@ final class Contention {
 
   /** How many of its transactions the cluster should run at once. */
   int getCapacity() {
-    return Tuning.getValue("capacity", (int) capacity);
+    return (int) capacity;
   }
 
   boolean isGroupable() {

@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.Hashing;
-import io.lazyrep.core.Tuning;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
@@ -110,8 +109,7 @@ public final class ContentionControl {
           .add(queued);
     } else {
       cluster.metrics().recordQueuedTransaction();
-      if ((contention.skipsLockedRows() || Tuning.getValue("home", 0) == 1)
-          && canRunAnywhere(session)) {
+      if (contention.skipsLockedRows() && canRunAnywhere(session)) {
         transaction.mode = TransactionStart.Mode.RETAIN_LOCKS;
       }
       transaction.permit =

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.execution;
 
-import io.lazyrep.core.Tuning;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.micrometer.core.instrument.Counter;
@@ -15,13 +14,6 @@ import java.util.Map;
 final class BlockerResolver {
   /** Most batches are applied within this time, and then cost no poll. */
   private static final Duration FIRST_POLL_DELAY = Duration.ofMillis(2);
-
-  /**
-   * Replaces it while blockers are frequent, because every transaction here waits for the batch.
-   */
-  private static final Duration CONTENDED_POLL_DELAY = Duration.ofNanos(300_000);
-
-  private static final long CONTENDED_PERIOD_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(16);
 
@@ -38,7 +30,6 @@ final class BlockerResolver {
   private final Map<Integer, Long> blockerNanos = new HashMap<>();
 
   private long busySinceNanos;
-  private long contendedUntilNanos;
   private boolean isWatching;
   private boolean isClosed;
 
@@ -52,7 +43,6 @@ final class BlockerResolver {
     this.pool = pool;
     this.monitor = monitor;
     this.scheduler = scheduler;
-    contendedUntilNanos = scheduler.getNanoTime();
     aborts = metrics.counter("lazyrep.postgres.applier_blockers_aborted");
     database.setApplierBusyListener(this::onApplierBusy);
   }
@@ -66,14 +56,8 @@ final class BlockerResolver {
     blockerNanos.clear();
     if (!isWatching) {
       isWatching = true;
-      scheduler.schedule(getFirstPollDelay(), this::poll);
+      scheduler.schedule(FIRST_POLL_DELAY, this::poll);
     }
-  }
-
-  private Duration getFirstPollDelay() {
-    return scheduler.getNanoTime() - contendedUntilNanos < 0
-        ? CONTENDED_POLL_DELAY
-        : FIRST_POLL_DELAY;
   }
 
   private void poll() {
@@ -83,9 +67,8 @@ final class BlockerResolver {
     }
     long startNanos = scheduler.getNanoTime();
     Duration busyTime = Duration.ofNanos(startNanos - busySinceNanos);
-    Duration firstDelay = getFirstPollDelay();
-    if (busyTime.compareTo(firstDelay) < 0) {
-      scheduler.schedule(firstDelay.minus(busyTime), this::poll);
+    if (busyTime.compareTo(FIRST_POLL_DELAY) < 0) {
+      scheduler.schedule(FIRST_POLL_DELAY.minus(busyTime), this::poll);
       return;
     }
     monitor
@@ -94,8 +77,7 @@ final class BlockerResolver {
             blockers -> {
               blockerNanos.keySet().retainAll(blockers);
               blockers.forEach(processId -> resolveBlocker(processId, startNanos));
-              Duration delay =
-                  blockers.isEmpty() ? busyTime.dividedBy(2) : getFirstPollDelay().dividedBy(2);
+              Duration delay = blockers.isEmpty() ? busyTime.dividedBy(2) : Duration.ofMillis(1);
               scheduler.schedule(Collections.min(List.of(delay, MAX_POLL_DELAY)), this::poll);
             });
   }
@@ -109,7 +91,6 @@ final class BlockerResolver {
     long firstSeenNanos = blockerNanos.computeIfAbsent(processId, key -> pollNanos);
     if (backend.borrower != null) {
       aborts.increment();
-      contendedUntilNanos = pollNanos + CONTENDED_PERIOD_NANOS * Tuning.getValue("poll", 1);
       blockerNanos.put(processId, pollNanos);
       if (!backend.connection.isIdle()) {
         backend.startCancelling();
