@@ -18,7 +18,6 @@ final class ServerMonitor {
 
   private final BackendConnection connection;
   private final Cancellable probeTimer;
-  private final Scheduler scheduler;
   private final Duration responseTimeout;
   private final Consumer<Throwable> failureHandler;
 
@@ -32,7 +31,6 @@ final class ServerMonitor {
       Consumer<Throwable> failureHandler) {
     this.connection = connection;
     this.failureHandler = failureHandler;
-    this.scheduler = scheduler;
     this.responseTimeout = responseTimeout;
     probeTimer = scheduler.scheduleRepeating(PROBE_INTERVAL, this::probe);
     connection.getCloseFuture().thenAccept(failureHandler);
