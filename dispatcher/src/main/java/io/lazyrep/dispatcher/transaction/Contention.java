@@ -11,6 +11,7 @@ final class Contention {
   private static final double SAMPLE_WEIGHT = 1.0 / 32;
   private static final long MIN_PERIOD_NANOS = 1_000_000_000L;
   private static final long MAX_PERIOD_NANOS = 16_000_000_000L;
+  private static final long GROUPING_SUSPENSION_NANOS = 500_000_000;
   private static final double INITIAL_CAPACITY = 32;
   private static final double MAX_CAPACITY = 128;
   private static final double MAX_SKIPPING_CAPACITY = 48;
@@ -26,11 +27,12 @@ final class Contention {
   private double capacity = INITIAL_CAPACITY;
   private long periodNanos;
   private long expiryNanos;
-  private boolean isGroupable = true;
+  private long groupingResumeNanos;
 
   Contention(String shape, long nowNanos) {
     skipsLockedRows = shape.contains(" skip locked");
     expiryNanos = nowNanos;
+    groupingResumeNanos = nowNanos;
   }
 
   boolean isContended(long nowNanos) {
@@ -47,13 +49,13 @@ final class Contention {
     return (int) capacity;
   }
 
-  boolean isGroupable() {
-    return isGroupable;
+  boolean isGroupable(long nowNanos) {
+    return nowNanos - groupingResumeNanos >= 0;
   }
 
-  /** Keeps its statements out of groups until the current period ends. */
-  void suspendGrouping() {
-    isGroupable = false;
+  /** Keeps its statements out of groups for a short time, since the cause may be transient. */
+  void suspendGrouping(long nowNanos) {
+    groupingResumeNanos = nowNanos + GROUPING_SUSPENSION_NANOS;
   }
 
   /** Records a verdict. Only an attempt that held a permit tells whether the capacity is right. */
@@ -73,7 +75,6 @@ final class Contention {
       periodNanos = isRenewal ? Math.min(MAX_PERIOD_NANOS, 2 * periodNanos) : MIN_PERIOD_NANOS;
       expiryNanos = nowNanos + periodNanos;
       lossRatio = CONTENDED_LOSS_RATIO / 2;
-      isGroupable = true;
     }
   }
 }

@@ -98,7 +98,7 @@ public final class ContentionControl {
     // Shapes with the same tables share a semaphore and a replica.
     List<String> tables = analysis.tables();
     long key = Hashing.hash(0, tables == null ? shape : new TreeSet<>(tables).toString());
-    if (tables != null && contention.isGroupable() && isGroupable(queued)) {
+    if (tables != null && contention.isGroupable(cluster.getNanoTime()) && isGroupable(queued)) {
       transaction.analyzedSchemaVersion = cluster.versions().getSchemaVersion();
       queues
           .computeIfAbsent(

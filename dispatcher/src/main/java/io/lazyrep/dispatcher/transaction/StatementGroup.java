@@ -95,7 +95,10 @@ final class StatementGroup implements ResultListener {
         || completion.variables() != null
         || !completion.reportedParameters().isEmpty()
         || (completion.outcome() instanceof Outcome.Finished finished
-            && (finished.settings() != null || finished.isPinned()));
+            && (finished.settings() != null
+                || finished.isPinned()
+                || (finished.writeset() != null
+                    && !finished.writeset().notifications().isEmpty())));
   }
 
   static void reportCancellation(QueuedBatch member) {

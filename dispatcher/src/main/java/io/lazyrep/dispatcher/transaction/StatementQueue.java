@@ -129,7 +129,7 @@ final class StatementQueue implements StatementGroup.Listener {
 
   @Override
   public void onUngroupable(List<QueuedBatch> members) {
-    contention.suspendGrouping();
+    contention.suspendGrouping(cluster.getNanoTime());
     List<QueuedBatch> released = new ArrayList<>(members);
     released.addAll(waiters);
     waiters.clear();
