@@ -77,12 +77,27 @@ final class ExecutionErrors {
   static SqlError convertFailure(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof PostgresException error) {
-      return error.toSqlError();
+      return isStorageFailure(error) ? createStorageFailure(error) : error.toSqlError();
     } else if (cause instanceof SqlErrorException error) {
       return error.getError();
     }
     LoggerFactory.getLogger(ExecutionErrors.class).error("aborting a transaction", cause);
     return SqlError.of("XX000", "internal error: " + cause);
+  }
+
+  /**
+   * Whether {@code error} is a full or failing disk of this replica, so that another replica can
+   * run the transaction. A statement whose own temporary files fill the disk would fail on every
+   * one.
+   */
+  static boolean isStorageFailure(PostgresException error) {
+    return (error.getSqlState().equals("53100") || error.getSqlState().equals("58030"))
+        && !error.getField('M').contains("pgsql_tmp")
+        && !error.getField('R').equals("exec_stmt_raise");
+  }
+
+  static SqlError createStorageFailure(PostgresException cause) {
+    return createRetryable(ENGINE_FAILED.message() + ": " + cause.toSqlError().message());
   }
 
   /** Whether {@code error} only says that a cached statement is out of date or gone. */

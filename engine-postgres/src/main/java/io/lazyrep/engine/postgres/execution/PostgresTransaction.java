@@ -276,6 +276,8 @@ final class PostgresTransaction
     } else if (error != null && ExecutionErrors.isStaleStatement(error, connection)) {
       connection.clearStatementCache();
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else if (error != null && ExecutionErrors.isStorageFailure(error)) {
+      abortWith(ExecutionErrors.createStorageFailure(error));
     } else if (error != null && !finishes && connection.getTransactionStatus() == 'I') {
       // BEGIN itself has failed, so a later run would be outside any transaction.
       abortWith(error.toSqlError());

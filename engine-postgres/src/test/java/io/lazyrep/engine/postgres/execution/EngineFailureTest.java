@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,29 @@ class EngineFailureTest {
       replica.start();
       assertThat(replica.openSession().run("SELECT pg_sleep(60)").getSqlState()).isEqualTo("25P04");
       assertThat(replica.failures).isEmpty();
+    }
+  }
+
+  /** The server gets ENOSPC when it extends the table, whose file is a link to /dev/full. */
+  @Test
+  void fullDiskAbortsATransactionWithARetryableError(@TempDir Path directory) throws Exception {
+    try (TestReplica replica = new TestReplica(directory, Map.of())) {
+      TestSession session = replica.openSession();
+      session.query("CREATE TABLE receipts (id int)");
+      String relativePath = session.query("SELECT pg_relation_filepath('receipts')").get(0);
+      Path file = directory.resolve("data").resolve(relativePath);
+      Files.delete(file);
+      Files.createSymbolicLink(file, Path.of("/dev/full"));
+
+      assertThat(session.run("INSERT INTO receipts VALUES (1)").getOutcome())
+          .isInstanceOfSatisfying(
+              Outcome.Aborted.class,
+              aborted -> {
+                assertThat(aborted.error().sqlState()).isEqualTo("40001");
+                assertThat(aborted.error().message()).contains("No space left on device");
+              });
+      assertThat(session.run("DO 'BEGIN RAISE disk_full; END'").getSqlState()).isEqualTo("53100");
+      Files.delete(file);
     }
   }
 }
