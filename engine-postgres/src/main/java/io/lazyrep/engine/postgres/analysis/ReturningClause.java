@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * cheaper than the capture trigger. See {@code journal/postgres-write-path.md}.
  *
  * @param text in UTF-8, one char for each byte
+ * @param extendsResult whether it adds a last column to the client's own clause. That column is
+ *     hexadecimal text, which is the same in both result formats.
  */
-public record ReturningClause(long tableOid, SimpleDml.Command command, String text) {
+public record ReturningClause(
+    long tableOid, SimpleDml.Command command, String text, boolean extendsResult) {
   /**
    * Returns null if the images would not suffice. An update returns no old image, so it must leave
    * the columns of all conflict keys unchanged.
@@ -33,8 +36,10 @@ public record ReturningClause(long tableOid, SimpleDml.Command command, String t
     }
     String row =
         statement.alias() != null ? statement.alias() : WireFormat.encodeUtf8(table.name().toSql());
-    return new ReturningClause(
-        table.oid(), statement.command(), " RETURNING pg_catalog.record_send(" + row + ".*)");
+    String image = "pg_catalog.record_send(" + row + ".*)";
+    String text =
+        statement.hasResult() ? ", pg_catalog.encode(" + image + ", 'hex')" : " RETURNING " + image;
+    return new ReturningClause(table.oid(), statement.command(), text, statement.hasResult());
   }
 
   private static Set<String> listNonKeyColumns(Table table) {

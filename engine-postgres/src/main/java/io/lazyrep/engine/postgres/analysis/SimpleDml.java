@@ -10,14 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An {@code INSERT}, {@code UPDATE} or {@code DELETE} of one table, to which a {@code RETURNING}
- * clause can be appended. Its texts have one char for each byte.
+ * column can be appended. Its texts have one char for each byte.
  *
  * @param tableName the quoted name, which may lack the schema
  * @param alias the quoted alias of the table, if it has one
  * @param assignedColumns includes every column that an {@code UPDATE} assigns
+ * @param hasResult whether it has a {@code RETURNING} clause of its own
  */
 public record SimpleDml(
-    Command command, String tableName, @Nullable String alias, Set<String> assignedColumns) {
+    Command command,
+    String tableName,
+    @Nullable String alias,
+    Set<String> assignedColumns,
+    boolean hasResult) {
   /** What the statement does to each row that it returns. */
   public enum Command {
     INSERT,
@@ -26,7 +31,7 @@ public record SimpleDml(
   }
 
   /** The words that can follow the table of an {@code UPDATE} or {@code DELETE} without alias. */
-  private static final Set<String> CLAUSE_WORDS = Set.of("set", "using", "where");
+  private static final Set<String> CLAUSE_WORDS = Set.of("set", "using", "where", "returning");
 
   private static final Token END = new Token(Token.Type.SYMBOL, ";", 0, 0);
 
@@ -61,8 +66,37 @@ public record SimpleDml(
       alias = SqlText.quoteIdentifier(next.value());
       index++;
     }
-    Set<String> columns = command == Command.UPDATE ? listAssignedColumns(tokens, index) : Set.of();
-    return columns == null ? null : new SimpleDml(command, tableName, alias, columns);
+    int returningIndex = findReturningIndex(tokens);
+    Set<String> columns =
+        command == Command.UPDATE
+            ? listAssignedColumns(tokens.subList(0, returningIndex), index)
+            : Set.of();
+    return columns == null
+        ? null
+        : new SimpleDml(command, tableName, alias, columns, returningIndex < tokens.size());
+  }
+
+  /** Returns the token count if there is no clause. The word is also valid as a column name. */
+  private static int findReturningIndex(List<Token> tokens) {
+    int depth = 0;
+    for (int index = 1; index < tokens.size(); index++) {
+      Token previous = tokens.get(index - 1);
+      depth += getDepthChange(previous);
+      if (depth == 0
+          && tokens.get(index).isWord("returning")
+          && !previous.isSymbol(".")
+          && !previous.isWord("as")) {
+        return index;
+      }
+    }
+    return tokens.size();
+  }
+
+  private static int getDepthChange(Token token) {
+    if (token.isSymbol("(") || token.isSymbol("[")) {
+      return 1;
+    }
+    return token.isSymbol(")") || token.isSymbol("]") ? -1 : 0;
   }
 
   private static @Nullable Command findCommand(Token first) {
@@ -74,10 +108,9 @@ public record SimpleDml(
     return first.isWord("delete") ? Command.DELETE : null;
   }
 
-  /** Excludes {@code RETURNING}, {@code DO UPDATE} and identifiers with Unicode escapes. */
+  /** Excludes {@code DO UPDATE} and identifiers with Unicode escapes. */
   private static boolean isSupported(String text, Token token, Command command) {
-    return !token.isWord("returning")
-        && !(command == Command.INSERT && token.isWord("update"))
+    return !(command == Command.INSERT && token.isWord("update"))
         && !(token.type() == Token.Type.QUOTED_IDENTIFIER && text.charAt(token.start()) != '"');
   }
 
@@ -90,11 +123,8 @@ public record SimpleDml(
     int depth = 0;
     for (int index = setIndex; index < tokens.size(); index++) {
       Token token = tokens.get(index);
-      if (token.isSymbol("(") || token.isSymbol("[")) {
-        depth++;
-      } else if (token.isSymbol(")") || token.isSymbol("]")) {
-        depth--;
-      } else if (index == setIndex || (depth == 0 && token.isSymbol(","))) {
+      depth += getDepthChange(token);
+      if (index == setIndex || (depth == 0 && token.isSymbol(","))) {
         if (!getToken(tokens, index + 1).isIdentifier()
             || !getToken(tokens, index + 2).isSymbol("=")) {
           return null;

@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -47,7 +48,8 @@ final class ClientSettings {
   }
 
   static boolean isTransient(String name) {
-    return TRANSIENT_NAMES.contains(name) || name.startsWith("lazyrep_internal.");
+    String lowerCaseName = name.toLowerCase(Locale.ROOT);
+    return TRANSIENT_NAMES.contains(lowerCaseName) || lowerCaseName.startsWith("lazyrep_internal.");
   }
 
   String getUser() {

@@ -93,9 +93,13 @@ final class OperationWriter {
     hasPrivateSchema = start.isPinned();
   }
 
-  /** Writes the {@code command} that begins the transaction block. */
-  void writeBegin(String command) {
-    writeCommand(command, 0);
+  /** Begins the transaction block. A pooled backend's default isolation is REPEATABLE READ. */
+  void writeBegin() {
+    // A transaction mode is a parameter assignment, after which the ROLLBACK scans all parameters.
+    boolean isReadOnlyByDefault =
+        "on".equals(connection.getReportedParameters().get("default_transaction_read_only"));
+    String mode = start.isReadOnly() ? "BEGIN READ ONLY" : "BEGIN READ WRITE";
+    writeCommand(start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode, 0);
     captureMode = new RowCaptureMode(connection);
   }
 
@@ -159,7 +163,8 @@ final class OperationWriter {
       replies.addLocalReply(index, PARSE_COMPLETE);
     } else if (operation instanceof Operation.DescribeStatement) {
       ReplyHandler filtered = lockingText == null ? handler : hideLockColumn(handler);
-      connection.writeDescribe('S', name, clause == null ? filtered : hideReturnedRows(handler));
+      connection.writeDescribe(
+          'S', name, clause == null ? filtered : hideReturnedRows(clause, handler));
     } else if (operation instanceof Operation.Bind bind) {
       trackPortal(bind.portal(), profile, facts, lockingText, clause);
       connection.writeBind(
@@ -274,18 +279,19 @@ final class OperationWriter {
   private static byte[] adaptArguments(
       byte[] arguments, @Nullable String lockingText, @Nullable ReturningClause clause) {
     if (clause != null) {
-      return ReturnedRowFilter.requestBinaryResult(arguments);
+      return ReturnedRowFilter.adaptArguments(clause, arguments);
     }
     return lockingText == null ? arguments : LockColumnFilter.extendArguments(arguments);
   }
 
-  private static ReplyHandler hideReturnedRows(ReplyHandler handler) {
-    return new ReturnedRowFilter(handler, image -> {});
+  private static ReplyHandler hideReturnedRows(ReturningClause clause, ReplyHandler handler) {
+    return ReturnedRowFilter.create(clause, handler, image -> {});
   }
 
   private ReplyHandler filterReplies(String portal, ReplyHandler handler) {
-    if (returningPortals.containsKey(portal)) {
-      return hideReturnedRows(handler);
+    ReturningClause clause = returningPortals.get(portal);
+    if (clause != null) {
+      return hideReturnedRows(clause, handler);
     }
     StatementProfile profile = specialPortals.get(portal);
     return profile != null && profile.mayHaveLockingClause() ? hideLockColumn(handler) : handler;
@@ -331,14 +337,16 @@ final class OperationWriter {
       int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
     ReturningClause clause = returningPortals.get(portal);
     // A row limit has no effect on a statement without a result.
-    int rowLimit = clause == null ? maxRows : 0;
+    int rowLimit = clause == null || clause.extendsResult() ? maxRows : 0;
     if (clause != null
-        && Objects.requireNonNull(captureMode).beforeExecute(createHiddenHandler(index))) {
+        && Objects.requireNonNull(captureMode)
+            .beforeExecute(rowLimit, createHiddenHandler(index))) {
       TransactionCapture receiver = Objects.requireNonNull(capture);
       connection.writeExecute(
           portal,
           rowLimit,
-          new ReturnedRowFilter(handler, image -> receiver.onReturnedRow(clause, image)));
+          ReturnedRowFilter.create(
+              clause, handler, image -> receiver.onReturnedRow(clause, image)));
     } else {
       connection.writeExecute(portal, rowLimit, filterReplies(portal, handler));
     }

@@ -50,9 +50,6 @@ final class PostgresTransaction
     ENDED
   }
 
-  private static final String BEGIN_READ_WRITE = "BEGIN ISOLATION LEVEL REPEATABLE READ READ WRITE";
-  private static final String BEGIN_READ_ONLY = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
-
   private final TransactionExecutor executor;
   private final TransactionStart start;
   private final ReplyCollector replies = new ReplyCollector(this);
@@ -159,7 +156,7 @@ final class PostgresTransaction
     reportedParameters = initialParameters;
     acquired.connection.setNoticeListener(this::onNotice);
     if (!isMaintenance) {
-      writer.writeBegin(start.isReadOnly() ? BEGIN_READ_ONLY : BEGIN_READ_WRITE);
+      writer.writeBegin();
       if (start.mode() == TransactionStart.Mode.GROUP
           && executor.getDatabase().getCatalog().hasDeferrableTriggers()) {
         writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);

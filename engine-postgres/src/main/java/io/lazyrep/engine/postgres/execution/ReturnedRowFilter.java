@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.pgwire.BackendMessages;
@@ -7,7 +8,9 @@ import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.function.Consumer;
 
 /**
@@ -18,8 +21,25 @@ record ReturnedRowFilter(ReplyHandler next, Consumer<byte[]> imageConsumer)
   private static final byte[] NO_DATA = WireFormat.toBytes(BackendMessages::writeNoData);
   private static final int IMAGE_OFFSET = WireFormat.HEADER_BYTES + Short.BYTES + Integer.BYTES;
 
-  /** Returns the Bind {@code arguments} with the binary result format. */
-  static byte[] requestBinaryResult(byte[] arguments) {
+  /**
+   * Returns a handler that passes the images of {@code clause} and the other replies on separately.
+   */
+  static ReplyHandler create(
+      ReturningClause clause, ReplyHandler next, Consumer<byte[]> imageConsumer) {
+    return clause.extendsResult()
+        ? new LockColumnFilter(
+            next,
+            column ->
+                imageConsumer.accept(
+                    HexFormat.of().parseHex(new String(column, StandardCharsets.US_ASCII))))
+        : new ReturnedRowFilter(next, imageConsumer);
+  }
+
+  /** Returns the Bind {@code arguments} with the result formats that {@code clause} needs. */
+  static byte[] adaptArguments(ReturningClause clause, byte[] arguments) {
+    if (clause.extendsResult()) {
+      return LockColumnFilter.extendArguments(arguments);
+    }
     ByteBuf input = Unpooled.wrappedBuffer(arguments);
     input.skipBytes(Short.BYTES * input.readUnsignedShort());
     WireFormat.readValues(input);

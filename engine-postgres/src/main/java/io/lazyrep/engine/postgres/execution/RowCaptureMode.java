@@ -63,9 +63,11 @@ final class RowCaptureMode {
   /**
    * Must precede the Execute of a statement that has the clause. Returns whether its images count,
    * which they do not if a statement since its Bind has needed the triggers.
+   *
+   * @param rowLimit 0, or the limit after which the remaining images would stay in the portal
    */
-  boolean beforeExecute(ReplyHandler errorHandler) {
-    if (state == State.UNKNOWN) {
+  boolean beforeExecute(int rowLimit, ReplyHandler errorHandler) {
+    if (state == State.UNKNOWN || (state == State.RETURNING && rowLimit > 0)) {
       resumeTriggers(errorHandler);
     }
     return state == State.RETURNING;

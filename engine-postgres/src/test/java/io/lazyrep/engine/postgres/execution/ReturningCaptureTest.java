@@ -10,6 +10,7 @@ import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,8 @@ class ReturningCaptureTest extends SharedReplica {
         "UPDATE t SET v = 'x' # UPDATE t SET id = 9 WHERE id = 3 # UPDATE t SET v = 'a'",
         "UPDATE t SET v = 'x' # DELETE FROM t WHERE id = 1",
         "UPDATE t SET v = (1 IS DISTINCT FROM 2)::text, code = code + 10",
+        "UPDATE t SET v = 'x' RETURNING id, v # DELETE FROM child RETURNING *",
+        "UPDATE t SET v = (SELECT 'x' AS returning), code = code + 10",
         "UPDATE t SET (v, code) = ('x', code + 10)",
         "INSERT INTO t VALUES (1, 1, 'x'), (4, 4, 'd') ON CONFLICT DO NOTHING",
         "INSERT INTO t VALUES (1, 1, 'x'), (4, 4, 'd') ON CONFLICT (id) DO UPDATE SET v = 'x'",
@@ -102,6 +105,36 @@ class ReturningCaptureTest extends SharedReplica {
                 new Operation.Execute("", 1)));
     assertThat(result.getMessageTypes()).isEqualTo("tn2nC");
     assertThat(countUpdatedRows(((Outcome.Finished) result.getOutcome()).writeset())).isEqualTo(3);
+  }
+
+  @Test
+  void clientSeesOnlyItsOwnReturningColumns() {
+    String statement = "UPDATE t SET v = v RETURNING id, v;";
+    analyzeAll(statement);
+    TestSession.Result result = session.run(statement);
+    assertThat(result.getRows()).containsExactlyInAnyOrder("1|a", "2|b", "3|c");
+    assertThat(countUpdatedRows(((Outcome.Finished) result.getOutcome()).writeset())).isEqualTo(3);
+  }
+
+  @Test
+  void rowsThatTheClientDoesNotFetchAreCaptured() {
+    String statement = "UPDATE t SET v = 'x' RETURNING v";
+    analyzeAll(statement);
+    TestSession.Result result =
+        session.run(
+            List.of(
+                new Operation.Bind("", Statement.of(statement), OperationWriter.NO_ARGUMENTS),
+                new Operation.Execute("", 1)));
+    assertThat(result.getRows()).containsExactly("x");
+    assertThat(session.query("SELECT v FROM t")).containsExactly("x", "x", "x");
+  }
+
+  @Test
+  void isolationStaysRepeatableReadWhateverTheClientAssigns() {
+    TestSession client =
+        replica.openSession(Map.of("DEFAULT_transaction_isolation", "read committed"));
+    client.query("SET default_transaction_isolation = 'read committed'");
+    assertThat(client.query("SHOW transaction_isolation")).containsExactly("repeatable read");
   }
 
   @Test
