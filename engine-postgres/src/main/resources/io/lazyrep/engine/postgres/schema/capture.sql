@@ -24,6 +24,11 @@ BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can suspend the row triggers';
     END IF;
+    RESET log_replication_commands;
+    IF current_setting('log_replication_commands')::boolean THEN
+        RAISE config_file_error
+            USING MESSAGE = 'log_replication_commands is on, but the capture of rows needs it off';
+    END IF;
     SET log_replication_commands = on;
 END $$;
 

@@ -152,6 +152,15 @@ class ReturningCaptureTest extends SharedReplica {
   }
 
   @Test
+  void schemaChangeThatOvertakesAnAnalyzedStatementAbortsIt() {
+    String delay = "SELECT pg_sleep(4)";
+    analyzeAll(delay, "INSERT INTO t VALUES (4)");
+    TestSession.Transaction overtaken = session.send(delay, "INSERT INTO t VALUES (4)");
+    otherSession.query("CREATE RULE r AS ON INSERT TO t DO ALSO DELETE FROM child");
+    assertThat(overtaken.awaitResult().getSqlState()).isEqualTo("40001");
+  }
+
+  @Test
   void failedTransactionHasNoWriteset() {
     analyzeAll("INSERT INTO t VALUES (4)");
     TestSession.Transaction transaction = session.begin();
