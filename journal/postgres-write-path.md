@@ -59,6 +59,9 @@ transaction, so the returned images are a prefix that only a full rollback can u
 change between the write of a statement and its execution can give it effects that its analysis
 lacks, which the triggers used to catch. A writer whose run overlaps a schema change now gets 40001.
 
+A third was found by `pgbench --initialize`: the statement that resumes the triggers left its portal
+open, and `COPY FREEZE` refuses to run beside another portal.
+
 ## Deferred ROLLBACK
 
 When `COMMIT` needs nothing from the backend, which includes read-only transactions, the `ROLLBACK`

@@ -145,6 +145,10 @@ final class OperationWriter {
         captureMode == null
             ? null
             : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
+    if (profile.kind() == StatementKind.COPY_IN) {
+      // COPY FREEZE fails while any other portal is open.
+      connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
+    }
     if (profile.preparedName() != null) {
       unnamedStatement = null;
       getSqlStatements()

@@ -38,6 +38,9 @@ public final class SchemaInstaller {
   /** The events table is mostly dead rows, so its statistics would suggest a sequential scan. */
   private static final String EVENT_PLANNER_SETTINGS = "SET enable_seqscan = off SET jit = off";
 
+  /** pg_dump forbids non-system views, such as the agent's. Older minor versions lack the name. */
+  private static final String ALLOW_VIEWS = " SET restrict_nonsystem_relation_kind = ''";
+
   private SchemaInstaller() {}
 
   /** Creates the database and its owner unless they exist. An interrupted call can be repeated. */
@@ -71,6 +74,13 @@ public final class SchemaInstaller {
   /** Runs the scripts in one transaction. The extraction functions then require {@code secret}. */
   public static CompletableFuture<Void> installObjects(
       BackendConnection connection, byte[] secret) {
+    return connection
+        .query("SELECT current_setting('restrict_nonsystem_relation_kind', true) IS NOT NULL")
+        .thenCompose(result -> runScripts(connection, secret, result.getOnlyRow().getBoolean(0)));
+  }
+
+  private static CompletableFuture<Void> runScripts(
+      BackendConnection connection, byte[] secret, boolean canRestrictViews) {
     String outputSettings =
         SessionSettings.OUTPUT.entrySet().stream()
             .map(entry -> "SET " + entry.getKey() + " = " + SqlText.quoteLiteral(entry.getValue()))
@@ -78,7 +88,9 @@ public final class SchemaInstaller {
     String script =
         readScripts(SCRIPTS)
             .replace("@OUTPUT_SETTINGS@", outputSettings)
-            .replace("@EVENT_PLANNER_SETTINGS@", EVENT_PLANNER_SETTINGS)
+            .replace(
+                "@EVENT_PLANNER_SETTINGS@",
+                EVENT_PLANNER_SETTINGS + (canRestrictViews ? ALLOW_VIEWS : ""))
             .replace("'@SECRET_HASH@'", "pg_catalog.decode('" + hashSecret(secret) + "', 'hex')");
     return connection
         .executeScript(script)

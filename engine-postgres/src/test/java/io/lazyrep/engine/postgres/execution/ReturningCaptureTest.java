@@ -161,6 +161,27 @@ class ReturningCaptureTest extends SharedReplica {
   }
 
   @Test
+  void resumingTheTriggersDoesNotPreventCopyFreeze() {
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("TRUNCATE child");
+    assertThat(transaction.run("COPY child FROM STDIN (FREEZE)").getOutcome())
+        .isInstanceOf(Outcome.CopyIn.class);
+    transaction.send(List.of(new Operation.CopyDone()), true).awaitResult();
+    assertThat(session.query("TABLE child")).isEmpty();
+  }
+
+  @Test
+  void extractionWorksOnANewBackendWhileViewsAreRestricted() {
+    session.query("CREATE ROLE dumper LOGIN");
+    assertThat(
+            session
+                .run(
+                    "SELECT set_config(name, 'view', false) FROM pg_settings WHERE name = 'restrict_nonsystem_relation_kind'")
+                .getSqlState())
+        .isEqualTo("ok");
+  }
+
+  @Test
   void failedTransactionHasNoWriteset() {
     analyzeAll("INSERT INTO t VALUES (4)");
     TestSession.Transaction transaction = session.begin();
