@@ -154,11 +154,18 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.extract_rows_and_locks(
     secret bytea, known_tables oid[], known_rows tid[], known_kinds "char"[])
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-    SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@ AS $$
+    SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@
+    SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     RETURN QUERY SELECT l.kind, l.relation_id, '2147483647'::cid, l.image, NULL::bytea
-    FROM (SELECT DISTINCT unnest(known_tables)) locked (table_id),
+    FROM (
+        -- A row that is locked for update has a newer version only if this transaction wrote it.
+        -- The write has the same conflict key, which saves the planning in list_known_locks.
+        SELECT DISTINCT known.table_id
+        FROM unnest(known_tables, known_rows, known_kinds) known (table_id, row_id, lock_kind)
+        WHERE lock_kind <> 'u' OR currtid2(known.table_id::regclass::text, row_id) = row_id
+    ) locked,
         lazyrep_internal.list_known_locks(table_id, known_tables, known_rows, known_kinds) l;
 END $$;
 

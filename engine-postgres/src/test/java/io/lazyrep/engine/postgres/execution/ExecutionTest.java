@@ -222,6 +222,24 @@ class ExecutionTest extends SharedReplica {
   }
 
   @Test
+  void aLockedRowHasOneKeyWhetherOrNotItIsUpdated() {
+    session.query(
+        "CREATE TABLE held (id int PRIMARY KEY, label text)",
+        "INSERT INTO held VALUES (1, ''), (2, ''), (3, '')");
+    // The later rounds run with an analysis of the statements.
+    for (int round = 0; round < 5; round++) {
+      for (String updatedIds : List.of("0", "1", "1, 2")) {
+        TestSession.Result result =
+            session.run(
+                "SELECT id FROM held WHERE id < 3 FOR UPDATE",
+                "UPDATE held SET label = 'x' WHERE id IN (" + updatedIds + ")");
+        TableAccess access = ((Outcome.Finished) result.getOutcome()).writeset().tables().get(0);
+        assertThat(access.exclusiveKeys()).as("updated ids %s", updatedIds).hasSize(2);
+      }
+    }
+  }
+
+  @Test
   void copiesInAndOut() {
     session.query("CREATE TABLE copied (id int PRIMARY KEY)");
     TestSession.Transaction transaction = session.begin();
