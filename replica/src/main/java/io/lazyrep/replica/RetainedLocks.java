@@ -24,7 +24,7 @@ final class RetainedLocks {
   static final Duration RETENTION_TIMEOUT = Duration.ofMillis(250);
 
   /** The longest delay of an apply batch. */
-  static final Duration DRAIN_TIMEOUT = Duration.ofMillis(20);
+  static final Duration DRAIN_TIMEOUT = Duration.ofMillis(40);
 
   private enum Phase {
     EXECUTING,

@@ -31,7 +31,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private static final long MAX_PENALTY_NANOS = 50_000_000;
 
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
-  private static final long MAX_HEALTHY_LAG_NANOS = 100_000_000;
+  private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
 
   private final String id;
   private final Scheduler scheduler;

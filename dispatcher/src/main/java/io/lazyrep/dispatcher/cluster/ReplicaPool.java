@@ -88,17 +88,6 @@ public final class ReplicaPool {
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return chooseWithPacking(requiredVersion, excluded, true);
-  }
-
-  /** Like {@link #choose}, without the preference, for transactions that would block each other. */
-  public @Nullable ReplicaConnection chooseEvenly(
-      long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return chooseWithPacking(requiredVersion, excluded, false);
-  }
-
-  private @Nullable ReplicaConnection chooseWithPacking(
-      long requiredVersion, @Nullable ReplicaConnection excluded, boolean isPacking) {
     long nowNanos = reactor.getNanoTime();
     ReplicaConnection best = null;
     long bestWaitNanos = Long.MAX_VALUE;
@@ -108,9 +97,7 @@ public final class ReplicaPool {
       int rank = index < members.length ? index : index - members.length;
       ReplicaConnection member = members[rank];
       if (member.isServing() && member != excluded) {
-        long waitNanos =
-            member.estimateWaitNanos(requiredVersion, nowNanos)
-                + (isPacking ? handicapNanos[rank] : 0);
+        long waitNanos = member.estimateWaitNanos(requiredVersion, nowNanos) + handicapNanos[rank];
         if (waitNanos < bestWaitNanos) {
           best = member;
           bestWaitNanos = waitNanos;

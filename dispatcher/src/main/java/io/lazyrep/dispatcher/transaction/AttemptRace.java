@@ -220,9 +220,7 @@ final class AttemptRace implements Attempt.Listener {
     if (fixed == null) {
       String forcedId = session.getSetting(TrackedSetting.REPLICA);
       if (forcedId.isEmpty()) {
-        return transaction.permit == null
-            ? cluster.replicas().choose(requiredVersion, excluded)
-            : cluster.replicas().chooseEvenly(requiredVersion, excluded);
+        return cluster.replicas().choose(requiredVersion, excluded);
       }
       fixed = cluster.replicas().find(forcedId);
     }

@@ -18,7 +18,7 @@ final class Contention {
   private static final double CAPACITY_STEP = 0.25;
 
   /** Optimistic transactions commit most per second while most of their attempts still lose. */
-  private static final double TARGET_LOSS_RATIO = 0.85;
+  private static final double TARGET_LOSS_RATIO = 0.75;
 
   private static final double TARGET_SKIPPING_LOSS_RATIO = 0.2;
 
