@@ -6,6 +6,7 @@ import io.lazyrep.engine.h2.dialect.DmlPlan;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.Plan;
 import io.lazyrep.engine.h2.dialect.QueryPlan;
+import io.lazyrep.engine.h2.dialect.SyntaxErrors;
 import io.lazyrep.engine.h2.dialect.TokenCursor;
 import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.pgwire.WireFormat;
@@ -79,6 +80,7 @@ final class Planner {
   Plan createPlan(Statement statement) {
     NameScope scope = Objects.requireNonNull(activeScope);
     List<Token> tokens = TokenCursor.tokenizeBytes(statement.text());
+    SyntaxErrors.checkTokens(tokens);
     StatementKind kind = StatementKind.classify(tokens);
     Plan plan =
         switch (kind) {

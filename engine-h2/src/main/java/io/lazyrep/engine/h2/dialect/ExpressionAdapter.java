@@ -17,11 +17,14 @@ import org.h2.engine.SessionLocal;
 import org.h2.expression.BinaryOperation;
 import org.h2.expression.ConcatenationOperation;
 import org.h2.expression.Expression;
+import org.h2.expression.ExpressionColumn;
 import org.h2.expression.ExpressionVisitor;
 import org.h2.expression.Parameter;
 import org.h2.expression.ValueExpression;
 import org.h2.expression.condition.CompareLike;
 import org.h2.expression.condition.Comparison;
+import org.h2.expression.condition.ConditionAndOr;
+import org.h2.expression.condition.ConditionAndOrN;
 import org.h2.expression.function.CastSpecification;
 import org.h2.expression.function.CoalesceFunction;
 import org.h2.expression.function.ConcatFunction;
@@ -42,13 +45,31 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionAdapter {
   private final List<Runnable> typedSteps = new ArrayList<>();
 
-  private ExpressionAdapter() {}
+  private final List<Parameter> nestedPatterns = new ArrayList<>();
+  private boolean hasNestedQuery;
+
+  ExpressionAdapter() {}
 
   /** {@code isReplaceable} is false if H2 will store the statement's expressions as text. */
-  static Prepared prepareStatement(SessionLocal session, String sql, boolean isReplaceable) {
+  Prepared prepareStatement(SessionLocal session, String sql, boolean isReplaceable) {
+    Prepared statement = adaptStatement(session, sql, isReplaceable);
+    String unfoldedSql = hasNestedQuery ? ConstantFolding.preventFolding(sql) : sql;
+    if (!unfoldedSql.equals(sql)) {
+      new ExpressionAdapter().adaptStatement(session, unfoldedSql, isReplaceable);
+    }
+    return statement;
+  }
+
+  /** Must follow the binding of the parameters. */
+  void checkParameterValues() {
+    for (Parameter pattern : nestedPatterns) {
+      checkNestedPattern(pattern.getParamValue());
+    }
+  }
+
+  private Prepared adaptStatement(SessionLocal session, String sql, boolean isReplaceable) {
     Prepared statement = H2Internals.parseStatement(session, sql);
-    ExpressionAdapter adapter = new ExpressionAdapter();
-    new SyntaxTreeWalker(adapter::adaptNode).walkStatement(statement, isReplaceable);
+    new SyntaxTreeWalker(this::adaptNode).walkStatement(statement, isReplaceable);
     try {
       statement.prepare();
     } finally {
@@ -56,7 +77,7 @@ final class ExpressionAdapter {
       // rows.
       session.getViewIndexCache(true).clear();
     }
-    adapter.typedSteps.forEach(Runnable::run);
+    typedSteps.forEach(Runnable::run);
     return statement;
   }
 
@@ -77,6 +98,10 @@ final class ExpressionAdapter {
   }
 
   private Object adaptNode(Object node, List<Expression> children, boolean isReplaceable) {
+    hasNestedQuery |= !isReplaceable;
+    if (!isReplaceable && children.stream().anyMatch(ExpressionAdapter::isInfiniteConstant)) {
+      throw createNestedRefusal("an infinite floating-point constant");
+    }
     if (node instanceof BinaryOperation operation) {
       BinaryOperation.OpType type = H2Internals.getOperationType(operation);
       if (isReplaceable) {
@@ -99,12 +124,17 @@ final class ExpressionAdapter {
     } else if (node instanceof CompareLike like) {
       if (isReplaceable && !like.isWhenConditionOperand()) {
         guardWildcard(like);
+      } else {
+        typedSteps.add(() -> checkNestedLike(like));
       }
     } else if (node instanceof MathFunction function) {
       typedSteps.add(() -> checkRounding(function));
     } else if (node.getClass().getPackage().equals(Comparison.class.getPackage())
         || node instanceof CoalesceFunction) {
       typedSteps.add(() -> checkComparedOperands(children));
+      if (!(node instanceof ConditionAndOr || node instanceof ConditionAndOrN)) {
+        typedSteps.add(() -> checkOperandCategories(children));
+      }
     } else if (node instanceof Query query) {
       inferType(query.getFetch(), TypeInfo.TYPE_BIGINT);
       inferType(query.getOffset(), TypeInfo.TYPE_BIGINT);
@@ -120,9 +150,63 @@ final class ExpressionAdapter {
     int right = getValueType(operation.getSubexpression(1));
     Arithmetic.checkDateTimeOperands(type, left, right);
     if (Arithmetic.isNumericDivision(type, left, right)
-        || Arithmetic.needsDoubleOperands(left, right)) {
-      throw createNestedRefusal(
-          "avg(), numeric division, or arithmetic on mixed floating-point types");
+        || Conversions.isFloat(left)
+        || Conversions.isFloat(right)) {
+      throw createNestedRefusal("avg(), numeric division or floating-point arithmetic");
+    }
+  }
+
+  /** H2 folds an overflow into such a constant. */
+  private static boolean isInfiniteConstant(Expression expression) {
+    Expression value = expression.getNonAliasExpression();
+    return value instanceof ValueExpression
+        && Conversions.isFloat(getValueType(value))
+        && Double.isInfinite(value.getValue(null).getDouble());
+  }
+
+  /** The matched text cannot be checked here, so the pattern must have no underscore wildcard. */
+  private void checkNestedLike(CompareLike like) {
+    Expression pattern = like.getSubexpression(1);
+    if (pattern instanceof CastSpecification) {
+      pattern = pattern.getSubexpression(0);
+    }
+    if (pattern instanceof Parameter parameter) {
+      nestedPatterns.add(parameter);
+    } else if (pattern instanceof ValueExpression) {
+      checkNestedPattern(pattern.getValue(null));
+    } else {
+      throw createNestedRefusal("LIKE with a computed pattern");
+    }
+  }
+
+  private static void checkNestedPattern(Value pattern) {
+    if (String.valueOf(pattern.getString()).contains("_")) {
+      throw createNestedRefusal("a LIKE pattern with _");
+    }
+  }
+
+  /** H2 converts between text and other types, for which PostgreSQL has no comparison operator. */
+  private static void checkOperandCategories(List<Expression> operands) {
+    Expression text = null;
+    Expression other = null;
+    for (Expression operand : operands) {
+      if (!isTyped(operand) || operand instanceof Parameter || isStringLiteral(operand)) {
+        continue;
+      }
+      if (!DataType.isCharacterStringType(getValueType(operand))) {
+        other = operand;
+      } else if (operand instanceof ExpressionColumn column
+          && column.getColumn() != null
+          && column.getColumn().getTable() instanceof StoredTable) {
+        // The columns of a recursive query are provisionally text.
+        text = operand;
+      }
+    }
+    if (text != null && other != null) {
+      throw new SqlErrorException(
+          "42883",
+          "operator does not exist: text cannot be compared with "
+              + PgType.of(other.getType()).getSqlName());
     }
   }
 

@@ -22,10 +22,11 @@ import org.h2.value.ValueNull;
 /** One prepared H2 statement. A client's statement may need several. */
 final class PreparedSql {
 
+  private final ExpressionAdapter adapter = new ExpressionAdapter();
   private final Prepared statement;
 
   PreparedSql(SessionLocal session, String sql, boolean isReplaceable) {
-    statement = ExpressionAdapter.prepareStatement(session, sql, isReplaceable);
+    statement = adapter.prepareStatement(session, sql, isReplaceable);
     if (statement instanceof Query query) {
       query.disableCache();
     }
@@ -120,6 +121,7 @@ final class PreparedSql {
         parameters.get(i).setValue(i < values.size() ? values.get(i) : ValueNull.INSTANCE);
       }
     }
+    adapter.checkParameterValues();
   }
 
   private List<Parameter> getParameters() {
