@@ -64,7 +64,7 @@ public final class DispatcherSettings {
       Setting.ofMillis(
           "dispatcher.deadlock_timeout_ms",
           5_000,
-          "The least time that a session with locks of its own waits for a cluster-wide lock before it gets 40P01.");
+          "The least time that an open transaction waits for the fence of a table before it gets 40P01.");
   public static final Setting<Duration> FENCE_IDLE_TIMEOUT =
       Setting.ofMillis(
           "dispatcher.fence_idle_timeout_ms",

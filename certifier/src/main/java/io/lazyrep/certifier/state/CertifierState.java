@@ -2,6 +2,7 @@ package io.lazyrep.certifier.state;
 
 import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.Barrier;
+import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.LockName;
@@ -89,7 +90,9 @@ public final class CertifierState {
     } else if (command instanceof Command.Lock lock) {
       var grant = new LockTable.Grant(lock.name(), lock.session(), lock.shared());
       return new CommandResult.Value(
-          locks.tryLock(clientId, requestId, grant) ? position.version() : -1);
+          locks.tryLock(clientId, requestId, grant)
+              ? position.version()
+              : locks.isInCycle(grant) ? CertifierClient.LOCK_CYCLE : CertifierClient.LOCK_BUSY);
     } else if (command instanceof Command.ReserveBlock block) {
       long first = counters.getOrDefault(block.name(), 0L);
       counters.put(block.name(), first + Math.min(block.count(), Long.MAX_VALUE - first));

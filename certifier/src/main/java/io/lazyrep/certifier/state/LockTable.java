@@ -2,11 +2,16 @@ package io.lazyrep.certifier.state;
 
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.SessionId;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The advisory locks and fences of all sessions. */
 final class LockTable {
@@ -16,6 +21,8 @@ final class LockTable {
   /** The stored form. */
   record Image(Map<Grant, Long> clientIdsByGrant, Map<Long, Long> lastRequestIds) {}
 
+  private record Wait(Grant request, long clientId) {}
+
   /** Further requests are refused as if another session held the lock. */
   private static final int MAX_GRANTS = 1_000_000;
 
@@ -24,6 +31,9 @@ final class LockTable {
 
   /** The last lock command of each client. A repeated one must not undo its successors. */
   private final Map<Long, Long> lastRequestIds = new LinkedHashMap<>();
+
+  /** The refused request of each session. Waiters repeat it, so the image omits it. */
+  private final Map<SessionId, Wait> waits = new HashMap<>();
 
   private int fenceCount;
 
@@ -37,13 +47,34 @@ final class LockTable {
     if (advanceRequestId(clientId, requestId)
         && !clientIdsByGrant.containsKey(grant)
         && clientIdsByGrant.size() < MAX_GRANTS
-        && !isBlocked(grant)) {
+        && streamBlockers(grant).findAny().isEmpty()) {
       addGrant(grant, clientId);
     }
-    return clientIdsByGrant.containsKey(grant);
+    boolean isGranted = clientIdsByGrant.containsKey(grant);
+    if (isGranted) {
+      waits.remove(grant.session());
+    } else {
+      waits.put(grant.session(), new Wait(grant, clientId));
+    }
+    return isGranted;
+  }
+
+  /** Whether the holders that block {@code request} wait, directly or not, for its session. */
+  boolean isInCycle(Grant request) {
+    Set<SessionId> visited = new HashSet<>();
+    Deque<Grant> pending = new ArrayDeque<>(List.of(request));
+    while (!pending.isEmpty() && !visited.contains(request.session())) {
+      streamBlockers(pending.remove())
+          .filter(visited::add)
+          .map(waits::get)
+          .filter(Objects::nonNull)
+          .forEach(wait -> pending.add(wait.request()));
+    }
+    return visited.contains(request.session());
   }
 
   void unlock(long clientId, long requestId, Grant grant) {
+    waits.remove(grant.session());
     if (advanceRequestId(clientId, requestId)) {
       removeGrant(grant);
     }
@@ -51,6 +82,7 @@ final class LockTable {
 
   void revokeClient(long clientId) {
     lastRequestIds.remove(clientId);
+    waits.values().removeIf(wait -> wait.clientId() == clientId);
     clientIdsByGrant.entrySet().stream()
         .filter(entry -> entry.getValue() == clientId)
         .map(Map.Entry::getKey)
@@ -91,13 +123,12 @@ final class LockTable {
     return isNew;
   }
 
-  private boolean isBlocked(Grant grant) {
-    for (Grant other : grantsByName.getOrDefault(grant.name(), Set.of())) {
-      if (!other.session().equals(grant.session()) && !(other.shared() && grant.shared())) {
-        return true;
-      }
-    }
-    return false;
+  private Stream<SessionId> streamBlockers(Grant request) {
+    return grantsByName.getOrDefault(request.name(), Set.of()).stream()
+        .filter(
+            other ->
+                !other.session().equals(request.session()) && !(other.shared() && request.shared()))
+        .map(Grant::session);
   }
 
   private void addGrant(Grant grant, long clientId) {

@@ -19,6 +19,12 @@ import java.util.function.LongConsumer;
  * the call.
  */
 public interface CertifierClient extends AutoCloseable {
+  /** Another session holds the lock. */
+  long LOCK_BUSY = -1;
+
+  /** A holder of the lock waits, directly or through others, for a lock of the requester. */
+  long LOCK_CYCLE = -2;
+
   /** A writeset on its way to a verdict. */
   @FunctionalInterface
   interface Submission {
@@ -65,7 +71,8 @@ public interface CertifierClient extends AutoCloseable {
   /**
    * Tries once to take a lock. It is not counted: a session holds a lock in a mode or does not.
    * This client renews its sessions' locks, and the leader revokes them when the client is silent.
-   * The callback gets the committed version at the grant, or -1 if another session conflicts.
+   * The callback gets the committed version at the grant, or {@link #LOCK_BUSY} or {@link
+   * #LOCK_CYCLE}. A refused session counts as waiting for the lock until its next lock call.
    */
   void tryLock(SessionId session, LockName name, boolean shared, LongConsumer callback);
 

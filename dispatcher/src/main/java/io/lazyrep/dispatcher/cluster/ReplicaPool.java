@@ -72,6 +72,10 @@ public final class ReplicaPool {
     return hasServingReplica;
   }
 
+  public List<ReplicaConnection> listServing() {
+    return Arrays.stream(members).filter(ReplicaConnection::isServing).toList();
+  }
+
   public @Nullable ReplicaConnection find(String replicaId) {
     for (ReplicaConnection member : members) {
       if (member.getId().equals(replicaId)) {

@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.lock;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
@@ -14,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class LockWait implements Cancellable {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(30);
 
+  /** A try-lock can show a cycle for a moment, so only a lasting one is a deadlock. */
+  private static final long MIN_CYCLE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final SqlError DEADLOCK =
+      new SqlError(
+          "40P01",
+          "deadlock detected",
+          "The session waits for a cluster-wide lock whose holder waits for a lock of this session.",
+          "Retry the transaction.");
+
   private final ClusterAccess cluster;
   private final SessionId session;
   private final LockMode lock;
@@ -21,8 +32,9 @@ final class LockWait implements Cancellable {
   private final LongConsumer grantCallback;
   private final Consumer<SqlError> errorCallback;
   private Cancellable timer = () -> {};
+  private @Nullable WaitLimit cycleLimit;
   private int refusalCount;
-  private boolean isRequestInFlight;
+
   private boolean hasEnded;
 
   LockWait(
@@ -41,7 +53,7 @@ final class LockWait implements Cancellable {
   }
 
   void sendRequest() {
-    isRequestInFlight = true;
+
     timer =
         cluster
             .scheduler()
@@ -53,8 +65,8 @@ final class LockWait implements Cancellable {
 
   @Override
   public void cancel() {
-    if (!hasEnded && isRequestInFlight) {
-      // The request may yet be granted. A session's lock calls take effect in order.
+    if (!hasEnded) {
+      // This ends the wait, or undoes a late grant. A session's lock calls take effect in order.
       cluster.certifier().unlock(session, lock.name(), lock.shared(), () -> {});
     }
     hasEnded = true;
@@ -65,13 +77,24 @@ final class LockWait implements Cancellable {
     if (hasEnded) {
       return;
     }
-    isRequestInFlight = false;
     timer.cancel();
+    if (version != CertifierClient.LOCK_CYCLE) {
+      cycleLimit = null;
+    } else if (cycleLimit == null) {
+      // The random share makes one member of a cycle give up before the others.
+      cycleLimit =
+          new WaitLimit(
+              cluster.getNanoTime()
+                  + MIN_CYCLE_NANOS
+                  + cluster.random().nextLong(2 * MIN_CYCLE_NANOS),
+              DEADLOCK);
+    }
+    WaitLimit earliest = WaitLimit.findEarlier(limit, cycleLimit);
     if (version >= 0) {
       hasEnded = true;
       grantCallback.accept(version);
-    } else if (limit != null && limit.hasExpired(cluster.getNanoTime())) {
-      fail(limit.error());
+    } else if (earliest != null && earliest.hasExpired(cluster.getNanoTime())) {
+      fail(earliest.error());
     } else {
       timer =
           cluster

@@ -178,7 +178,6 @@ public final class SessionLocks {
       @Nullable WaitLimit limit,
       LongConsumer grantCallback,
       Consumer<SqlError> errorCallback) {
-    LockWait wait = new LockWait(cluster, session, lock, limit, grantCallback, errorCallback);
     if (isHeld(lock)) {
       grantCallback.accept(0);
     } else if (sessionCounts.size() + transactionLocks.size() + fences.size() >= MAX_LOCKS) {
@@ -187,9 +186,11 @@ public final class SessionLocks {
               SqlError.PROGRAM_LIMIT_EXCEEDED,
               "a session can hold at most " + MAX_LOCKS + " locks"));
     } else {
+      LockWait wait = new LockWait(cluster, session, lock, limit, grantCallback, errorCallback);
       wait.sendRequest();
+      return wait;
     }
-    return wait;
+    return () -> {};
   }
 
   private boolean isHeld(LockMode lock) {

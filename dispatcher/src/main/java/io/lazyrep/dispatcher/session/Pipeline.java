@@ -3,20 +3,26 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.ClusterErrors;
 import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.cluster.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.BatchExecution;
+import io.lazyrep.dispatcher.transaction.MaintenanceBroadcast;
 import io.lazyrep.dispatcher.transaction.ResultListener;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +47,21 @@ final class Pipeline implements ResultListener {
     void resume();
   }
 
+  private static final int MAX_MAINTENANCE_STATEMENTS = 1000;
+
   private final ClusterAccess cluster;
   private final SessionContext context;
   private final ClientOutput output;
   private final Owner owner;
   private final UndoLog undoLog = new UndoLog();
+  private final Set<Statement> maintenanceStatements = new LinkedHashSet<>(0);
+  private boolean isMaintenanceInBlock;
   private Transaction transaction = new Transaction();
   private Batch batch = new Batch();
   private Runnable continuation = Pipeline::doNothing;
   private @Nullable BatchExecution execution;
   private @Nullable Cancellable request;
+  private @Nullable Runnable cancelHandler;
   private boolean isReleasingLocks;
   private boolean commitsTransaction;
   private boolean discardsOutput;
@@ -110,6 +121,14 @@ final class Pipeline implements ResultListener {
   /** Adds {@code statement} as a simple query. */
   void forward(ParsedStatement statement) {
     batch.add(new Operation.Query(statement.statement()), statement);
+  }
+
+  /** Has the other replicas repeat {@code statement}, which was added last, after the commit. */
+  void addMaintenance(Statement statement) {
+    isMaintenanceInBlock = !hasSingleStatement();
+    if (maintenanceStatements.size() < MAX_MAINTENANCE_STATEMENTS) {
+      maintenanceStatements.add(statement);
+    }
   }
 
   void forwardParse(ParsedStatement statement) {
@@ -209,6 +228,19 @@ final class Pipeline implements ResultListener {
         };
   }
 
+  /**
+   * Waits for a request that has its own timeout, and never replies at once. The batch must be
+   * empty.
+   */
+  <T> void awaitReplicas(Function<Consumer<T>, Cancellable> sender, Consumer<T> next) {
+    request =
+        sender.apply(
+            result -> {
+              request = null;
+              proceed(() -> next.accept(result));
+            });
+  }
+
   /** Waits until the locks that {@code releaser} releases are free for other sessions. */
   void awaitRelease(Consumer<Runnable> releaser, Runnable next) {
     isReleasingLocks = true;
@@ -226,6 +258,9 @@ final class Pipeline implements ResultListener {
     }
     if (execution != null) {
       execution.cancel();
+    } else if (request != null && cancelHandler != null) {
+      request.cancel();
+      cancelHandler.run();
     } else if (request != null) {
       failRequest(ClusterErrors.CANCELED);
     }
@@ -322,7 +357,13 @@ final class Pipeline implements ResultListener {
     return next;
   }
 
-  private void endTransaction(DispatcherMetrics.TransactionOutcome outcome, Runnable next) {
+  private void endTransaction(DispatcherMetrics.TransactionOutcome outcome, Runnable afterEnd) {
+    List<Statement> maintenance = List.copyOf(maintenanceStatements);
+    maintenanceStatements.clear();
+    Runnable next =
+        maintenance.isEmpty() || !outcome.isCommitted()
+            ? afterEnd
+            : () -> broadcastMaintenance(maintenance, afterEnd);
     DispatcherMetrics.TransactionOutcome recorded =
         Objects.requireNonNullElse(transaction.getFailure(), outcome);
     if (transaction.hasStarted() || !recorded.isCommitted()) {
@@ -337,6 +378,26 @@ final class Pipeline implements ResultListener {
     } else {
       proceed(next);
     }
+  }
+
+  /** The transaction has committed, so a CancelRequest only ends the wait. */
+  private void broadcastMaintenance(List<Statement> statements, Runnable next) {
+    List<ReplicaConnection> targets =
+        MaintenanceBroadcast.listTargets(cluster, context, isMaintenanceInBlock);
+    if (targets.isEmpty()) {
+      next.run();
+      return;
+    }
+    this.<List<SqlError>>awaitReplicas(
+        callback -> {
+          cancelHandler = () -> callback.accept(List.of(ClusterErrors.CANCELED));
+          return new MaintenanceBroadcast(cluster, context, statements, callback).start(targets);
+        },
+        warnings -> {
+          cancelHandler = null;
+          warnings.forEach(warning -> BackendMessages.writeWarning(output.getBuffer(), warning));
+          next.run();
+        });
   }
 
   private void failRequest(SqlError error) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.SyntaxCheck;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.ErrorFields;
@@ -19,6 +20,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The message loop of an authenticated client. */
@@ -38,6 +41,10 @@ final class Session implements Pipeline.Owner {
   /** The remaining statements of the Query message in progress. */
   private @Nullable Iterator<String> script;
 
+  /** The Query message in progress, if it began outside a transaction block. */
+  private @Nullable String openingScript;
+
+  private boolean hasSyntaxError;
   private boolean hasStarted;
   private boolean skipsUntilSync;
 
@@ -130,6 +137,10 @@ final class Session implements Pipeline.Owner {
       skipsUntilSync = true;
     } else {
       script = Collections.emptyIterator();
+      hasSyntaxError =
+          ErrorFields.read(Unpooled.wrappedBuffer(errorResponse).skipBytes(WireFormat.HEADER_BYTES))
+              .getSqlState()
+              .equals(SyntaxCheck.SYNTAX_ERROR);
     }
   }
 
@@ -231,6 +242,15 @@ final class Session implements Pipeline.Owner {
     statements.replace("", null);
     Iterator<String> texts = text.indexOf(';') < 0 ? List.of(text).iterator() : new SqlScript(text);
     script = texts.hasNext() ? texts : List.of("").iterator();
+    openingScript = pipeline.getTransaction().isExplicit() ? null : text;
+    if (texts instanceof SqlScript && SyntaxCheck.commitsEarly(text)) {
+      pipeline.runBatch(() -> checkSyntax(text, error -> error.ifPresent(pipeline::raise)));
+    }
+  }
+
+  private void checkSyntax(String text, Consumer<Optional<SqlError>> next) {
+    pipeline.awaitReplicas(
+        callback -> SyntaxCheck.start(server.cluster, context, text, callback), next);
   }
 
   private void handleCopyMessage(int type, ByteBuf body) {
@@ -249,7 +269,12 @@ final class Session implements Pipeline.Owner {
 
   /** Runs what is pending, ends an implicit transaction, and reports that the session is ready. */
   private void synchronize() {
-    if (pipeline.getTransaction().isExplicit()) {
+    String text = openingScript;
+    openingScript = null;
+    if (hasSyntaxError && text != null && pipeline.getTransaction().isFailed()) {
+      // If the message does not parse, PostgreSQL would not have run its BEGIN.
+      checkSyntax(text, error -> error.ifPresent(found -> pipeline.rollBack(() -> {})));
+    } else if (pipeline.getTransaction().isExplicit()) {
       pipeline.runBatch(this::writeReadyForQuery);
     } else {
       pipeline.commit(this::writeReadyForQuery);
@@ -259,6 +284,7 @@ final class Session implements Pipeline.Owner {
   private void writeReadyForQuery() {
     Transaction transaction = pipeline.getTransaction();
     script = null;
+    hasSyntaxError = false;
     pipeline.setInScript(false);
     isIdle = !transaction.isExplicit();
     if (isIdle) {

@@ -75,6 +75,7 @@ final class StatementRunner {
   void runSimple(String text) {
     ParsedStatement statement = ParsedStatement.parse(Statement.of(text));
     checkRunnable(statement);
+    statement.checkNoParameter();
     if (statement.command() == null) {
       runAtEngine(new Operation.Query(statement.statement()), statement, true);
       return;
@@ -116,9 +117,12 @@ final class StatementRunner {
     pipeline.forward(operation, isFirstUse ? statement : null);
     if (statement.readsClientData()) {
       pipeline.runBatch();
-    } else if (statement.kind() == StatementKind.MAINTENANCE && pipeline.hasSingleStatement()) {
-      // VACUUM commits at once, so that the rest of a pipeline is a transaction of its own.
-      pipeline.commit(() -> {});
+    } else if (statement.kind() == StatementKind.MAINTENANCE) {
+      pipeline.addMaintenance(statement.statement());
+      if (pipeline.hasSingleStatement()) {
+        // VACUUM commits at once, so that the rest of a pipeline is a transaction of its own.
+        pipeline.commit(() -> {});
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.statement;
 
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
@@ -79,6 +80,18 @@ public record ParsedStatement(
         usesObjectIds(statement, tokens),
         FenceRequest.parse(kind, tokens),
         BlockRule.find(kind, tokens));
+  }
+
+  /** Throws 42P02 for a parameter symbol, which a Query message cannot bind. */
+  public void checkNoParameter() {
+    if (statement.text().indexOf('$') >= 0
+        && (kind == StatementKind.QUERY || kind == StatementKind.DML)) {
+      for (Token token : SqlLexer.tokenize(statement.text(), MAX_TOKENS)) {
+        if (token.type() == Token.Type.PARAMETER) {
+          throw new SqlErrorException("42P02", "there is no parameter " + token.value());
+        }
+      }
+    }
   }
 
   public boolean isUpdate() {

@@ -228,7 +228,7 @@ public final class BatchExecution
   public void onLockCall(Attempt source, LockCall call) {
     adoptAttempt(source);
     if (lockCalls == null) {
-      lockCalls = new LockCallHandler(cluster, session, transaction, this);
+      lockCalls = new LockCallHandler(cluster, session, this);
     }
     lockCalls.handleCall(source, call);
   }
@@ -334,7 +334,9 @@ public final class BatchExecution
       session.getContention().recordCommit(transaction);
     }
     acceptResult();
-    session.applyCommit(Objects.requireNonNull(attempt).getReplica(), finished);
+    boolean isPinned =
+        finished.isPinned() && (certification == null || !certification.hasUnpinned());
+    session.applyCommit(isPinned ? Objects.requireNonNull(attempt).getReplica() : null, finished);
     listener.onCommitted(certification != null);
   }
 

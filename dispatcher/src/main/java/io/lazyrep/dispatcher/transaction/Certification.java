@@ -47,6 +47,7 @@ final class Certification implements Attempt.Listener {
   private long deadlineNanos;
   private boolean isCommitted;
   private boolean isCancelled;
+  private boolean hasUnpinned;
 
   /**
    * Prepares the submission of what {@code attempt} has finished with. Without a writeset it
@@ -108,6 +109,11 @@ final class Certification implements Attempt.Listener {
     }
   }
 
+  /** Whether the replica's own commit left no temporary object or held cursor. */
+  boolean hasUnpinned() {
+    return hasUnpinned;
+  }
+
   /** Ends a wait for a fence. A submitted writeset still gets its verdict. */
   void cancel() {
     isCancelled = true;
@@ -132,7 +138,8 @@ final class Certification implements Attempt.Listener {
 
   @Override
   public void onDone(Attempt source, byte[] messages, Completion completion) {
-    if (completion.outcome() instanceof Outcome.Finished) {
+    if (completion.outcome() instanceof Outcome.Finished finished) {
+      hasUnpinned = !finished.isPinned();
       attempt.abort();
       listener.onCommitted();
     } else {

@@ -43,7 +43,7 @@ final class LockCallHandler implements Cancellable {
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final SessionLocks locks;
-  private final Transaction transaction;
+
   private final Caller caller;
   private final Set<LockMode> reservedSessionLocks = new HashSet<>();
   private Cancellable pending = () -> {};
@@ -51,11 +51,10 @@ final class LockCallHandler implements Cancellable {
   private boolean hasRestarted;
   private boolean wasRefused;
 
-  LockCallHandler(
-      ClusterAccess cluster, SessionContext session, Transaction transaction, Caller caller) {
+  LockCallHandler(ClusterAccess cluster, SessionContext session, Caller caller) {
     this.cluster = cluster;
     this.session = session;
-    this.transaction = transaction;
+
     this.caller = caller;
     locks = session.getLocks();
   }
@@ -111,9 +110,8 @@ final class LockCallHandler implements Cancellable {
   }
 
   private void awaitLock(Attempt attempt, LockCall.Acquire call) {
-    boolean mayDeadlock =
-        locks.hasSessionLocks() || locks.hasTransactionLocks() || transaction.hasEffects;
-    WaitLimit limit = LockLimits.create(cluster, session, attempt.getSentNanos(), mayDeadlock);
+    // The certifier finds cycles of cluster-wide locks, and the engine those with its own locks.
+    WaitLimit limit = LockLimits.create(cluster, session, attempt.getSentNanos(), false);
     if (!caller.canRetry()) {
       pending = acquire(attempt, call, limit, error -> cancelStatement(attempt, error));
       return;

@@ -196,8 +196,8 @@ public final class SessionContext {
     }
   }
 
-  void applyCommit(ReplicaConnection replica, Outcome.Finished finished) {
-    pinnedReplica = finished.isPinned() ? replica : null;
+  void applyCommit(@Nullable ReplicaConnection newPinnedReplica, Outcome.Finished finished) {
+    pinnedReplica = newPinnedReplica;
     if (finished.settings() != null) {
       setState(finished.settings(), state.variables());
     }

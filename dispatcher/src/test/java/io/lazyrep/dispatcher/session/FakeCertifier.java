@@ -35,6 +35,7 @@ final class FakeCertifier implements CertifierClient {
   private final Map<String, Long> tableVersions = new HashMap<>();
   private final Map<TransactionId, Verdict> verdicts = new HashMap<>();
   private final Set<Owner> owners = new HashSet<>();
+  private final Map<SessionId, LockName> waits = new HashMap<>();
   private final List<BiConsumer<Long, List<Notification>>> listeners = new ArrayList<>();
 
   final List<TransactionId> submittedIds = new ArrayList<>();
@@ -113,7 +114,18 @@ final class FakeCertifier implements CertifierClient {
                       owner.name().equals(name)
                           && !owner.session().equals(session)
                           && !(shared && owner.shared()))) {
-            return -1L;
+            waits.put(session, name);
+            return owners.stream()
+                    .anyMatch(
+                        holder ->
+                            holder.name().equals(name)
+                                && owners.contains(
+                                    new Owner(
+                                        session,
+                                        waits.getOrDefault(holder.session(), name),
+                                        false)))
+                ? LOCK_CYCLE
+                : LOCK_BUSY;
           }
           owners.add(new Owner(session, name, shared));
           return committedVersion;
@@ -123,6 +135,7 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public void unlock(SessionId session, LockName name, boolean shared, Runnable callback) {
+    waits.remove(session);
     answer(() -> owners.remove(new Owner(session, name, shared)), wasHeld -> callback.run());
   }
 

@@ -71,7 +71,8 @@ class TransactionControlTest {
     long runCount = cluster.countRequests(ReplicaRequest.Run.class);
     assertThat(client.runPipeline("VACUUM a", "VACUUM b"))
         .isEqualTo("1 2 C:VACUUM 1 2 C:VACUUM Z:I");
-    assertThat(cluster.countRequests(ReplicaRequest.Run.class)).isEqualTo(runCount + 2);
+    assertThat(cluster.countRequests(ReplicaRequest.Run.class))
+        .isEqualTo(runCount + 2L * cluster.replicas.size());
   }
 
   @Test

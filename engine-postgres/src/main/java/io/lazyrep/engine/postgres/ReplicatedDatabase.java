@@ -89,6 +89,11 @@ public final class ReplicatedDatabase {
     return applier.apply(batch);
   }
 
+  /** Rolls back a schema change that has failed in {@link #apply}, so that it can be repeated. */
+  public CompletableFuture<Void> rollBackApply() {
+    return applier.rollBack();
+  }
+
   /** Implements {@code Engine.openSnapshot}. */
   public CompletableFuture<EngineSnapshot> openSnapshot() {
     return connector

@@ -77,6 +77,8 @@ public final class SessionEffects {
             hasLiteralName
                 ? SettingChange.foldCase(tokens.get(index + 2).value())
                 : SettingChange.ALL);
+      } else if (token.isIdentifier() && token.value().equals("pg_settings")) {
+        addSetting(SettingChange.ALL);
       } else if (token.isIdentifier() && token.value().equals("setseed")) {
         seedsRandom = true;
       } else if (token.type() == Token.Type.WORD) {

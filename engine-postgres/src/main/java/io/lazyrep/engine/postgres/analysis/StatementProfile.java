@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isReusable whether one prepared statement gives the same results as parsing it each time
  * @param preparedName the name in {@code PREPARE}, {@code EXECUTE} or {@code DEALLOCATE}; empty for
  *     {@code DEALLOCATE ALL}
- * @param runsOutsideTransaction whether it is {@code VACUUM}, {@code ANALYZE} or {@code CHECKPOINT}
+ * @param runsOutsideTransaction whether it is a maintenance command, such as {@code VACUUM}
  */
 public record StatementProfile(
     Statement statement,
@@ -72,9 +72,7 @@ public record StatementProfile(
             && tokens.stream().anyMatch(token -> token.isWord("for")),
         kind == StatementKind.SET ? SettingChange.parse(tokens, 0) : null,
         findPreparedName(kind, tokens),
-        kind == StatementKind.MAINTENANCE
-            && !tokens.get(0).isWord("reindex")
-            && !tokens.get(0).isWord("cluster"),
+        kind == StatementKind.MAINTENANCE,
         kind == StatementKind.COPY_IN && hasStandardInputSource(tokens),
         SessionEffects.ofStatement(
             tokens, kind == StatementKind.PROCEDURAL || kind == StatementKind.DDL));

@@ -127,6 +127,12 @@ public final class Applier {
                 .thenRun(() -> position = target));
   }
 
+  /** Makes the applier usable again after a statement of a schema change has failed. */
+  public CompletableFuture<Void> rollBack() {
+    connection.clearStatementCache();
+    return connection.executeScript("ROLLBACK").thenAccept(result -> {});
+  }
+
   /**
    * Takes the place of {@link #apply} for a writeset without DDL whose own transaction commits.
    *

@@ -41,8 +41,12 @@ public final class TransactionCapture {
   /** It also matches inside the body of a DO block. Comments may separate the words. */
   private static final Pattern LOCKING_CLAUSE =
       Pattern.compile(
-          "\\bfor\\b\\s*(/\\*|--|(no|key|update|share)\\b)|^\\s*execute\\b",
+          "\\bfor\\b\\s*(/\\*|--|'|%|(no|key|update|share)\\b)|^\\s*execute\\b",
           Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern QUOTED_LOCKING_CLAUSE =
+      Pattern.compile(
+          "[(,>]\\s*'[^']{0,200}\\bfor\\s+(no|key|update|share)\\b", Pattern.CASE_INSENSITIVE);
 
   /** More locking SQL than this is replaced by text that reaches every table. */
   private static final int MAX_LOCKING_SQL_CHARS = 1 << 16;
@@ -88,7 +92,8 @@ public final class TransactionCapture {
     if (!LockingSelect.isRewritten(text)
         && LOCKING_CLAUSE.matcher(text).find()
         && !lockingSql.contains(text)) {
-      lockingSql += " " + text;
+      // A function can append a string with a locking clause to a query on any table.
+      lockingSql += " " + text + (QUOTED_LOCKING_CLAUSE.matcher(text).find() ? " execute" : "");
       if (lockingSql.length() > MAX_LOCKING_SQL_CHARS) {
         lockingSql = ANY_LOCKING_SQL;
       }
@@ -98,6 +103,11 @@ public final class TransactionCapture {
   /** Takes the last column of a row that a {@link LockingSelect} statement returned. */
   public void onLockedRow(byte[] lockColumn) {
     lockedRows.add(new String(lockColumn, StandardCharsets.US_ASCII));
+  }
+
+  /** Precedes a {@link DequeueStatement}, whose locks need no search. No row has the ctid (0,0). */
+  public void onDequeue(long tableOid) {
+    lockedRows.add(CaptureEvent.UPDATE_LOCK + Long.toString(tableOid) + "(0,0)");
   }
 
   /**

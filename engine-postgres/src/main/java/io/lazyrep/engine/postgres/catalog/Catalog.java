@@ -91,9 +91,31 @@ public final class Catalog {
     return names;
   }
 
-  /** Whether some relation has this unqualified name, and every such relation is a table. */
+  /**
+   * Whether some relation has this unqualified name, and every such relation is a table whose
+   * readers can all read {@code ctid}.
+   */
   public boolean isPlainTableName(String name) {
     return plainTableNames.contains(name);
+  }
+
+  /**
+   * Returns the only table with the unqualified {@code name}, if {@code keyColumn} is part of its
+   * identifying index and no trigger or rule can make a write skip a row.
+   */
+  public @Nullable Table findPlainTable(String name, String keyColumn) {
+    List<Table> namesakes =
+        tablesByOid.values().stream().filter(table -> table.name().name().equals(name)).toList();
+    if (namesakes.size() != 1 || !isPlainTableName(name)) {
+      return null;
+    }
+    Table table = namesakes.get(0);
+    boolean hasKey =
+        table.identity().stream()
+            .anyMatch(column -> table.columns().get(column.field()).name().equals(keyColumn));
+    return hasKey && !Objects.requireNonNull(trees.get(table.rootName())).runsUserCode()
+        ? table
+        : null;
   }
 
   /** Whether a constraint or trigger can be pending at the end of a transaction. */

@@ -43,7 +43,8 @@ public final class CatalogLoader {
     Set<String> plainTableNames = new HashSet<>();
     userTables.values().forEach(table -> plainTableNames.add(table.name().name()));
     for (Relation relation : rows.relations()) {
-      if (!relation.kind().equals("r") && !relation.kind().equals("p")) {
+      if ((!relation.kind().equals("r") && !relation.kind().equals("p"))
+          || relation.hasColumnPrivileges()) {
         plainTableNames.remove(relation.name().name());
       }
     }

@@ -30,7 +30,8 @@ record CatalogRows(
       boolean isUserTable,
       boolean hasTextImages,
       boolean hasUserExpressions,
-      boolean hasUserTriggers) {
+      boolean hasUserTriggers,
+      boolean hasColumnPrivileges) {
     private static final String QUERY =
         """
         SELECT c.oid::int8, nspname, relname, relkind, relfilenode::int8, is_user_table,
@@ -41,7 +42,9 @@ record CatalogRows(
               SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384)
             UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgenabled IN ('A', 'R')
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')),
-          c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)
+          c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal
+            UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_type <> '1'),
+          c.oid IN (SELECT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND attacl IS NOT NULL)
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
           LATERAL (SELECT relkind IN ('r', 'p', 'm')
             AND n.oid IN (SELECT oid FROM lazyrep_internal.user_schemas)) flag (is_user_table)
@@ -57,7 +60,8 @@ record CatalogRows(
           row.getBoolean(5),
           row.getBoolean(6),
           row.getBoolean(7),
-          row.getBoolean(8));
+          row.getBoolean(8),
+          row.getBoolean(9));
     }
   }
 
@@ -71,7 +75,8 @@ record CatalogRows(
       boolean isAlwaysIdentity) {
     private static final String QUERY =
         """
-        SELECT attrelid::int8, attnum, attname, atttypid::int8, attnotnull, attgenerated <> '',
+        SELECT attrelid::int8, attnum, attname, atttypid::int8, attnotnull,
+          attgenerated <> '' AND attnum <> ALL (lazyrep_internal.list_copied_columns(attrelid)),
           attidentity = 'a'
         FROM pg_attribute JOIN lazyrep_internal.user_relations r ON r.oid = attrelid
         WHERE relkind IN ('r', 'p', 'm') AND attnum > 0 AND NOT attisdropped

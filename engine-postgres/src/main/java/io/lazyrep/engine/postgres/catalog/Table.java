@@ -42,7 +42,7 @@ public record Table(
         name, rootName, keys.constraintKeys().stream().map(TableKeys.KeyDefinition::seed).toList());
   }
 
-  /** A column that has not been dropped. */
+  /** A column that has not been dropped. Each replica computes it if it {@code isGenerated}. */
   public record Column(String name, boolean isGenerated) {}
 
   /**

@@ -9,9 +9,9 @@ public final class DdlRewriter {
   private DdlRewriter() {}
 
   /**
-   * Removes {@code CONCURRENTLY} from {@code CREATE INDEX}, {@code DROP INDEX} and {@code DETACH
-   * PARTITION}, which PostgreSQL runs in several transactions. Spaces replace it, so that error
-   * positions stay right.
+   * Removes {@code CONCURRENTLY} from {@code CREATE INDEX}, {@code DROP INDEX}, {@code REINDEX} and
+   * {@code DETACH PARTITION}, which PostgreSQL runs in several transactions. Spaces replace it, so
+   * that error positions stay right.
    */
   public static String removeConcurrently(String text) {
     List<Token> tokens = SqlLexer.tokenize(text);
@@ -20,7 +20,10 @@ public final class DdlRewriter {
       boolean followsIndex = index <= 3 && tokens.get(index - 1).isWord("index");
       boolean endsDetach =
           index == tokens.size() - 1 && tokens.stream().anyMatch(word -> word.isWord("detach"));
-      if (token.isWord("concurrently") && (followsIndex || endsDetach)) {
+      if (token.isWord("concurrently")
+          && (followsIndex
+              || endsDetach
+              || (tokens.get(0).isWord("reindex") && tokens.get(index - 1).isIdentifier()))) {
         return text.substring(0, token.start())
             + " ".repeat(token.end() - token.start())
             + text.substring(token.end());

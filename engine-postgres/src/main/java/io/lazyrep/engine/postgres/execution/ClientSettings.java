@@ -13,12 +13,13 @@ import java.util.TreeMap;
  */
 final class ClientSettings {
   static final String ROLE = "role";
+  private static final String DEFAULT_ISOLATION = "default_transaction_isolation";
 
   /** Parameters that belong to one transaction, or that clients cannot change. */
   private static final Set<String> TRANSIENT_NAMES =
       Set.of(
           "transaction_isolation",
-          "default_transaction_isolation",
+          DEFAULT_ISOLATION,
           "transaction_read_only",
           "transaction_deferrable",
           "session_authorization",
@@ -65,8 +66,20 @@ final class ClientSettings {
     return parsingKey;
   }
 
-  /** These settings with read-only transactions, for a command that the server commits itself. */
+  /**
+   * These settings for a command that the server commits itself. On PostgreSQL 15 a function can
+   * leave read-only mode, but it cannot reach the isolation level that the capture triggers
+   * require.
+   */
   ClientSettings toReadOnly() {
-    return new ClientSettings(user, values, Map.of("default_transaction_read_only", "on"));
+    ClientSettings readOnly =
+        new ClientSettings(user, values, Map.of("default_transaction_read_only", "on"));
+    readOnly.values.put(DEFAULT_ISOLATION, "read committed");
+    return readOnly;
+  }
+
+  /** Whether {@link #toReadOnly} returned these settings. The row triggers must then fire. */
+  boolean isForMaintenance() {
+    return values.containsKey(DEFAULT_ISOLATION);
   }
 }

@@ -10,7 +10,10 @@ import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.engine.postgres.capture.DequeueStatement;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
@@ -25,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +65,9 @@ final class OperationWriter {
 
   /** What the statements of the current run can touch. */
   private final List<StatementFacts> runFacts = new ArrayList<>(2);
+
+  /** The other statements of the current run: those whose analysis had not completed. */
+  private final List<StatementProfile> unanalyzedStatements = new ArrayList<>(0);
 
   private @Nullable TransactionCapture capture;
   private @Nullable SettingTracker settingTracker;
@@ -113,6 +120,7 @@ final class OperationWriter {
 
   void writeOperations(List<Operation> operations, ProfileCache.@Nullable Entry[] entries) {
     runFacts.clear();
+    unanalyzedStatements.clear();
     unnamedStatement = null;
     if (backend.schemaEpoch != executor.getSchemaEpoch()) {
       backend.schemaEpoch = executor.getSchemaEpoch();
@@ -175,7 +183,16 @@ final class OperationWriter {
           bind.portal(), name, adaptArguments(bind.arguments(), lockingText, clause), handler);
     } else {
       trackPortal("", profile, facts, lockingText, clause);
-      connection.writeBind("", name, adaptArguments(NO_ARGUMENTS, lockingText, clause), handler);
+      connection.writeBind(
+          "",
+          name,
+          adaptArguments(
+              profile.kind() == StatementKind.FETCH
+                  ? BinaryCursors.getBindArguments(profile.statement().text(), variables)
+                  : NO_ARGUMENTS,
+              lockingText,
+              clause),
+          handler);
       connection.writeDescribe('P', "", filterReplies("", handler));
       writeExecute(index, "", 0, handler);
       if (copyHandler == null) {
@@ -248,7 +265,8 @@ final class OperationWriter {
     if (!statement.equals(unnamedStatement)) {
       unnamedStatement = statement;
       String text =
-          entry.profile.kind() == StatementKind.DDL && !start.isExplicit()
+          (entry.profile.kind() == StatementKind.DDL || entry.profile.runsOutsideTransaction())
+                  && !start.isExplicit()
               ? DdlRewriter.removeConcurrently(statement.text())
               : statement.text();
       connection.writeParse("", text, statement.parameterTypes(), createHiddenHandler(index));
@@ -262,7 +280,9 @@ final class OperationWriter {
       StatementFacts facts,
       @Nullable String lockingText,
       @Nullable ReturningClause clause) {
-    if (profile.kind() != StatementKind.SET) {
+    if (facts.isOpaque() && profile.shape() != null && !isParsingAltered) {
+      unanalyzedStatements.add(profile);
+    } else if (profile.kind() != StatementKind.SET) {
       runFacts.add(facts);
     }
     if (!facts.isPlainRead()) {
@@ -323,12 +343,21 @@ final class OperationWriter {
     }
     hasPrivateSchema |= profile.kind() == StatementKind.DDL;
 
-    boolean reportsLocks = lockingText != null && facts.hasOneLockingQuery();
+    String text = lockingText != null ? lockingText : findExecutedText(profile);
+    Table queue =
+        facts.mayLockRows() && lockingText == null && !hasPrivateSchema
+            ? DequeueStatement.findTable(text, executor.getDatabase().getCatalog())
+            : null;
+    if (queue != null) {
+      capture.onDequeue(queue.oid());
+    }
+    boolean reportsLocks = (lockingText != null || queue != null) && facts.hasOneLockingQuery();
     capture.onStatement(
-        lockingText != null ? lockingText : findExecutedText(profile),
+        queue == null ? text : "",
         !facts.isOpaque() && (!facts.mayLockRows() || reportsLocks),
         executor.getAppliedVersion());
-    if (facts.isOpaque()) {
+    // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
+    if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
       SessionEffects routineEffects = executor.getSchemaFacts().routineEffects();
       getSettingTracker().beforeStatement(profile, routineEffects);
       isParsingAltered |=
@@ -364,6 +393,8 @@ final class OperationWriter {
     }
     if (profile.settingChange() != null) {
       getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
+    } else if (profile.kind() == StatementKind.DECLARE) {
+      BinaryCursors.recordDeclaration(profile.statement().text(), variables, index);
     } else if (profile.kind() == StatementKind.NOTIFY) {
       NotifyStatements.writeCapture(
           profile.statement().text(), connection, createHiddenHandler(index));
@@ -394,8 +425,36 @@ final class OperationWriter {
     }
   }
 
+  /** Whether {@link #completeAnalyses} could make {@link #isSnapshotValid} true. */
+  boolean needsAnalyses(long snapshotVersion) {
+    return !unanalyzedStatements.isEmpty()
+        && !executor.getDatabase().isSnapshotValid(snapshotVersion, null);
+  }
+
+  /** Finds the tables of the current run's statements, unless the schema has changed since. */
+  CompletableFuture<Void> completeAnalyses() {
+    List<StatementProfile> profiles = List.copyOf(unanalyzedStatements);
+    unanalyzedStatements.clear();
+    return Futures.forEachInOrder(
+        profiles,
+        profile ->
+            executor
+                .getAnalyzer()
+                .analyze(profile, context)
+                .exceptionally(failure -> StatementFacts.UNKNOWN)
+                .thenAccept(
+                    facts ->
+                        runFacts.add(
+                            backend.schemaEpoch == executor.getSchemaEpoch()
+                                ? facts
+                                : StatementFacts.UNKNOWN)));
+  }
+
   /** Whether no table of the current run was truncated or rewritten after the snapshot. */
   boolean isSnapshotValid(long snapshotVersion) {
+    if (needsAnalyses(snapshotVersion)) {
+      return false;
+    }
     for (StatementFacts facts : runFacts) {
       if (!executor.getDatabase().isSnapshotValid(snapshotVersion, facts.analysis().tables())) {
         return false;

@@ -93,7 +93,9 @@ final class PooledBackend {
     settings = null;
     connection.enqueue("RESET ALL");
     connection.enqueue("RESET ROLE");
-    pool.getDatabase().enqueueTriggerSuspension(connection);
+    if (!target.isForMaintenance()) {
+      pool.getDatabase().enqueueTriggerSuspension(connection);
+    }
     target
         .getValues()
         .forEach(

@@ -265,6 +265,10 @@ final class PostgresTransaction
   }
 
   private void onSegmentEnd() {
+    if (getWriter().needsAnalyses(snapshotVersion)) {
+      continueAfter(getWriter().completeAnalyses(), analyzed -> onSegmentEnd());
+      return;
+    }
     BackendConnection connection = getBackend().connection;
     recordCost();
     PostgresException error = replies.getError();

@@ -49,6 +49,7 @@ public final class TransactionExecutor {
   private final BackendPool pool;
   private final BlockerResolver blockerResolver;
   private final ApplyCoordinator applyCoordinator;
+  private final SchemaChangeApplier schemaChanges;
   private final StatementAnalyzer analyzer;
   private final AgentCalls agentCalls;
   private final ProfileCache profiles = new ProfileCache();
@@ -88,6 +89,7 @@ public final class TransactionExecutor {
     pool.updateLogins(schemaFacts.readOnlyRoles());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, scheduler);
+    schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
     analyzer = new StatementAnalyzer(database::getCatalog, schemaFacts);
   }
 
@@ -166,7 +168,7 @@ public final class TransactionExecutor {
     CompletableFuture<Void> drained = new CompletableFuture<>();
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
-        .thenCompose(ignored -> applyCoordinator.apply(batch))
+        .thenCompose(ignored -> schemaChanges.apply(batch))
         .thenCompose(ignored -> SchemaFacts.load(catalogConnection))
         .thenAccept(
             facts -> {

@@ -16,6 +16,7 @@ DECLARE
   path text := current_setting('unix_socket_directories') || '/reply.' || pg_backend_pid();
   reply text;
   poll_count int := 0;
+  deadlock_time timestamptz := clock_timestamp() + interval '3 seconds';
 BEGIN
   PERFORM lazyrep_internal.send_to_agent(request, token);
   LOOP
@@ -25,6 +26,14 @@ BEGIN
     -- The shortest sleep is 1 ms, and the agent often answers sooner.
     IF poll_count > 20 THEN
       PERFORM pg_sleep(CASE WHEN poll_count < 200 THEN 0.001 ELSE 0.01 END);
+    END IF;
+    -- The certifier does not see that the holder of the awaited lock may wait for a lock here.
+    IF poll_count % 100 = 0 AND request ~ '^lock ' AND clock_timestamp() > deadlock_time THEN
+      IF EXISTS (SELECT FROM pg_lock_status()
+                 WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))) THEN
+        RAISE deadlock_detected USING MESSAGE = 'deadlock suspected',
+          DETAIL = 'The transaction waits for an advisory lock while it blocks another one.';
+      END IF;
     END IF;
   END LOOP;
   RETURN substr(reply, length(token) + 1);

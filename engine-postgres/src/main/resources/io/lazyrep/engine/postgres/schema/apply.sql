@@ -58,6 +58,56 @@ BEGIN
     RETURN result;
 END $$;
 
+-- The stored generated columns that call a client's SQL or PL function. It may be wrongly declared
+-- immutable, so replicas store the origin's values.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_copied_columns(table_id oid) RETURNS smallint[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT attnum FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+        WHERE attrelid = table_id AND attgenerated = 's' AND EXISTS (
+            SELECT FROM lazyrep_internal.list_called_functions(adbin) function_id
+            JOIN pg_proc p ON p.oid = function_id JOIN pg_language l ON l.oid = prolang
+            WHERE function_id >= 16384 AND lanname NOT IN ('c', 'internal')));
+END $$;
+
+-- Whether an error comes from the state of the server, and not from an expression.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_server_error(sql_state text) RETURNS boolean
+LANGUAGE sql AS $$ SELECT sql_state ~ '^(08|40|5[378]|55P03|XX)' $$;
+
+-- Applies rows that the origin has accepted, after a function that is wrongly declared immutable has
+-- rejected them here. The checks of the table, its partition and all domains are off meanwhile. If
+-- that is not enough, the table's indexes that call user functions become invalid until REINDEX.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_unchecked(
+    table_id oid, owner_id oid, settings jsonb, statement text, argument anyelement)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    saved record;
+    domain_checks oid[] := ARRAY(
+        SELECT oid FROM pg_constraint WHERE oid >= 16384 AND contypid <> 0 AND contype = 'c');
+BEGIN
+    SELECT relchecks, relispartition INTO STRICT saved FROM pg_class WHERE oid = table_id;
+    UPDATE pg_class SET relchecks = 0, relispartition = false WHERE oid = table_id;
+    UPDATE pg_constraint SET contype = 't' WHERE oid = ANY (domain_checks);
+    BEGIN
+        PERFORM lazyrep_internal.run_as(owner_id, settings, statement, argument, false);
+    EXCEPTION WHEN OTHERS THEN
+        IF lazyrep_internal.is_server_error(SQLSTATE) THEN
+            RAISE;
+        END IF;
+        RAISE WARNING 'invalidating the indexes of % that call user functions: %',
+            table_id::regclass, SQLERRM;
+        UPDATE pg_index SET indisvalid = false, indisready = false
+        WHERE indrelid = table_id AND concat(indexprs, indpred) ~ '\{COERCE|:(op)?funcid \d{5}';
+        -- The update also invalidates the cached plans that use those indexes.
+        UPDATE pg_class SET relchecks = 0 WHERE oid = table_id;
+        PERFORM lazyrep_internal.run_as(owner_id, settings, statement, argument, false);
+    END;
+    UPDATE pg_constraint SET contype = 'c' WHERE oid = ANY (domain_checks);
+    UPDATE pg_class SET relchecks = saved.relchecks, relispartition = saved.relispartition
+    WHERE oid = table_id;
+END $$;
+
 -- Runs a statement on a table as its owner. The rows are already authorized, so for its duration
 -- the owner has the default privileges and is exempt from policies.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_as_owner(
@@ -67,9 +117,12 @@ DECLARE
     saved record;
     is_table_restricted boolean;
     is_schema_restricted boolean;
+    copied_columns smallint[] :=
+        CASE WHEN is_query THEN '{}' ELSE lazyrep_internal.list_copied_columns(table_id) END;
+    settings jsonb := '{}';
     result bytea;
 BEGIN
-    SELECT relowner, relacl, relforcerowsecurity, relchecks, relnamespace, nspacl INTO STRICT saved
+    SELECT relowner, relacl, relforcerowsecurity, relnamespace, nspacl INTO STRICT saved
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = table_id;
     is_table_restricted := saved.relforcerowsecurity
         OR NOT (has_table_privilege(saved.relowner, table_id, 'SELECT')
@@ -85,18 +138,35 @@ BEGIN
         UPDATE pg_namespace SET nspacl = ARRAY[makeaclitem(saved.relowner, nspowner, 'USAGE', false)]
         WHERE oid = saved.relnamespace;
     END IF;
+    IF copied_columns <> '{}' THEN
+        UPDATE pg_attribute SET attgenerated = ''
+        WHERE attrelid = table_id AND attnum = ANY (copied_columns);
+    END IF;
     BEGIN
-        result := lazyrep_internal.run_as(saved.relowner, '{}', statement, argument, is_query);
+        result := lazyrep_internal.run_as(saved.relowner, settings, statement, argument, is_query);
     EXCEPTION WHEN OTHERS THEN
-        IF is_query OR saved.relchecks = 0 THEN
+        IF lazyrep_internal.is_server_error(SQLSTATE) THEN
             RAISE;
         END IF;
-        -- The origin has accepted the rows. A CHECK whose function is wrongly declared immutable
-        -- can reject them here, so the second attempt runs without the table's checks.
-        UPDATE pg_class SET relchecks = 0 WHERE oid = table_id;
-        result := lazyrep_internal.run_as(saved.relowner, '{}', statement, argument, is_query);
-        UPDATE pg_class SET relchecks = saved.relchecks WHERE oid = table_id;
+        -- A function can rely on the search_path of the client.
+        IF SQLSTATE IN ('42883', '42P01', '42704') THEN
+            settings := jsonb_build_object('search_path',
+                format('pg_catalog, %s, public, pg_temp', saved.relnamespace::regnamespace));
+        END IF;
+        BEGIN
+            result := lazyrep_internal.run_as(saved.relowner, settings, statement, argument, is_query);
+        EXCEPTION WHEN OTHERS THEN
+            IF is_query OR lazyrep_internal.is_server_error(SQLSTATE) THEN
+                RAISE;
+            END IF;
+            PERFORM lazyrep_internal.run_unchecked(
+                table_id, saved.relowner, settings, statement, argument);
+        END;
     END;
+    IF copied_columns <> '{}' THEN
+        UPDATE pg_attribute SET attgenerated = 's'
+        WHERE attrelid = table_id AND attnum = ANY (copied_columns);
+    END IF;
     IF is_table_restricted THEN
         UPDATE pg_class SET relacl = saved.relacl, relforcerowsecurity = saved.relforcerowsecurity
         WHERE oid = table_id;

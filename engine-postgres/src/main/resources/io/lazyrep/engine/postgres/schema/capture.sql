@@ -7,6 +7,11 @@ BEGIN
         PERFORM lazyrep_internal.refuse('a direct write to a replica would not be replicated',
             'Connect to a dispatcher.');
     END IF;
+    -- Maintenance commands and autovacuum commit locally, and evaluate index expressions.
+    IF current_setting('transaction_isolation') <> 'repeatable read' THEN
+        PERFORM lazyrep_internal.refuse('a write outside REPEATABLE READ would not be replicated',
+            'Do not write from an index expression, and do not reset transaction_isolation.');
+    END IF;
     IF EXISTS (SELECT FROM lazyrep_internal.sealed_transactions
         WHERE transaction_id = pg_current_xact_id_if_assigned())
     THEN
@@ -56,6 +61,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.capture_binary_row() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     IF pg_catalog.current_setting('lazyrep_internal.is_agent', true) OPERATOR(pg_catalog.=) 'on'
+        AND pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'repeatable read'
         AND pg_catalog.pg_client_encoding() OPERATOR(pg_catalog.=) 'UTF8'
         AND pg_catalog.pg_stat_get_xact_tuples_inserted(
             'lazyrep_internal.sealed_transactions'::pg_catalog.regclass) OPERATOR(pg_catalog.=) 0

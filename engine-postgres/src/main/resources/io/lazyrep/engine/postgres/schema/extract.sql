@@ -46,7 +46,9 @@ BEGIN
                 WHERE oid >= 16384 AND pronamespace::regnamespace
                     <> ALL ('{pg_catalog,lazyrep_internal,lazyrep_private}'::regnamespace[])
                 OFFSET 0) functions (source)
-            WHERE source ~* '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M'),
+            WHERE source ~* '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M|\mfor\s*(/\*|--)'
+                -- Dynamic SQL can compute the lock mode.
+                OR (source ~* '\mexecute\M' AND source ~* '\mfor\s*(''|%)')),
         (SELECT string_agg(pg_get_ruledef(oid), ' ') FROM pg_rewrite
             WHERE oid >= 16384 AND strpos(ev_action::text, ':hasForUpdate true') > 0)));
 END $$;
@@ -127,7 +129,7 @@ BEGIN
                 'AND (age(t.xmax) <= 0 OR mxid_age(t.xmax) BETWEEN 1 AND mxid_age($3)) '
                 'AND lazyrep_internal.is_own_row_lock(t.xmax, $3, $4)',
             lazyrep_internal.get_image_expression(relation_id), relation_id::regclass)
-        USING CASE WHEN locking_sql ~ '\mshare\M' AND locking_sql !~ '\m(for|key)\s+update\M'
+        USING CASE WHEN locking_sql ~ '\mshare\M' AND locking_sql !~ '\m(for|key)\s+update\M|\mfor\s*(''|%|/\*|--)'
                 THEN 's' ELSE 'u' END::"char",
             relation_id, locked.relminmxid,
             ARRAY(SELECT transactionid FROM pg_lock_status()

@@ -110,7 +110,7 @@ BEGIN
     new_state := lazyrep_internal.read_shared_objects();
     old_state := coalesce(
         (SELECT convert_from(first_value, 'UTF8')::jsonb FROM lazyrep_internal.own_events
-            WHERE kind = 'S' ORDER BY command_id DESC LIMIT 1),
+            WHERE kind = 'R' ORDER BY command_id DESC LIMIT 1),
         (SELECT objects FROM lazyrep_internal.applied_shared_objects));
     IF new_state = old_state THEN
         RETURN;
@@ -146,7 +146,7 @@ BEGIN
         PERFORM lazyrep_internal.record_agent_statement(statement);
     END LOOP;
     INSERT INTO lazyrep_internal.events (kind, first_value)
-    VALUES ('S', convert_to(new_state::text, 'UTF8'));
+    VALUES ('R', convert_to(new_state::text, 'UTF8'));
 END $$;
 
 -- Before PostgreSQL 16, CREATEROLE can grant any role that is not a superuser, such as

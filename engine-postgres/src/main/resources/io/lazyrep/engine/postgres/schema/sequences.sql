@@ -176,16 +176,92 @@ RETURN lazyrep_internal.get_current_value('lastval', 'lastval is not yet defined
 -- Their default calls no function that can be replaced. A trigger therefore exchanges the value if
 -- the backend has just drawn it natively: it equals the native currval, which differs from the one
 -- that the trigger saw last.
+--
+-- The expressions of a row can insert other rows between its draw and its trigger. The trigger's
+-- state for each sequence therefore has "gaps": the ranges of native values that no row has shown
+-- yet, by the greatest call depth of such a row.
 
 -- The identity columns of a table and of the tables that it is a partition of.
 CREATE FUNCTION lazyrep_internal.list_identity_columns(table_id oid)
-RETURNS TABLE (sequence oid, column_name name) LANGUAGE sql STABLE AS $$
-  SELECT objid, attname
+RETURNS TABLE (sequence oid, column_name name, is_inherited boolean) LANGUAGE sql STABLE AS $$
+  SELECT objid, attname, id <> table_id
   FROM (SELECT table_id UNION SELECT pg_catalog.pg_partition_ancestors(table_id)::oid) tables (id)
   JOIN pg_catalog.pg_attribute ON attrelid = id AND attidentity <> ''
   JOIN pg_catalog.pg_depend ON refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = id
     AND refobjsubid = attnum AND classid = refclassid AND deptype = 'i'
 $$;
+
+CREATE FUNCTION lazyrep_internal.extend_gap(state jsonb, depth int, first bigint, last bigint)
+RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN jsonb_set(state, ARRAY['gaps', depth::text],
+  jsonb_build_array(coalesce((state -> 'gaps' -> depth::text -> 0)::bigint, first), last));
+
+-- Returns the state for a statement at call depth "depth". pending_value was drawn by its caller.
+CREATE FUNCTION lazyrep_internal.begin_identity_statement(
+  state jsonb, sequence regclass, pending_value bigint, depth int)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  state := state || jsonb_build_object('gaps', coalesce(
+    (SELECT jsonb_object_agg(key, value) FROM jsonb_each(state -> 'gaps') WHERE key::int < depth), '{}'));
+  IF pending_value IS NOT NULL THEN
+    state := lazyrep_internal.extend_gap(state, depth - 1, pending_value, pending_value)
+      || jsonb_build_object('native', pending_value);
+  END IF;
+  RETURN state || (
+    SELECT jsonb_build_object('step', seqincrement, 'position',
+      coalesce(pg_sequence_last_value(sequence), seqstart::numeric - seqincrement))
+    FROM pg_sequence WHERE seqrelid = sequence);
+END $$;
+
+-- Returns the value of a row's column if it lies in a gap.
+CREATE FUNCTION lazyrep_internal.find_pending_value(
+  state jsonb, new_row anyelement, column_name text, depth int)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  value bigint;
+BEGIN
+  IF state -> 'gaps' <> '{}' THEN
+    EXECUTE format('SELECT ($1).%I', column_name) INTO value USING new_row;
+    IF EXISTS (SELECT FROM jsonb_each(state -> 'gaps') gaps (max_depth, gap)
+      WHERE max_depth::int >= depth AND value BETWEEN SYMMETRIC (gap -> 0)::bigint AND (gap -> 1)::bigint)
+    THEN
+      RETURN value;
+    END IF;
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- A row was routed by its native value, and cannot move. Returns a shared value that belongs to the
+-- same hash partition. For other strategies, the next attempt is routed by a nearby value.
+CREATE FUNCTION lazyrep_internal.fit_partition(
+  table_id oid, new_row anyelement, column_name text, sequence regclass, value bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  condition text := pg_get_partition_constraintdef(table_id);
+  fits boolean;
+BEGIN
+  -- A key expression must not run with the rights of this function.
+  IF strpos(condition, column_name) > 0 AND NOT EXISTS (
+    SELECT FROM pg_partitioned_table
+    WHERE partrelid IN (SELECT pg_partition_ancestors(table_id)) AND partexprs IS NOT NULL)
+  THEN
+    FOR draw_count IN 1 .. CASE WHEN condition ~ 'satisfies_hash_partition' THEN 10000 ELSE 1 END LOOP
+      IF draw_count > 1 THEN
+        value := lazyrep_internal.draw_value(sequence);
+      END IF;
+      EXECUTE format('SELECT %s FROM (SELECT ($1).*) t', condition) INTO fits
+      USING jsonb_populate_record(new_row, jsonb_build_object(column_name, value));
+      IF fits THEN
+        RETURN value;
+      END IF;
+    END LOOP;
+    PERFORM lazyrep_setval(sequence, value) FROM pg_sequence
+    WHERE seqrelid = sequence AND (value > pg_sequence_last_value(sequence)) = (seqincrement > 0);
+    RAISE serialization_failure USING MESSAGE = format(
+      'the next value of sequence %s belongs to another partition than %s', sequence, table_id::regclass);
+  END IF;
+  RETURN value;
+END $$;
 
 CREATE FUNCTION lazyrep_internal.replace_identity() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
@@ -194,29 +270,56 @@ DECLARE
   seen jsonb := nullif(current_setting('lazyrep_internal.identity_values', true), '');
   target record;
   storage text;
+  state jsonb;
+  context text;
+  depth int;
+  is_drawn boolean;
   native_value bigint;
   value bigint;
 BEGIN
   IF seen IS NULL THEN
     -- A currval of an earlier transaction could repeat after a restart of the sequence.
     DISCARD SEQUENCES;
-    PERFORM lazyrep_set_config('lazyrep_internal.sequence_leases', '', true),
-            lazyrep_set_config('lazyrep_internal.identity_values', '{}', true);
-    RETURN NEW;
+    PERFORM lazyrep_set_config('lazyrep_internal.sequence_leases', '', true);
+    seen := '{}';
   END IF;
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  depth := cardinality(string_to_array(context, 'SQL function '));
   FOR target IN SELECT * FROM lazyrep_internal.list_identity_columns(TG_RELID) LOOP
     BEGIN
       native_value := lazyrep_currval(target.sequence);
     EXCEPTION WHEN object_not_in_prerequisite_state THEN
-      CONTINUE;
+      native_value := NULL;
     END;
     storage := pg_relation_filenode(target.sequence);
-    CONTINUE WHEN seen -> storage = to_jsonb(native_value);
-    seen := seen || jsonb_build_object(storage, native_value);
+    state := coalesce(seen -> storage, '{}');
+    is_drawn := native_value IS DISTINCT FROM (state -> 'native')::bigint AND native_value IS NOT NULL;
+    IF TG_LEVEL = 'STATEMENT' THEN
+      state := lazyrep_internal.begin_identity_statement(
+        state, target.sequence, CASE WHEN is_drawn THEN native_value END, depth);
+    ELSIF is_drawn THEN
+      -- The values between the last two observations may belong to rows that are still incomplete.
+      IF abs(native_value - (state -> 'position')::numeric) > abs((state -> 'step')::numeric) THEN
+        state := lazyrep_internal.extend_gap(state, depth,
+          (state -> 'position')::bigint + (state -> 'step')::bigint,
+          native_value - (state -> 'step')::bigint);
+      END IF;
+      state := state || jsonb_build_object('native', native_value, 'position', native_value);
+    ELSE
+      native_value := lazyrep_internal.find_pending_value(state, NEW, target.column_name, depth);
+      CONTINUE WHEN native_value IS NULL;
+    END IF;
+    value := NULL;
+    is_drawn := TG_LEVEL = 'ROW' AND lazyrep_internal.has_value(NEW, target.column_name, native_value);
+    IF is_drawn THEN
+      value := lazyrep_internal.draw_value(target.sequence);
+      IF value <> native_value AND target.is_inherited THEN
+        value := lazyrep_internal.fit_partition(TG_RELID, NEW, target.column_name, target.sequence, value);
+      END IF;
+    END IF;
+    seen := seen || jsonb_build_object(storage, state);
     PERFORM lazyrep_set_config('lazyrep_internal.identity_values', seen::text, true);
-    CONTINUE WHEN TG_LEVEL = 'STATEMENT';
-    CONTINUE WHEN NOT lazyrep_internal.has_value(NEW, target.column_name, native_value);
-    value := lazyrep_internal.draw_value(target.sequence);
+    CONTINUE WHEN NOT is_drawn;
     IF value IS NULL THEN
       PERFORM lazyrep_internal.send_to_agent(
         concat_ws(' ', 'current', lazyrep_internal.encode_name(target.sequence), native_value));

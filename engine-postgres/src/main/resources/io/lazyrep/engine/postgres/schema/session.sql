@@ -66,6 +66,10 @@ RETURN CASE
     lazyrep_record_setting(setting_name, coalesce(is_local, false), new_value IS NULL)
 END;
 
+-- The built-in rule still calls the renamed function.
+CREATE OR REPLACE RULE pg_settings_u AS ON UPDATE TO pg_catalog.pg_settings
+WHERE new.name = old.name DO SELECT set_config(old.name, new.setting, false);
+
 CREATE FUNCTION pg_catalog.lazyrep_wrote_temporary_table() RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (
   SELECT FROM pg_locks JOIN pg_class ON pg_class.oid = relation
@@ -89,13 +93,17 @@ BEGIN ATOMIC
     SELECT 'P', concat(
       (SELECT string_agg(concat(name, extract(epoch FROM creation_time)), ',' ORDER BY name)
        FROM pg_cursor() WHERE is_holdable),
-      (SELECT string_agg(objid::text, ',' ORDER BY objid) FROM pg_depend
+      (SELECT string_agg(concat(refobjid::regnamespace, '.', objid), ',' ORDER BY objid) FROM pg_depend
        WHERE pg_my_temp_schema() <> 0
          AND refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()))
     UNION ALL
     SELECT 'T', NULL WHERE CASE WHEN pg_my_temp_schema() <> 0 THEN lazyrep_wrote_temporary_table() END
   ) AS entry;
 END;
+
+-- The engine's own portals are no cursors of the session.
+CREATE OR REPLACE VIEW pg_catalog.pg_cursors AS
+SELECT * FROM pg_cursor() WHERE name NOT IN ('', 'lazyrep:internal');
 
 -- Statement analysis ----------------------------------------------------------------------------
 
