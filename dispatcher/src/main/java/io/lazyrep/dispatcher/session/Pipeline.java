@@ -61,6 +61,16 @@ final class Pipeline implements ResultListener {
   private Runnable continuation = Pipeline::doNothing;
   private @Nullable BatchExecution execution;
   private @Nullable Cancellable request;
+
+  /** The batch in flight, if it only prepares statements in the open transaction. */
+  private @Nullable Batch preparingBatch;
+
+  /**
+   * The abort that such a batch met. It is reported if the batch also fails without the
+   * transaction.
+   */
+  private byte @Nullable [] deferredAbort;
+
   private @Nullable Runnable cancelHandler;
   private boolean isReleasingLocks;
   private boolean commitsTransaction;
@@ -161,6 +171,7 @@ final class Pipeline implements ResultListener {
     if (batch.isEmpty()) {
       runGuarded(next);
     } else if (batch.needsSnapshot() || transaction.hasStarted()) {
+      preparingBatch = batch.needsSnapshot() ? null : batch;
       execute(transaction, false, next);
     } else {
       // Describing a statement must neither take the snapshot nor keep an engine connection.
@@ -317,6 +328,23 @@ final class Pipeline implements ResultListener {
 
   @Override
   public void onFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
+    if (preparingBatch != null
+        && sqlState.equals(SqlError.SERIALIZATION_FAILURE)
+        && transaction.hasLostAttempt()) {
+      // Clients expect no conflict from a Parse, and do not repeat it. The next batch gets the
+      // abort.
+      batch = preparingBatch;
+      Runnable next = endExecution();
+      deferredAbort = errorResponse;
+      execute(new Transaction(), true, next);
+    } else if (deferredAbort != null) {
+      reportFailure(SqlError.SERIALIZATION_FAILURE, deferredAbort, false);
+    } else {
+      reportFailure(sqlState, errorResponse, isCommitFailure);
+    }
+  }
+
+  private void reportFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
     endExecution();
     undoLog.undoUnconfirmed();
     owner.onError(errorResponse);
@@ -352,6 +380,8 @@ final class Pipeline implements ResultListener {
     Runnable next = continuation;
     continuation = Pipeline::doNothing;
     execution = null;
+    preparingBatch = null;
+    deferredAbort = null;
     discardsOutput = false;
     expectsCopyData = false;
     return next;

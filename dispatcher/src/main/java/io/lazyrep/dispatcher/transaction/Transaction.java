@@ -94,6 +94,11 @@ public final class Transaction {
     return hasEffects || (isExplicit && revealedId != null);
   }
 
+  /** Whether it has started, and its next batch must fail because the attempt has ended. */
+  public boolean hasLostAttempt() {
+    return attempt != null && attempt.hasEnded();
+  }
+
   /** Whether {@code ROLLBACK TO} could end the failed state. */
   public boolean canRecover() {
     return !savepoints.isEmpty() && attempt != null && !attempt.hasEnded();

@@ -153,6 +153,18 @@ class FailureTest {
   }
 
   @Test
+  void reportsAnAbortAfterAParseAndNotInstead() {
+    client.query("BEGIN; UPDATE seats");
+    cluster.getLastReplica(client).reactor.setPaused(true);
+    assertThat(
+            client.exchange(
+                buffer -> FrontendMessages.writeParse(buffer, "kept", "SELECT seats", List.of())))
+        .isEqualTo("1 Z:T");
+    assertThat(client.query("COMMIT")).isEqualTo("E:40001 Z:I");
+    assertThat(cluster.certifier.submittedIds).isEmpty();
+  }
+
+  @Test
   void retriesAStatementWhoseReplicaCrashes() {
     cluster.replicas.forEach(replica -> replica.isEngineStalled = true);
     client.startQuery("UPDATE seats");
