@@ -19,7 +19,7 @@ average is given with each.
 | `maxLogsInMemoryBytes` counts uncommitted entries | A follower over the limit would refuse the entry that commits them. We refuse entries only while our own delivery queue is full. |
 | A repeated `InstallSnapshot` during the load dereferences a null copier | One install at a time. |
 | `connect` blocks under the node lock | Our client always reports "connected", and parks calls until the link opens. |
-| Heartbeat and retry delays are differences of wall-clock times | Our scheduler caps them at 1 s. Found by reading; no test moves a real clock. |
+| Heartbeat and retry delays are differences of wall-clock times | Our scheduler caps them at 1 s. Found by reading; real clock jumps are in fault-verification.md. |
 | Three timers each tick every millisecond | Replaced by scheduled executors. |
 | Snapshot files and their metadata have no checksum | A manifest covers both. The leader verifies before it sends, and JRaft's metadata file is rewritten from the manifest. |
 | A single node elects itself inside `init` | Its first proposal could be dropped silently, so the leader event waits for `init` to return. |
