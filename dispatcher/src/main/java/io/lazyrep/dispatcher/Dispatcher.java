@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher;
 
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.certification.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -48,7 +49,7 @@ public final class Dispatcher implements RunningNode {
   private final SessionRegistry registry;
   private final Channel serverChannel;
 
-  private Dispatcher(NodeContext context) {
+  private Dispatcher(NodeContext context, StatusView.Source statusSource) {
     ClusterConfig config = context.cluster();
     registry = new SessionRegistry(config.get(DispatcherSettings.MAX_CONNECTIONS));
     Gauge.builder("lazyrep.dispatcher.sessions", registry, SessionRegistry::getSessionCount)
@@ -68,7 +69,8 @@ public final class Dispatcher implements RunningNode {
                             new RemoteCertifierClient(reactor, config),
                             metrics,
                             random.nextLong());
-                    return new Loop(reactor, cluster, new SqlServer(config, cluster, registry));
+                    return new Loop(
+                        reactor, cluster, new SqlServer(config, cluster, registry, statusSource));
                   },
                   reactor)
               .join());
@@ -84,8 +86,8 @@ public final class Dispatcher implements RunningNode {
             new Acceptor(loops, tls, config.get(TlsSettings.REQUIRED)));
   }
 
-  public static RunningNode start(NodeContext context) {
-    return new Dispatcher(context);
+  public static RunningNode start(NodeContext context, StatusView.Source statusSource) {
+    return new Dispatcher(context, statusSource);
   }
 
   @Override

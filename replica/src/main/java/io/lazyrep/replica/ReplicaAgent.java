@@ -11,6 +11,7 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineUnavailableException;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaAgent.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(100);
+  private static final Duration OPERATOR_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
 
   /** A recovering replica serves once it has applied what was committed this long ago. */
@@ -177,6 +179,14 @@ public final class ReplicaAgent {
 
   private void scheduleRestart(Throwable cause) {
     if (isStopped) {
+      return;
+    }
+    if (cause instanceof EngineUnavailableException) {
+      if (!lastFailure.equals(cause.getMessage())) {
+        lastFailure = String.valueOf(cause.getMessage());
+        LOG.warn("out of service: {}", lastFailure);
+      }
+      reactor.schedule(OPERATOR_POLL_INTERVAL, this::startEngine);
       return;
     }
     LOG.error("out of service; restarting the engine in {} ms", restartDelay.toMillis(), cause);

@@ -128,6 +128,10 @@ public final class WritesetStore implements AutoCloseable {
       while (records.isEmpty()) {
         for (SegmentFile.Entry entry : segment.readEntries(offset)) {
           offset = entry.endOffset();
+          if (!records.isEmpty()
+              && !entry.record().isAt(records.get(records.size() - 1).getNextCursor())) {
+            throw new CorruptFileException(directory, offset);
+          }
           if (!records.isEmpty() || entry.record().isAt(cursor)) {
             records.add(entry.record());
           }

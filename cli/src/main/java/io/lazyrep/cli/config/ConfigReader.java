@@ -58,7 +58,10 @@ public final class ConfigReader {
     settings.forEach(KnownSettings::validate);
     settings.computeIfPresent(
         TlsSettings.DIRECTORY.key(),
-        (key, path) -> path.isEmpty() ? path : directory.resolve(path).toString());
+        (key, path) ->
+            path.isEmpty()
+                ? path
+                : root.getTable("settings").resolvePath(key, path, directory).toString());
     return new ClusterConfig(
         cluster.getString("id", "[a-z0-9-]{1,64}"),
         secret,
@@ -86,7 +89,7 @@ public final class ConfigReader {
   }
 
   private static String readSecret(ConfigTable table, String key, Path directory) {
-    Path file = directory.resolve(table.getString(key));
+    Path file = table.getPath(key, directory);
     try {
       return TextFiles.readSecret(file).strip();
     } catch (CommandException exception) {
@@ -146,6 +149,6 @@ public final class ConfigReader {
         node.getPort("port"),
         node.getPort("http_port"),
         role == Role.DISPATCHER ? node.getPort("sql_port") : 0,
-        directory.resolve(node.getString("data_directory")).normalize());
+        node.getPath("data_directory", directory).normalize());
   }
 }

@@ -2,6 +2,8 @@ package io.lazyrep.cli.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lazyrep.cli.error.CommandException;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +56,19 @@ final class ConfigTable {
           key, "expected a value that matches " + pattern + ", got \"" + value + "\"");
     }
     return value;
+  }
+
+  Path getPath(String key, Path directory) {
+    return resolvePath(key, getString(key), directory);
+  }
+
+  /** Resolves {@code value}, which belongs to {@code key}, against {@code directory}. */
+  Path resolvePath(String key, String value, Path directory) {
+    try {
+      return directory.resolve(value);
+    } catch (InvalidPathException exception) {
+      throw createError(key, "invalid path: " + exception.getReason());
+    }
   }
 
   int getPort(String key) {

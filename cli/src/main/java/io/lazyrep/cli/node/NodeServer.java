@@ -76,9 +76,11 @@ public final class NodeServer {
     NodeMetrics.register(metrics, node, this::getStatus);
     try (NettyTransport transport = NettyTransport.listen(cluster, node.id())) {
       serveReports(transport.createReactor("status"));
-      try (RunningNode started = Roles.start(new NodeContext(cluster, node, transport, metrics));
-          StatusPage page = new StatusPage(() -> cluster);
-          HttpEndpoint ignored = serveHttp(page)) {
+      try (StatusSampler sampler = new StatusSampler(() -> cluster);
+          RunningNode started =
+              Roles.start(
+                  new NodeContext(cluster, node, transport, metrics), new StatusViews(sampler));
+          HttpEndpoint ignored = serveHttp(sampler)) {
         role = started;
         LOG.info(
             "{} of cluster {} runs on {} with ports {}",
@@ -112,13 +114,13 @@ public final class NodeServer {
     reactor.serve(NodeReport.PROTOCOL, () -> (link, request) -> link.send(createReport()));
   }
 
-  private HttpEndpoint serveHttp(StatusPage page) throws IOException {
+  private HttpEndpoint serveHttp(StatusSampler sampler) throws IOException {
     Map<String, Route> routes = new HashMap<>();
     routes.put(
         "/metrics",
         Route.of(() -> new Response(200, "text/plain; version=0.0.4", metrics.scrape())));
     routes.put("/health", Route.of(this::createHealthResponse));
-    page.addRoutes(routes);
+    StatusPage.addRoutes(routes, sampler);
     return new HttpEndpoint(new InetSocketAddress(node.host(), node.httpPort()), routes);
   }
 

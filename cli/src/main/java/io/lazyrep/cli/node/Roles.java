@@ -2,6 +2,7 @@ package io.lazyrep.cli.node;
 
 import io.lazyrep.certifier.Certifier;
 import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
@@ -23,11 +24,11 @@ import java.nio.file.Path;
 public final class Roles {
   private Roles() {}
 
-  static RunningNode start(NodeContext context) {
+  static RunningNode start(NodeContext context, StatusView.Source statusSource) {
     return switch (context.node().role()) {
       case CERTIFIER -> Certifier.start(context);
       case REPLICA -> Replica.start(context, Roles::createEngine);
-      case DISPATCHER -> Dispatcher.start(context);
+      case DISPATCHER -> Dispatcher.start(context, statusSource);
     };
   }
 

@@ -2,6 +2,7 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -33,7 +34,7 @@ public final class StagingEngine implements AutoCloseable {
     EngineContext context =
         new EngineContext(
             cluster,
-            cluster.getNodes(Role.REPLICA).get(0),
+            new NodeConfig("staging", Role.REPLICA, "", 0, 0, 0, directory),
             directory,
             loop.getReactor(),
             loop.getCertifier(),

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns Parse, Bind, Describe, Execute and Close messages into operations or local replies. */
@@ -36,16 +37,21 @@ final class ExtendedProtocol {
   private static final byte[] NO_DATA = WireFormat.toBytes(BackendMessages::writeNoData);
 
   /**
-   * A bound statement. {@code parameter} and {@code isResultBinary} are known for commands only.
+   * A bound statement. {@code parameter} and {@code isResultBinary}, which tests a column index,
+   * are known for commands only.
    */
   private record Portal(
-      ParsedStatement statement, @Nullable String parameter, boolean isResultBinary) {}
+      ParsedStatement statement, @Nullable String parameter, IntPredicate isResultBinary) {
+    Portal(ParsedStatement statement) {
+      this(statement, null, columnIndex -> false);
+    }
+  }
 
   /**
    * Stands for any portal that only the engine interprets, including a cursor of {@code DECLARE}.
    */
   private static final Portal ENGINE_PORTAL =
-      new Portal(ParsedStatement.parse(Statement.of("FETCH")), null, false);
+      new Portal(ParsedStatement.parse(Statement.of("FETCH")));
 
   private final StatementCache cache;
   private final Pipeline pipeline;
@@ -102,7 +108,7 @@ final class ExtendedProtocol {
           name,
           (statement.kind() == StatementKind.QUERY || statement.kind() == StatementKind.DML)
               ? ENGINE_PORTAL
-              : new Portal(statement, null, false));
+              : new Portal(statement));
       pipeline.forward(new Operation.Bind(name, statement.statement(), arguments), statement);
     } else {
       portals.put(name, bindCommand(statement, BindArguments.decode(arguments)));
@@ -114,7 +120,7 @@ final class ExtendedProtocol {
     boolean isStatement = readIsStatement(body);
     String name = readName(body);
     WireFormat.requireEnd(body);
-    Portal portal = isStatement ? new Portal(statements.get(name), null, false) : getPortal(name);
+    Portal portal = isStatement ? new Portal(statements.get(name)) : getPortal(name);
     ParsedStatement statement = portal.statement();
     runner.checkRunnable(statement);
     if (statement.command() == null) {
@@ -131,9 +137,13 @@ final class ExtendedProtocol {
               buffer ->
                   BackendMessages.writeParameterDescription(buffer, getParameterTypes(statement))));
     }
+    if (statement.command() instanceof Command.ReadStatus query) {
+      pipeline.reply(StatusResult.encodeDescription(query, portal.isResultBinary()));
+      return;
+    }
     pipeline.reply(
         statement.command() instanceof Command.ReturnsValue query
-            ? StatementRunner.describeResult(query, portal.isResultBinary())
+            ? StatementRunner.describeResult(query, portal.isResultBinary().test(0))
             : NO_DATA);
   }
 
@@ -146,6 +156,8 @@ final class ExtendedProtocol {
     if (portal.statement().command() == null) {
       runner.runAtEngine(
           new Operation.Execute(name, Math.max(0, maxRows)), portal.statement(), false);
+    } else if (portal.statement().command() instanceof Command.ReadStatus query) {
+      runner.readStatus(query, portal.isResultBinary());
     } else {
       runner.runCommand(portal.statement(), portal.parameter());
     }
@@ -200,7 +212,10 @@ final class ExtendedProtocol {
                 0,
                 Math.min(value.length, TransactionIds.MAX_TEXT_LENGTH + 1),
                 StandardCharsets.ISO_8859_1);
-    return new Portal(statement, parameter, arguments.isResultBinary(0));
+    return new Portal(
+        statement,
+        parameter,
+        new BindArguments(List.of(), List.of(), arguments.resultFormats())::isResultBinary);
   }
 
   private static List<Integer> getParameterTypes(ParsedStatement statement) {

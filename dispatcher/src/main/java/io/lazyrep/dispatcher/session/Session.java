@@ -76,7 +76,9 @@ final class Session implements Pipeline.Owner {
     parameters.dispatcherSettings().forEach(context::checkSetting);
     pipeline = new Pipeline(cluster, context, output, this);
     notifications = new NotificationQueue(cluster, context, connection);
-    runner = new StatementRunner(cluster, context, pipeline, statements, notifications);
+    runner =
+        new StatementRunner(
+            cluster, context, pipeline, statements, notifications, server.statusSource);
     extendedProtocol = new ExtendedProtocol(server.statements, pipeline, statements, runner);
     cancelKey = server.registry.register(() -> cluster.scheduler().execute(pipeline::cancel));
   }

@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
@@ -24,6 +25,7 @@ public final class SqlServer {
   final ClusterConfig config;
   final ClusterAccess cluster;
   final SessionRegistry registry;
+  final StatusView.Source statusSource;
   final ContentionControl contention;
   final StatementCache statements = new StatementCache();
   final ClientInput.InputBudget inputBudget;
@@ -36,7 +38,12 @@ public final class SqlServer {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private boolean isDraining;
 
-  public SqlServer(ClusterConfig config, ClusterAccess cluster, SessionRegistry registry) {
+  public SqlServer(
+      ClusterConfig config,
+      ClusterAccess cluster,
+      SessionRegistry registry,
+      StatusView.Source statusSource) {
+    this.statusSource = statusSource;
     this.config = config;
     this.cluster = cluster;
     this.registry = registry;

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.certification.Verdict;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
@@ -18,7 +19,10 @@ import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement: a command at the dispatcher, and anything else at the engine. */
@@ -32,13 +36,16 @@ final class StatementRunner {
   private final PreparedStatements statements;
   private final NotificationQueue notifications;
   private final TransactionControl control;
+  private final StatusView.Source statusSource;
 
   StatementRunner(
       ClusterAccess cluster,
       SessionContext context,
       Pipeline pipeline,
       PreparedStatements statements,
-      NotificationQueue notifications) {
+      NotificationQueue notifications,
+      StatusView.Source statusSource) {
+    this.statusSource = statusSource;
     this.cluster = cluster;
     this.context = context;
     this.pipeline = pipeline;
@@ -82,6 +89,10 @@ final class StatementRunner {
     }
     if (statement.command() instanceof Command.ReturnsValue query) {
       pipeline.reply(describeResult(query, false));
+    } else if (statement.command() instanceof Command.ReadStatus query) {
+      pipeline.reply(StatusResult.encodeDescription(query, columnIndex -> false));
+      readStatus(query, columnIndex -> false);
+      return;
     }
     runCommand(statement, null);
   }
@@ -124,6 +135,23 @@ final class StatementRunner {
         pipeline.commit(() -> {});
       }
     }
+  }
+
+  /** {@code isBinary} tests the index of a result column. */
+  void readStatus(Command.ReadStatus query, IntPredicate isBinary) {
+    pipeline.runBatch(
+        () ->
+            pipeline.<List<Map<String, Object>>>awaitCertifiers(
+                callback -> {
+                  // Cancelling this dependent stage leaves the sample to the other sessions that
+                  // share it.
+                  CompletableFuture<Void> delivery =
+                      statusSource
+                          .fetchRows(query.view())
+                          .thenAcceptAsync(callback, cluster.scheduler());
+                  return () -> delivery.cancel(false);
+                },
+                rows -> pipeline.reply(StatusResult.encodeRows(query, rows, isBinary))));
   }
 
   private void runAfterBatch(

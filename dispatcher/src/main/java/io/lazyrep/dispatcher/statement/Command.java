@@ -1,5 +1,8 @@
 package io.lazyrep.dispatcher.statement;
 
+import io.lazyrep.core.admin.StatusView;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that the dispatcher answers itself, or whose effect it must track. */
@@ -53,4 +56,9 @@ public sealed interface Command {
 
   /** A null {@code id} stands for the first parameter. */
   record GetTransactionStatus(String column, @Nullable String id) implements ReturnsValue {}
+
+  /** Selects the rows of a status view whose text columns have the values in {@code conditions}. */
+  record ReadStatus(
+      StatusView view, List<StatusView.Column> columns, Map<String, String> conditions)
+      implements Command {}
 }

@@ -25,6 +25,10 @@ public final class CommandParser {
   /** Returns null for a statement of the engine. Throws for a malformed or unsupported command. */
   static @Nullable Command parse(StatementKind kind, List<Token> tokens) {
     CommandParser parser = new CommandParser(tokens);
+    Command statusQuery = kind == StatementKind.QUERY ? StatusQueryParser.parseQuery(tokens) : null;
+    if (statusQuery != null) {
+      return statusQuery;
+    }
     Command command = parser.parseCommand(kind);
     parser.cursor.require(command == null || parser.cursor.isAtEnd());
     return command;

@@ -191,6 +191,9 @@ final class FakeAttempt {
   private void execute(String text) {
     String[] words = text.strip().split(" ", -1);
     replica.executedStatements.add(text.strip());
+    if (words.length < (words[0].equals("SET") ? 4 : words[0].equals("SELECT") ? 2 : 1)) {
+      throw new SqlErrorException("42601", "syntax error at end of input");
+    }
     switch (words[0]) {
       case "SELECT" -> {
         select(words);

@@ -79,7 +79,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     } else if (request instanceof ReplicaRequest.Resolve resolve) {
       attempts.get(resolve.attemptId()).resolve();
     } else if (request instanceof ReplicaRequest.Analyze analyze) {
-      String table = analyze.statement().text().strip().split(" ", -1)[1];
+      String[] words = analyze.statement().text().strip().split(" ", -1);
+      String table = words.length < 2 ? "function" : words[1];
       source.send(
           new ReplicaResponse.Analyzed(
               analyze.requestId(),

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** One event loop of a dispatcher with fake replicas and certifiers, in virtual time. */
 final class SimulatedCluster {
@@ -52,7 +53,11 @@ final class SimulatedCluster {
         ClusterAccess.create(config, dispatcher, certifier, new DispatcherMetrics(metrics), 1);
     server =
         new SqlServer(
-            config, access, new SessionRegistry(config.get(DispatcherSettings.MAX_CONNECTIONS)));
+            config,
+            access,
+            new SessionRegistry(config.get(DispatcherSettings.MAX_CONNECTIONS)),
+            view ->
+                CompletableFuture.completedFuture(List.of(Map.of("id", "a", "is_leader", true))));
     runForMillis(100);
   }
 

@@ -11,6 +11,8 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.backup.PostgresImage;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.server.AttachedServer;
+import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
@@ -59,7 +61,7 @@ public final class PostgresEngine implements Engine {
   }
 
   private final EngineContext context;
-  private final PostgresServer server;
+  private final DatabaseServer server;
   private final ExecutorService serverThread =
       Executors.newSingleThreadExecutor(
           task -> {
@@ -71,7 +73,18 @@ public final class PostgresEngine implements Engine {
 
   public PostgresEngine(EngineContext context) {
     this.context = context;
-    server = new PostgresServer(context.cluster(), context.directory());
+    boolean isAttached =
+        List.of(
+                context
+                    .cluster()
+                    .get(PostgresSettings.ATTACHED_REPLICAS)
+                    .strip()
+                    .split("\\s*,\\s*"))
+            .contains(context.node().id());
+    server =
+        isAttached
+            ? new AttachedServer(context.cluster(), context.directory())
+            : new PostgresServer(context.cluster(), context.directory());
     registerGauge("lazyrep.postgres.connections", TransactionExecutor::getConnectionCount);
     registerGauge("lazyrep.postgres.waiting_transactions", TransactionExecutor::getWaitingCount);
   }

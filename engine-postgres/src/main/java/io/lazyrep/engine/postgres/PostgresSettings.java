@@ -73,8 +73,15 @@ public final class PostgresSettings {
           1,
           "The most short reads that share one round trip to PostgreSQL. 1 runs each alone.");
 
+  public static final Setting<String> ATTACHED_REPLICAS =
+      Setting.ofString(
+          "postgres.attached_replicas",
+          "",
+          "The comma-separated ids of the replicas whose server the operator runs. The others run their own.");
+
   public static final List<Setting<?>> ALL =
       List.of(
+          ATTACHED_REPLICAS,
           FILLFACTOR,
           BIN_DIRECTORY,
           SHARED_BUFFERS_MB,

@@ -12,7 +12,7 @@ final class ContentSummary {
   /** Returns the query that summarizes each object, by a name such as "table public.seats". */
   static Map<String, String> listQueries(PsqlSession session) throws IOException {
     Map<String, String> queries = new TreeMap<>();
-    for (String row : session.queryColumn(ClientPrograms.readScript("list-summaries.sql"))) {
+    for (String row : session.queryColumn(PsqlSession.readScript("list-summaries.sql"))) {
       int separatorIndex = row.indexOf('\t');
       // The name is a JSON string, so that it contains no tab.
       String name = row.substring(1, separatorIndex - 1).replace("\\\"", "\"");

@@ -2,8 +2,10 @@ package io.lazyrep.engine.postgres.migration;
 
 import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.engine.postgres.server.ClientPrograms;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -107,5 +110,11 @@ final class PsqlSession implements AutoCloseable {
   public void close() {
     process.destroy();
     process.onExit().join();
+  }
+
+  static String readScript(String name) throws IOException {
+    try (InputStream input = PsqlSession.class.getResourceAsStream(name)) {
+      return new String(Objects.requireNonNull(input, name).readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 }

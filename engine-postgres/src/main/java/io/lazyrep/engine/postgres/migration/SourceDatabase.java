@@ -4,6 +4,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.server.ClientPrograms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ public final class SourceDatabase implements AutoCloseable {
   }
 
   private String readQuery(String name) throws IOException {
-    return ClientPrograms.readScript(name)
+    return PsqlSession.readScript(name)
         .replace("@IS_IMPORTED_SETTING@", IS_IMPORTED_SETTING)
         .replace("@OWNER@", SqlText.quoteLiteral(cluster.owner()))
         .replace("@DATABASE@", SqlText.quoteLiteral(cluster.database()));

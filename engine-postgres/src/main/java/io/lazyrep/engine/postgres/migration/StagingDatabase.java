@@ -6,7 +6,9 @@ import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.server.ClientPrograms;
 import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.engine.postgres.server.PostmasterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +24,6 @@ import java.util.regex.Pattern;
  * becomes the first state of a cluster. The methods block.
  */
 public final class StagingDatabase {
-  private static final int SOCKET_DIRECTORY_LINE_INDEX = 4;
 
   /** An entry of {@code pg_restore --list} that creates or comments on an extension. */
   private static final Pattern EXTENSION_ENTRY =
@@ -37,8 +38,9 @@ public final class StagingDatabase {
   public StagingDatabase(ClusterConfig cluster, Path engineDirectory) throws IOException {
     this.cluster = cluster;
     String socketDirectory =
-        Files.readAllLines(engineDirectory.resolve(PostgresServer.DATA).resolve("postmaster.pid"))
-            .get(SOCKET_DIRECTORY_LINE_INDEX);
+        PostmasterFile.read(engineDirectory.resolve(PostgresServer.DATA))
+            .orElseThrow()
+            .socketDirectory();
     programs =
         new ClientPrograms(
             PostgresInstallation.locate(cluster),
@@ -84,7 +86,7 @@ public final class StagingDatabase {
       throw new IOException("pg_restore failed: " + result.output().strip());
     }
     try (PsqlSession session = new PsqlSession(programs)) {
-      session.executeScript(ClientPrograms.readScript("collect-refusals.sql"));
+      session.executeScript(PsqlSession.readScript("collect-refusals.sql"));
       refusals.addAll(
           session.queryColumn("SELECT DISTINCT message FROM pg_temp.refusals ORDER BY 1"));
     }
@@ -109,7 +111,7 @@ public final class StagingDatabase {
   /** Starts the capture of changes, and stores {@code position}. The engine must then restart. */
   public void activateReplication(LogPosition position) throws IOException {
     executeScript(
-        ClientPrograms.readScript("activate-import.sql")
+        PsqlSession.readScript("activate-import.sql")
             + "INSERT INTO lazyrep_internal.applied_positions VALUES (%d, %d); CHECKPOINT"
                 .formatted(position.version(), position.hash()));
   }

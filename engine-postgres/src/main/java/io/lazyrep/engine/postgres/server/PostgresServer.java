@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -28,14 +27,14 @@ import org.slf4j.LoggerFactory;
  * <p>The server has no TCP listener. Its socket is in a private temporary directory, because the
  * path of a socket is limited to about 100 bytes; line 5 of {@code postmaster.pid} names it.
  */
-public final class PostgresServer implements AutoCloseable {
+public final class PostgresServer implements DatabaseServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresServer.class);
 
   /** The name of the data directory, inside the engine's directory. */
   public static final String DATA = "data";
 
   private static final String INCOMPLETE_DATA = "data.incomplete";
-  private static final int STATUS_LINE_INDEX = 7;
+
   private static final long POLL_INTERVAL_MILLIS = 10;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
@@ -71,19 +70,14 @@ public final class PostgresServer implements AutoCloseable {
    * Ends any earlier run, initializes the data directory if there is none, and waits until the
    * server accepts connections. Returns the path of its socket.
    */
+  @Override
   public Path start() throws IOException, InterruptedException {
     PostgresInstallation installation = PostgresInstallation.locate(cluster);
     stop("QUIT");
-    Files.createDirectories(directory);
-    ServerAccount account = ServerAccount.select(directory);
-    account.grantOwnership(directory);
+    ServerAccount account = prepareData();
     Path data = directory.resolve(DATA);
-    if (!Files.exists(data.resolve("PG_VERSION"))) {
-      initialize(installation, account);
-    }
-    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
     // No process of this server runs, and another process may have the recorded id by now.
-    Files.deleteIfExists(data.resolve("postmaster.pid"));
+    Files.deleteIfExists(data.resolve(PostmasterFile.NAME));
 
     Path socketDirectory = Files.createTempDirectory(Path.of("/tmp"), "lazyrep-socket-");
     account.grantOwnership(socketDirectory);
@@ -101,7 +95,7 @@ public final class PostgresServer implements AutoCloseable {
     logThread.setDaemon(true);
     logThread.start();
 
-    while (!isReady(data)) {
+    while (PostmasterFile.read(data).isEmpty()) {
       if (process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
         logThread.join(TimeUnit.SECONDS.toMillis(1));
         throw new IOException(
@@ -111,7 +105,20 @@ public final class PostgresServer implements AutoCloseable {
     return socketDirectory.resolve(".s.PGSQL.5432");
   }
 
-  /** The id of the running postmaster, or null. May be called from any thread. */
+  /** Initializes the data directory if there is none, and returns the account that owns it. */
+  ServerAccount prepareData() throws IOException, InterruptedException {
+    Files.createDirectories(directory);
+    ServerAccount account = ServerAccount.select(directory);
+    account.grantOwnership(directory);
+    Path data = directory.resolve(DATA);
+    if (!Files.exists(data.resolve("PG_VERSION"))) {
+      initialize(PostgresInstallation.locate(cluster), account);
+    }
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
+    return account;
+  }
+
+  @Override
   public @Nullable Long getProcessId() {
     Process process = postmaster;
     return process != null && process.isAlive() ? process.pid() : null;
@@ -124,6 +131,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   /** Ends the server at once, without a checkpoint. */
+  @Override
   public void abort() {
     stopUnlessInterrupted("QUIT");
   }
@@ -174,15 +182,6 @@ public final class PostgresServer implements AutoCloseable {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.deleteIfExists(path);
       }
-    }
-  }
-
-  private static boolean isReady(Path data) throws IOException {
-    try {
-      List<String> lines = Files.readAllLines(data.resolve("postmaster.pid"));
-      return lines.size() > STATUS_LINE_INDEX && lines.get(STATUS_LINE_INDEX).startsWith("ready");
-    } catch (NoSuchFileException exception) {
-      return false;
     }
   }
 

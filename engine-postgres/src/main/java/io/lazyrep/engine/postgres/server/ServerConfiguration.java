@@ -2,8 +2,11 @@ package io.lazyrep.engine.postgres.server;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The server parameters, which are passed on the command line so that no file can override them.
@@ -12,7 +15,84 @@ final class ServerConfiguration {
   /** Connections for the applier, the monitor, analysis, snapshots and closing backends. */
   private static final int INTERNAL_CONNECTIONS = 40;
 
+  /** The parameters that an attached server must have as {@link #createParameters} sets them. */
+  private static final List<String> BINDING_PARAMETERS =
+      List.of(
+          "listen_addresses",
+          "unix_socket_permissions",
+          "fsync",
+          "max_prepared_transactions",
+          "default_transaction_isolation",
+          "default_transaction_read_only",
+          "timezone",
+          "datestyle");
+
+  /** What replication assumes of a server that initdb has configured, as pg_settings shows it. */
+  private static final Map<String, String> ASSUMED_DEFAULTS =
+      new TreeMap<>(
+          Map.ofEntries(
+              Map.entry("full_page_writes", "on"),
+              Map.entry("wal_level", "replica"),
+              Map.entry("track_counts", "on"),
+              Map.entry("autovacuum", "on"),
+              Map.entry("session_replication_role", "origin"),
+              Map.entry("standard_conforming_strings", "on"),
+              Map.entry("synchronous_standby_names", ""),
+              Map.entry("intervalstyle", "postgres"),
+              Map.entry("default_text_search_config", "pg_catalog.english"),
+              Map.entry("search_path", "\"$user\", public"),
+              Map.entry("lc_messages", "C"),
+              Map.entry("lc_monetary", "C"),
+              Map.entry("lc_numeric", "C"),
+              Map.entry("lc_time", "C")));
+
+  /** Each open image holds one slot, and a closed one may take a moment to release it. */
+  private static final int MIN_REPLICATION_SLOTS = 8;
+
   private ServerConfiguration() {}
+
+  /** Returns a configuration file with which an attached server behaves like the agent's own. */
+  static String formatSample(ClusterConfig cluster) {
+    Map<String, String> parameters = createParameters(cluster);
+    parameters.putAll(ASSUMED_DEFAULTS);
+    StringBuilder text =
+        new StringBuilder(
+            "# Written at each start of the agent. Edit a copy, and add unix_socket_directories to it.\n");
+    parameters.forEach(
+        (name, value) -> text.append(name).append(" = '").append(value).append("'\n"));
+    return text.toString();
+  }
+
+  /** {@code actual} holds the values in pg_settings by lower-case name. The result is mutable. */
+  static List<String> listProblems(
+      ClusterConfig cluster, Map<String, String> actual, String socketDirectory) {
+    Map<String, String> parameters = createParameters(cluster);
+    Map<String, String> expected = new TreeMap<>(ASSUMED_DEFAULTS);
+    BINDING_PARAMETERS.forEach(name -> expected.put(name, parameters.get(name)));
+    expected.put("unix_socket_directories", socketDirectory);
+    expected.put("in_hot_standby", "off");
+    List<String> problems = new ArrayList<>();
+    expected.forEach(
+        (name, value) -> {
+          if (!value.equals(actual.get(name))) {
+            problems.add("%s is \"%s\", expected \"%s\"".formatted(name, actual.get(name), value));
+          }
+        });
+    new TreeMap<>(
+            Map.of(
+                "max_connections",
+                cluster.get(PostgresSettings.MAX_CONNECTIONS) + INTERNAL_CONNECTIONS,
+                "max_replication_slots",
+                MIN_REPLICATION_SLOTS))
+        .forEach(
+            (name, minimum) -> {
+              if (Integer.parseInt(actual.getOrDefault(name, "0")) < minimum) {
+                problems.add(
+                    "%s is %s, expected at least %d".formatted(name, actual.get(name), minimum));
+              }
+            });
+    return problems;
+  }
 
   static Map<String, String> createParameters(ClusterConfig cluster) {
     Map<String, String> parameters = new LinkedHashMap<>();

@@ -1,4 +1,4 @@
-package io.lazyrep.engine.postgres.migration;
+package io.lazyrep.engine.postgres.server;
 
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import java.io.IOException;
@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Runs PostgreSQL's client programs against one database. The methods block.
@@ -15,12 +14,12 @@ import java.util.Objects;
  * @param connectionString in libpq's syntax, without a password, because it is a process argument
  * @param environment is added to this process's, or replaces its libpq variables if it is not empty
  */
-record ClientPrograms(
+public record ClientPrograms(
     PostgresInstallation installation, String connectionString, Map<String, String> environment) {
   /** The exit code, and the standard output and error together. */
-  record Result(int exitCode, String output) {}
+  public record Result(int exitCode, String output) {}
 
-  ProcessBuilder createProcess(String program, List<String> arguments) throws IOException {
+  public ProcessBuilder createProcess(String program, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(installation.locateProgram(program).toString());
     command.addAll(List.of("--no-password", "--dbname=" + connectionString));
@@ -35,7 +34,7 @@ record ClientPrograms(
     return builder;
   }
 
-  Result runProgram(String program, List<String> arguments) throws IOException {
+  public Result runProgram(String program, List<String> arguments) throws IOException {
     Process process = createProcess(program, arguments).start();
     process.getOutputStream().close();
     try (InputStream output = process.getInputStream()) {
@@ -45,18 +44,12 @@ record ClientPrograms(
   }
 
   /** Returns the output, or throws it if the program fails. */
-  String runSuccessfully(String program, List<String> arguments) throws IOException {
+  public String runSuccessfully(String program, List<String> arguments) throws IOException {
     Result result = runProgram(program, arguments);
     if (result.exitCode() != 0) {
       throw new IOException(
           program + " exited with code " + result.exitCode() + ": " + result.output().strip());
     }
     return result.output();
-  }
-
-  static String readScript(String name) throws IOException {
-    try (InputStream input = ClientPrograms.class.getResourceAsStream(name)) {
-      return new String(Objects.requireNonNull(input, name).readAllBytes(), StandardCharsets.UTF_8);
-    }
   }
 }

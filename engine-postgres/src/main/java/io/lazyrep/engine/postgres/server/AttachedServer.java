@@ -1,0 +1,146 @@
+package io.lazyrep.engine.postgres.server;
+
+import io.lazyrep.core.backup.ImageTransferException;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.replica.engine.EngineUnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server that the operator configures, starts and stops. Its data lies in the agent's directory,
+ * because backups and rebuilds copy the files.
+ */
+public final class AttachedServer implements DatabaseServer {
+  private static final String VERSION_FILE = "PG_VERSION";
+  private static final int TERMINATION_TIMEOUT_MS = 5000;
+
+  private final ClusterConfig cluster;
+  private final Path directory;
+  private final Path data;
+  private volatile @Nullable Long processId;
+
+  public AttachedServer(ClusterConfig cluster, Path directory) {
+    this.cluster = cluster;
+    this.directory = directory.toAbsolutePath().normalize();
+    data = this.directory.resolve(PostgresServer.DATA);
+  }
+
+  /** Throws {@link EngineUnavailableException} until the server runs with acceptable settings. */
+  @Override
+  public Path start() throws IOException, InterruptedException {
+    processId = null;
+    if (!Files.exists(data.resolve(PostmasterFile.NAME))) {
+      new PostgresServer(cluster, directory).prepareData();
+    }
+    Path sample =
+        Files.writeString(
+            directory.resolveSibling("postgresql.conf.sample"),
+            ServerConfiguration.formatSample(cluster));
+    PostmasterFile server =
+        PostmasterFile.read(data)
+            .orElseThrow(
+                () ->
+                    new EngineUnavailableException(
+                        "start PostgreSQL on " + data + ", with settings as in " + sample));
+    if (!server.socketDirectory().startsWith("/")) {
+      throw new EngineUnavailableException(
+          "unix_socket_directories: expected one absolute path, got \""
+              + server.socketDirectory()
+              + "\"");
+    }
+    List<String> problems =
+        ServerConfiguration.listProblems(cluster, fetchSettings(server), server.socketDirectory());
+    if (!Files.isWritable(Path.of(server.socketDirectory()))) {
+      problems.add(
+          "unix_socket_directories: the agent cannot write to " + server.socketDirectory());
+    }
+    if (!problems.isEmpty()) {
+      throw new EngineUnavailableException(
+          "correct the settings of PostgreSQL: " + String.join("; ", problems));
+    }
+    endEarlierSessions(server);
+    processId = server.processId();
+    return server.getSocket();
+  }
+
+  /** Throws while the server runs. Without its version file, it cannot start on the old data. */
+  @Override
+  public void abort() throws IOException {
+    processId = null;
+    requireStopped();
+    if (Files.exists(data.resolve(VERSION_FILE))) {
+      Files.move(data.resolve(VERSION_FILE), data.resolve(VERSION_FILE + ".replaced"));
+      requireStopped();
+    }
+  }
+
+  @Override
+  public @Nullable Long getProcessId() {
+    return processId;
+  }
+
+  /** The server keeps running. */
+  @Override
+  public void close() {}
+
+  private void requireStopped() {
+    if (Files.exists(data.resolve(PostmasterFile.NAME))) {
+      throw new ImageTransferException(
+          "stop PostgreSQL on " + data + ", so that its data can be replaced");
+    }
+  }
+
+  private Map<String, String> fetchSettings(PostmasterFile server) throws IOException {
+    Map<String, String> settings = new HashMap<>();
+    for (String line :
+        runQuery(server, "SELECT name || '=' || setting FROM pg_settings").lines().toList()) {
+      String[] parts = line.split("=", 2);
+      settings.put(parts[0].toLowerCase(Locale.ROOT), parts[parts.length - 1]);
+    }
+    return settings;
+  }
+
+  /** The applier of an earlier run could otherwise commit after the position has been read. */
+  private void endEarlierSessions(PostmasterFile server) throws IOException {
+    String sessions =
+        " FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid() AND datname = "
+            + SqlText.quoteLiteral(cluster.database());
+    runQuery(server, "SELECT pg_terminate_backend(pid, " + TERMINATION_TIMEOUT_MS + ")" + sessions);
+    String remainingIds =
+        runQuery(
+                server,
+                "SELECT string_agg(pid::text, ', ')"
+                    + sessions
+                    + " AND usename = "
+                    + SqlText.quoteLiteral(Connector.SUPERUSER))
+            .strip();
+    if (!remainingIds.isEmpty()) {
+      throw new EngineUnavailableException(
+          "the backends " + remainingIds + " of an earlier run do not exit; restart PostgreSQL");
+    }
+  }
+
+  private String runQuery(PostmasterFile server, String sql) throws IOException {
+    ClientPrograms.Result result =
+        new ClientPrograms(
+                PostgresInstallation.locate(cluster),
+                "dbname=postgres connect_timeout=10 user=" + Connector.SUPERUSER,
+                Map.of("PGHOST", server.socketDirectory(), "PGPORT", server.port()))
+            .runProgram(
+                "psql", List.of("--no-psqlrc", "--no-align", "--tuples-only", "--command=" + sql));
+    if (result.exitCode() != 0) {
+      throw new EngineUnavailableException(
+          "cannot attach to PostgreSQL on " + data + ": " + result.output().strip());
+    }
+    return result.output();
+  }
+}
