@@ -40,3 +40,17 @@ The first design replaced a value only if it equaled the native `currval`. A nes
 on. Treating every value since the statement's start as a default was wrong too: a `WITH` query that
 copies the new id into a second row would get another id. The trigger now remembers only the native
 values that no row has shown, by call depth.
+
+## Locking functions that were not called
+
+A foreign-key check and `FOR UPDATE` leave the same `xmax`. Any function that named a parent table with
+a locking clause therefore made the writers of its children conflict. `track_functions = pl` counts
+the calls in a transaction, so only called functions matter now. SQL functions can be inlined and are
+not counted.
+
+## Left open
+
+- `ON CONFLICT DO UPDATE ... WHERE` locks rows that it skips. Treating it as a hidden lock would make
+  the common `IS DISTINCT FROM` upsert lock any large table whole.
+- A falsely immutable function can still write during apply, where no trigger fires, and on 15 it can
+  change roles during `ANALYZE`. Its text cannot prove the absence of such calls.

@@ -300,6 +300,48 @@ class PostgresCornerCasesTest {
   }
 
   @Test
+  void claimsRowsWithAnAnalyzedStatement() throws SQLException {
+    execute(
+        first,
+        "CREATE TABLE tasks (id int PRIMARY KEY); INSERT INTO tasks SELECT generate_series(1, 20)");
+    for (int id = 1; id <= 20; id++) {
+      assertThat(
+              queryValue(
+                  first,
+                  "DELETE FROM tasks WHERE id = (SELECT id FROM tasks ORDER BY id LIMIT 1 FOR UPDATE) RETURNING id"))
+          .isEqualTo(Integer.toString(id));
+    }
+  }
+
+  @Test
+  void ignoresALockingFunctionThatWasNotCalled() throws SQLException {
+    execute(
+        first,
+        """
+        CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);
+        CREATE TABLE children (parent int REFERENCES parents);
+        CREATE FUNCTION lock_parents() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM FROM parents FOR UPDATE; END $$""");
+    String insert = "DO $$ BEGIN INSERT INTO children VALUES (1); END $$";
+    execute(first, "BEGIN; " + insert);
+    execute(second, insert);
+    execute(first, "COMMIT");
+    execute(first, "BEGIN; SELECT lock_parents()");
+    execute(second, "UPDATE parents SET id = id");
+    assertFails(first, "COMMIT", "40001");
+  }
+
+  @Test
+  void certifiesATableLockThatExcludesOnlyItsOwnMode() throws SQLException {
+    execute(first, "CREATE TABLE sales (id int)");
+    String sale =
+        "LOCK sales IN SHARE UPDATE EXCLUSIVE MODE; INSERT INTO sales SELECT count(*) FROM sales";
+    execute(first, "BEGIN; " + sale);
+    execute(second, sale);
+    assertFails(first, "COMMIT", "40001");
+  }
+
+  @Test
   void failsOnlyALockWaitThatIsPartOfACycle() throws Exception {
     execute(first, "SELECT pg_advisory_lock(1)");
     execute(second, "SELECT pg_advisory_lock(2)");

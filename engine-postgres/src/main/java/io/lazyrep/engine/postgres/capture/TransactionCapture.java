@@ -41,7 +41,7 @@ public final class TransactionCapture {
   /** It also matches inside the body of a DO block. Comments may separate the words. */
   private static final Pattern LOCKING_CLAUSE =
       Pattern.compile(
-          "\\bfor\\b\\s*(/\\*|--|'|%|(no|key|update|share)\\b)|^\\s*execute\\b",
+          "\\bfor\\b\\s*(/\\*|--|'|%|(no|key|update|share)\\b)|^\\s*execute\\b|\\bupdate\\s+exclusive\\b",
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern QUOTED_LOCKING_CLAUSE =

@@ -64,7 +64,7 @@ public final class Catalog {
     return tablesByName.get(name);
   }
 
-  /** Returns the name of any permanent relation. */
+  /** Returns the name of any permanent relation but a sequence. */
   public @Nullable TableName findName(long oid) {
     return relationNames.get(oid);
   }

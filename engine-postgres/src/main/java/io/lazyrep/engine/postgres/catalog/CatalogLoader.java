@@ -51,7 +51,11 @@ public final class CatalogLoader {
     return new Catalog(
         buildTables(),
         rootNames,
-        rows.relations().stream().collect(Collectors.toMap(Relation::oid, Relation::name)),
+        // A sequence has no table version, so the table set of a statement that reads one is
+        // unknown.
+        rows.relations().stream()
+            .filter(relation -> !relation.kind().equals("S"))
+            .collect(Collectors.toMap(Relation::oid, Relation::name)),
         buildTrees(),
         plainTableNames,
         rows.hasDeferrableTriggers(),

@@ -287,6 +287,7 @@ BEGIN
     DELETE FROM lazyrep_internal.applied_shared_objects;
     INSERT INTO lazyrep_internal.applied_shared_objects
     VALUES (lazyrep_internal.read_shared_objects());
-    DELETE FROM lazyrep_internal.applied_locking_sql;
-    INSERT INTO lazyrep_internal.applied_locking_sql VALUES (lazyrep_internal.collect_locking_sql());
+    DELETE FROM lazyrep_internal.applied_locking_sources;
+    INSERT INTO lazyrep_internal.applied_locking_sources
+    SELECT * FROM lazyrep_internal.collect_locking_sql();
 END $$;

@@ -34,23 +34,42 @@ BEGIN
 END $$;
 
 -- The result of collect_locking_sql at the applied version. The applier maintains it.
-CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_locking_sql (source text NOT NULL);
+CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_locking_sources (function_id oid, source text);
 
--- The source of the functions and views that have a locking clause.
-CREATE OR REPLACE FUNCTION lazyrep_internal.collect_locking_sql() RETURNS text
-LANGUAGE plpgsql AS $$
+-- The source of the functions and views that have a locking clause. function_id is null unless the
+-- server counts each call, which it does not for an inlined SQL function.
+CREATE OR REPLACE FUNCTION lazyrep_internal.collect_locking_sql()
+RETURNS TABLE (function_id oid, source text) LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN lower(concat_ws(' ',
-        (SELECT string_agg(source, ' ')
-            FROM (SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc
-                WHERE oid >= 16384 AND pronamespace::regnamespace
-                    <> ALL ('{pg_catalog,lazyrep_internal,lazyrep_private}'::regnamespace[])
-                OFFSET 0) functions (source)
-            WHERE source ~* '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M|\mfor\s*(/\*|--)'
-                -- Dynamic SQL can compute the lock mode.
-                OR (source ~* '\mexecute\M' AND source ~* '\mfor\s*(''|%)')),
-        (SELECT string_agg(pg_get_ruledef(oid), ' ') FROM pg_rewrite
-            WHERE oid >= 16384 AND strpos(ev_action::text, ':hasForUpdate true') > 0)));
+    RETURN QUERY
+    SELECT counted_id, lower(body) FROM (
+        SELECT CASE lanname WHEN 'plpgsql' THEN p.oid END,
+            coalesce(pg_get_function_sqlbody(p.oid), prosrc)
+        FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+        WHERE p.oid >= 16384 AND pronamespace::regnamespace
+            <> ALL ('{pg_catalog,lazyrep_internal,lazyrep_private}'::regnamespace[])
+        OFFSET 0) functions (counted_id, body)
+    WHERE body ~* '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M|\mfor\s*(/\*|--)|\mupdate\s+exclusive\M'
+        -- Dynamic SQL can compute the lock mode.
+        OR (body ~* '\mexecute\M' AND body ~* '\mfor\s*(''|%)')
+    UNION ALL
+    SELECT NULL, lower(pg_get_ruledef(oid)) FROM pg_rewrite
+    WHERE oid >= 16384 AND strpos(ev_action::text, ':hasForUpdate true') > 0;
+END $$;
+
+-- The locking SQL that this transaction can have run. The call counters include recent transactions
+-- of the same backend.
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_locking_sql(client_sql text, has_ddl boolean)
+RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    IF has_ddl OR pg_my_temp_schema() <> 0 THEN
+        RETURN concat(lower(client_sql),
+            (SELECT string_agg(source, ' ') FROM lazyrep_internal.collect_locking_sql()));
+    END IF;
+    RETURN concat(lower(client_sql), (
+        SELECT string_agg(source, ' ') FROM lazyrep_internal.applied_locking_sources
+        WHERE function_id IS NULL OR current_setting('track_functions') = 'none'
+            OR pg_stat_get_xact_function_calls(function_id) > 0));
 END $$;
 
 -- Whether locking_sql can reach a table: by its name or an ancestor's, through a view, or through
@@ -98,23 +117,23 @@ BEGIN
     FOR locked IN
         SELECT l.*, c.relminmxid, c.relkind = 'r' AND c.relpersistence = 'p' AS is_table
         FROM lazyrep_internal.own_locks l LEFT JOIN pg_class c ON c.oid = l.relation_id
-        WHERE blocks_writers OR may_lock_rows
+        WHERE blocks_writers OR may_lock_rows OR blocks_maintenance
     LOOP
         relation_id := locked.relation_id;
         kind := 'X';
-        IF locked.blocks_writers THEN
+        locking_sql := coalesce(locking_sql, lazyrep_internal.get_locking_sql(client_sql, has_ddl));
+        -- ANALYZE takes SHARE UPDATE EXCLUSIVE too, and must not conflict with writers.
+        IF locked.blocks_writers
+            OR (locked.blocks_maintenance AND locking_sql ~ '\mupdate\s+exclusive\M')
+        THEN
             RETURN NEXT;
             CONTINUE;
         END IF;
-        CONTINUE WHEN locked.is_table IS NOT TRUE OR pg_current_xact_id_if_assigned() IS NULL;
+        CONTINUE WHEN locked.is_table IS NOT TRUE OR NOT locked.may_lock_rows
+            OR pg_current_xact_id_if_assigned() IS NULL;
         IF relation_id = ANY (known_tables) THEN
             RETURN QUERY SELECT * FROM lazyrep_internal.list_known_locks(
                 relation_id, known_tables, known_rows, known_kinds);
-        END IF;
-        IF locking_sql IS NULL THEN
-            locking_sql := lower(client_sql) || CASE WHEN has_ddl OR pg_my_temp_schema() <> 0
-                THEN lazyrep_internal.collect_locking_sql()
-                ELSE (SELECT source FROM lazyrep_internal.applied_locking_sql) END;
         END IF;
         -- Foreign-key checks take the same table lock, and the row images cover them.
         CONTINUE WHEN NOT lazyrep_internal.can_reach_table(locking_sql, relation_id)
@@ -166,7 +185,8 @@ BEGIN
         -- The write has the same conflict key, which saves the planning in list_known_locks.
         SELECT DISTINCT known.table_id
         FROM unnest(known_tables, known_rows, known_kinds) known (table_id, row_id, lock_kind)
-        WHERE lock_kind <> 'u' OR currtid2(known.table_id::regclass::text, row_id) = row_id
+        WHERE CASE WHEN row_id = '(0,0)' THEN false -- It only names the table of a DequeueStatement.
+            ELSE lock_kind <> 'u' OR currtid2(known.table_id::regclass::text, row_id) = row_id END
     ) locked,
         lazyrep_internal.list_known_locks(table_id, known_tables, known_rows, known_kinds) l;
 END $$;

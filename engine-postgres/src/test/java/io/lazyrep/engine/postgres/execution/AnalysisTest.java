@@ -30,6 +30,12 @@ class AnalysisTest extends SharedReplica {
   }
 
   @Test
+  void knowsNoTablesForTheStateOfASequence() {
+    session.query("CREATE SEQUENCE counted");
+    assertThat(session.analyze("SELECT last_value FROM counted").tables()).isNull();
+  }
+
+  @Test
   void knowsNoTablesWhereUserCodeCanRun() {
     session.query(
         "CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'",
