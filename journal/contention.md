@@ -100,6 +100,7 @@ A fifth of the transfers touch the hottest account, so nobody commits them all a
 systems give up 22 to 24% after ten attempts and need 5 attempts per commit. The rate therefore
 measures the cost of an attempt of five round trips: 44,000 per second on the plain server and 8,000
 here, where each round trip also crosses a dispatcher and an agent and each attempt waits for a barrier
-and for apply. Queuing by key would end the failures, but the hottest row commits about 200 times a
-second, which caps a closed loop near 1,000. Refusing hot transactions at the dispatcher would raise the
+and for apply. Queuing by key would end the failures, but the hottest row could commit only about 200
+times a second, like the ungrouped counter, which would cap a closed loop near 1,000.
+Refusing hot transactions at the dispatcher would raise the
 figure and help no client, so I did not do it. The way forward is a cheaper interactive round trip.

@@ -175,8 +175,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.extract_rows_and_locks(
     secret bytea, known_tables oid[], known_rows tid[], known_kinds "char"[])
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-    SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@
-    SET plan_cache_mode = force_generic_plan AS $$
+    SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@ AS $$
 BEGIN
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     RETURN QUERY SELECT l.kind, l.relation_id, '2147483647'::cid, l.image, NULL::bytea
