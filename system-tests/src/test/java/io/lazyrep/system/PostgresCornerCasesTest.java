@@ -342,6 +342,18 @@ class PostgresCornerCasesTest {
   }
 
   @Test
+  void releasesARowLockWithItsSavepoint() throws SQLException {
+    execute(first, "CREATE TABLE released (id int PRIMARY KEY); INSERT INTO released VALUES (1)");
+    for (int round = 0; round < 5; round++) {
+      execute(first, "BEGIN; SAVEPOINT s; SELECT id FROM released FOR UPDATE");
+      execute(first, "ROLLBACK TO s");
+      execute(second, "UPDATE released SET id = id");
+      execute(first, "COMMIT");
+    }
+    assertOnBothReplicas("TABLE released", "1");
+  }
+
+  @Test
   void failsOnlyALockWaitThatIsPartOfACycle() throws Exception {
     execute(first, "SELECT pg_advisory_lock(1)");
     execute(second, "SELECT pg_advisory_lock(2)");

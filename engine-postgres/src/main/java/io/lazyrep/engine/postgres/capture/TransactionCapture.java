@@ -105,6 +105,11 @@ public final class TransactionCapture {
     lockedRows.add(new String(lockColumn, StandardCharsets.US_ASCII));
   }
 
+  /** Only the full extraction omits the reported rows of a table whose lock was released. */
+  public void onSavepointRollback() {
+    hasOnlyPlainDml &= lockedRows.isEmpty();
+  }
+
   /** Precedes a {@link DequeueStatement}, whose locks need no search. No row has the ctid (0,0). */
   public void onDequeue(long tableOid) {
     lockedRows.add(CaptureEvent.UPDATE_LOCK + Long.toString(tableOid) + "(0,0)");
