@@ -35,7 +35,8 @@ Only the last was built. The others were rejected by reading the code, so they h
 - **An idle server has no next WAL segment.** The first uploads failed with "WAL segment was removed
   during the copy". After `pg_backup_stop`, the insert position is 40 bytes into a segment that has
   no file until something is written. The image listed it. The same could have failed a rebuild from
-  an idle peer; the tests of rebuilds ran under load.
+  an idle peer; the tests of rebuilds ran under load. Leaving that segment out worked, and so does
+  writing a record into it first, which stayed because it needs no header size.
 - The import's comparison cannot use the replicas' checksum. That one hashes the server's encoding
   and the physical column order, and both can change in a dump.
 

@@ -22,6 +22,7 @@ class ImportTest {
       CREATE ROLE auditor LOGIN BYPASSRLS PASSWORD 'auditor-password' IN ROLE pg_read_all_data;
       ALTER ROLE shop SET search_path = sales, public;
       ALTER ROLE shop SET session_replication_role = replica;
+      ALTER ROLE shop SET log_replication_commands = on;
       CREATE EXTENSION citext;
       CREATE EXTENSION pg_stat_statements;
       CREATE SCHEMA sales AUTHORIZATION shop;

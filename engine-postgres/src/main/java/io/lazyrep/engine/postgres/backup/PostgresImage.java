@@ -37,16 +37,12 @@ public final class PostgresImage implements EngineImage {
   private static final String RESERVE_WAL =
       "SELECT pg_create_physical_replication_slot('lazyrep_image_' || pg_backend_pid(), true, true)";
 
-  /**
-   * The file name of a position at a segment boundary depends on the release, so add one byte. On
-   * an idle server the captured position follows the 40-byte header of a segment that has no record
-   * and no file yet, which is left out.
-   */
+  /** The file name of a position at a segment boundary depends on the release, so add one byte. */
   private static final String LIST_SEGMENTS =
       """
       SELECT pg_walfile_name('0/1'::pg_lsn + start), size, least(size, $2::bigint - start)
       FROM (SELECT setting::bigint AS size FROM pg_settings WHERE name = 'wal_segment_size') AS s,
-        generate_series($1::bigint / size * size, $2::bigint - 41, size) AS start""";
+        generate_series($1::bigint / size * size, $2::bigint - 1, size) AS start""";
 
   private final Path directory;
   private final DiskQueue disk;

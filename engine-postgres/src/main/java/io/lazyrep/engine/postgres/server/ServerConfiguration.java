@@ -25,7 +25,9 @@ final class ServerConfiguration {
           "default_transaction_isolation",
           "default_transaction_read_only",
           "timezone",
-          "datestyle");
+          "datestyle",
+          "track_functions",
+          "log_replication_commands");
 
   /** What replication assumes of a server that initdb has configured, as pg_settings shows it. */
   private static final Map<String, String> ASSUMED_DEFAULTS =
