@@ -125,6 +125,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     send(new ReplicaRequest.CloseSession(session));
   }
 
+  /** Whether it lacks {@code requiredVersion}, and another replica has recently overtaken it. */
+  boolean isFallingBehind(long requiredVersion) {
+    return appliedVersion < requiredVersion && penaltyNanos > SERVICE_NANOS;
+  }
+
   long estimateWaitNanos(long requiredVersion, long nowNanos) {
     long waitNanos =
         (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS

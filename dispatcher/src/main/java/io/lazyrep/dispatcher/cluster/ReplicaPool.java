@@ -102,6 +102,10 @@ public final class ReplicaPool {
       ReplicaConnection member = members[rank];
       if (member.isServing() && member != excluded) {
         long waitNanos = member.estimateWaitNanos(requiredVersion, nowNanos) + handicapNanos[rank];
+        if (member.isFallingBehind(requiredVersion)) {
+          // Its measured lag rises only with the next heartbeats, so it loses its preference now.
+          waitNanos += packingNanos;
+        }
         if (waitNanos < bestWaitNanos) {
           best = member;
           bestWaitNanos = waitNanos;
