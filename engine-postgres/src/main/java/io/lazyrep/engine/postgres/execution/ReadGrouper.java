@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Collects short reads with equal settings into groups. Waking a backend and refilling its caches
- * costs several times as much as such a read. See journal/read-groups.md.
+ * costs several times as much as such a read. See journal/batching.md.
  *
  * <p>A group starts at the end of the event loop iteration if no other is running, so an idle
  * replica adds no delay. Otherwise it grows until that one ends or it is full.
