@@ -25,6 +25,7 @@ public final class MaintenanceBroadcast implements Cancellable {
   private final Consumer<List<SqlError>> callback;
   private final Map<ReplicaConnection, DetachedRun> runs = new HashMap<>();
   private final List<SqlError> warnings = new ArrayList<>();
+  private Cancellable barrier = () -> {};
 
   /** {@code callback} gets a warning for each replica that failed. */
   public MaintenanceBroadcast(
@@ -54,12 +55,14 @@ public final class MaintenanceBroadcast implements Cancellable {
 
   /** {@code targets} must not be empty. */
   public Cancellable start(List<ReplicaConnection> targets) {
-    targets.forEach(replica -> runStatement(replica, 0));
+    // The version vector does not yet include the commit of the transaction itself.
+    barrier = cluster.barriers().await(() -> targets.forEach(replica -> runStatement(replica, 0)));
     return this;
   }
 
   @Override
   public void cancel() {
+    barrier.cancel();
     runs.values().forEach(DetachedRun::cancel);
   }
 
