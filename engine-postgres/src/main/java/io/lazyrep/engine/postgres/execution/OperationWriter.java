@@ -5,15 +5,11 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
-import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
-import io.lazyrep.engine.postgres.capture.DequeueStatement;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
-import io.lazyrep.engine.postgres.catalog.Table;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
@@ -23,16 +19,12 @@ import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the operations of one transaction to its backend, and tracks what they can have done.
+ * Writes the operations of one transaction to its backend.
  *
  * <p>Every statement uses the extended protocol, whose Parse refuses a text with two commands. The
  * leading words of a statement therefore tell reliably whether it could end the transaction.
@@ -54,33 +46,13 @@ final class OperationWriter {
   private final ReplyCollector replies;
   private final SessionVariables variables;
 
-  /** The portals whose statements need more than an Execute message. */
-  private final Map<String, StatementProfile> specialPortals = new HashMap<>();
-
-  /** The portals whose statements have the clause. */
-  private final Map<String, ReturningClause> returningPortals = new HashMap<>();
-
-  /** Null outside a transaction block, where statements have no replicated effect. */
-  private @Nullable RowCaptureMode captureMode;
-
-  /** What the statements of the current run can touch. */
-  private final List<StatementFacts> runFacts = new ArrayList<>(2);
-
-  /** The other statements of the current run: those whose analysis had not completed. */
-  private final List<StatementProfile> unanalyzedStatements = new ArrayList<>(0);
-
-  private @Nullable TransactionCapture capture;
-  private @Nullable SettingTracker settingTracker;
+  private final TransactionEffects effects;
+  private final Portals portals;
+  private final SnapshotCheck snapshotCheck;
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
   private ReplyCollector.@Nullable OperationHandler copyHandler;
-
-  /** Whether the session's own state can make a statement differ from its cached form. */
-  private boolean isParsingAltered;
-
-  private boolean hasPrivateSchema;
   private boolean reportsAllParameters;
-  private boolean awaitsLockedRows;
 
   OperationWriter(
       TransactionExecutor executor,
@@ -96,8 +68,9 @@ final class OperationWriter {
     this.connection = backend.connection;
     this.replies = replies;
     this.variables = variables;
-    isParsingAltered = start.isPinned();
-    hasPrivateSchema = start.isPinned();
+    effects = new TransactionEffects(executor, start, backend, variables);
+    portals = new Portals(effects);
+    snapshotCheck = new SnapshotCheck(executor, context, backend);
   }
 
   /** Begins the transaction block. A pooled backend's default isolation is REPEATABLE READ. */
@@ -107,7 +80,7 @@ final class OperationWriter {
         "on".equals(connection.getReportedParameters().get("default_transaction_read_only"));
     String mode = start.isReadOnly() ? "BEGIN READ ONLY" : "BEGIN READ WRITE";
     writeCommand(start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode, 0);
-    captureMode = new RowCaptureMode(connection);
+    effects.beginBlock();
   }
 
   /** Writes a transaction command of the engine. It replaces the unnamed portal. */
@@ -119,8 +92,7 @@ final class OperationWriter {
   }
 
   void writeOperations(List<Operation> operations, ProfileCache.@Nullable Entry[] entries) {
-    runFacts.clear();
-    unanalyzedStatements.clear();
+    snapshotCheck.beginRun();
     unnamedStatement = null;
     if (backend.schemaEpoch != executor.getSchemaEpoch()) {
       backend.schemaEpoch = executor.getSchemaEpoch();
@@ -138,7 +110,7 @@ final class OperationWriter {
 
   private void writeStatementOperation(int index, Operation operation, ProfileCache.Entry entry) {
     StatementProfile profile = entry.profile;
-    SqlError refusal = findRefusal(profile);
+    SqlError refusal = StatementRefusals.findRefusal(profile, variables);
     if (refusal != null) {
       connection.writeInternalStatement(
           "SELECT pg_catalog.lazyrep_raise($1, $2, $3)",
@@ -149,6 +121,7 @@ final class OperationWriter {
       return;
     }
     StatementFacts facts = findFacts(profile);
+    RowCaptureMode captureMode = effects.getCaptureMode();
     ReturningClause clause =
         captureMode == null
             ? null
@@ -165,35 +138,42 @@ final class OperationWriter {
     boolean isQuery = operation instanceof Operation.Query;
     ReplyCollector.OperationHandler handler =
         replies.createHandler(index, isQuery ? Filter.SIMPLE_QUERY : Filter.ALL);
-    // The catalog does not know the session's temporary objects or its uncommitted DDL.
     String lockingText =
-        hasPrivateSchema ? null : entry.findLockingText(executor.getDatabase().getCatalog());
+        effects.hasPrivateSchema()
+            ? null
+            : entry.findLockingText(executor.getDatabase().getCatalog());
     String name =
         prepareStatement(
             index, entry, clause == null ? lockingText : entry.getReturningText(clause));
     if (operation instanceof Operation.Parse) {
       replies.addLocalReply(index, PARSE_COMPLETE);
-    } else if (operation instanceof Operation.DescribeStatement) {
-      ReplyHandler filtered = lockingText == null ? handler : hideLockColumn(handler);
-      connection.writeDescribe(
-          'S', name, clause == null ? filtered : hideReturnedRows(clause, handler));
-    } else if (operation instanceof Operation.Bind bind) {
-      trackPortal(bind.portal(), profile, facts, lockingText, clause);
+      return;
+    }
+    boolean hasLockColumn = lockingText != null;
+    if (operation instanceof Operation.DescribeStatement) {
+      connection.writeDescribe('S', name, portals.filterReplies(hasLockColumn, clause, handler));
+      return;
+    }
+    snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
+    if (!facts.isPlainRead()) {
+      effects.addStatement(profile, findExecutedText(profile), lockingText, facts);
+    }
+    if (operation instanceof Operation.Bind bind) {
+      portals.addPortal(bind.portal(), profile, hasLockColumn, clause);
       connection.writeBind(
-          bind.portal(), name, adaptArguments(bind.arguments(), lockingText, clause), handler);
-    } else {
-      trackPortal("", profile, facts, lockingText, clause);
-      connection.writeBind(
-          "",
+          bind.portal(),
           name,
-          adaptArguments(
-              profile.kind() == StatementKind.FETCH
-                  ? BinaryCursors.getBindArguments(profile.statement().text(), variables)
-                  : NO_ARGUMENTS,
-              lockingText,
-              clause),
+          Portals.adaptArguments(bind.arguments(), hasLockColumn, clause),
           handler);
-      connection.writeDescribe('P', "", filterReplies("", handler));
+    } else {
+      portals.addPortal("", profile, hasLockColumn, clause);
+      byte[] arguments =
+          profile.kind() == StatementKind.FETCH
+              ? BinaryCursors.getBindArguments(profile.statement().text(), variables)
+              : NO_ARGUMENTS;
+      connection.writeBind(
+          "", name, Portals.adaptArguments(arguments, hasLockColumn, clause), handler);
+      connection.writeDescribe('P', "", portals.filterReplies("", handler));
       writeExecute(index, "", 0, handler);
       if (copyHandler == null) {
         connection.writeClose('P', "", handler);
@@ -206,10 +186,10 @@ final class OperationWriter {
     if (operation instanceof Operation.Execute execute) {
       writeExecute(index, execute.portal(), execute.maxRows(), handler);
     } else if (operation instanceof Operation.DescribePortal describe) {
-      connection.writeDescribe('P', describe.portal(), filterReplies(describe.portal(), handler));
+      connection.writeDescribe(
+          'P', describe.portal(), portals.filterReplies(describe.portal(), handler));
     } else if (operation instanceof Operation.ClosePortal close) {
-
-      returningPortals.remove(close.portal());
+      portals.removePortal(close.portal());
       connection.writeClose('P', close.portal(), handler);
     } else if (operation instanceof Operation.Echo echo) {
       replies.addLocalReply(index, echo.messages());
@@ -228,34 +208,13 @@ final class OperationWriter {
     }
   }
 
-  private @Nullable SqlError findRefusal(StatementProfile profile) {
-    return switch (profile.kind()) {
-      case TWO_PHASE ->
-          SqlError.ofUnsupported("prepared transactions are not supported", "Use COMMIT.");
-      case BEGIN, COMMIT, ROLLBACK, LISTEN, UNLISTEN ->
-          SqlError.ofUnsupported(
-              "this command is supported only as a statement of its own",
-              "Remove the semicolons before it.");
-      case DDL, PROCEDURAL -> NotifyStatements.findRefusal(profile.statement().text());
-      case PREPARE ->
-          variables.hasCapacity(profile.statement().text().length())
-              ? null
-              : new SqlError(
-                  SqlError.PROGRAM_LIMIT_EXCEEDED,
-                  "the statements of PREPARE exceed 1 MB in this session",
-                  null,
-                  "DEALLOCATE some, or use the driver's prepared statements.");
-      default -> null;
-    };
-  }
-
   /** Returns the name under which the backend has the statement, after a Parse if it needs one. */
   private String prepareStatement(
       int index, ProfileCache.Entry entry, @Nullable String rewrittenText) {
     Statement original = entry.profile.statement();
     Statement statement =
         rewrittenText == null ? original : new Statement(rewrittenText, original.parameterTypes());
-    if (entry.isWorthPreparing() && !isParsingAltered && !executor.isSchemaChanging()) {
+    if (entry.isWorthPreparing() && !effects.isParsingAltered() && !executor.isSchemaChanging()) {
       return connection.prepare(
           new StatementKey(statement, context.getParsingKey()),
           statement.text(),
@@ -274,59 +233,6 @@ final class OperationWriter {
     return "";
   }
 
-  private void trackPortal(
-      String portal,
-      StatementProfile profile,
-      StatementFacts facts,
-      @Nullable String lockingText,
-      @Nullable ReturningClause clause) {
-    if (facts.isOpaque() && profile.shape() != null && !isParsingAltered) {
-      unanalyzedStatements.add(profile);
-    } else if (profile.kind() != StatementKind.SET) {
-      runFacts.add(facts);
-    }
-    if (!facts.isPlainRead()) {
-      trackEffects(profile, lockingText, facts);
-    }
-    if (profile.shape() == null || lockingText != null) {
-      specialPortals.put(portal, profile);
-    } else {
-      specialPortals.remove(portal);
-    }
-    if (clause == null) {
-      returningPortals.remove(portal);
-    } else {
-      returningPortals.put(portal, clause);
-    }
-  }
-
-  private static byte[] adaptArguments(
-      byte[] arguments, @Nullable String lockingText, @Nullable ReturningClause clause) {
-    if (clause != null) {
-      return ReturnedRowFilter.adaptArguments(clause, arguments);
-    }
-    return lockingText == null ? arguments : LockColumnFilter.extendArguments(arguments);
-  }
-
-  private static ReplyHandler hideReturnedRows(ReturningClause clause, ReplyHandler handler) {
-    return ReturnedRowFilter.create(clause, handler, image -> {});
-  }
-
-  private ReplyHandler filterReplies(String portal, ReplyHandler handler) {
-    ReturningClause clause = returningPortals.get(portal);
-    if (clause != null) {
-      return hideReturnedRows(clause, handler);
-    }
-    StatementProfile profile = specialPortals.get(portal);
-    return profile != null && profile.mayHaveLockingClause() ? hideLockColumn(handler) : handler;
-  }
-
-  private ReplyHandler hideLockColumn(ReplyHandler handler) {
-    awaitsLockedRows = true;
-    return new LockColumnFilter(
-        handler, column -> Objects.requireNonNull(capture).onLockedRow(column));
-  }
-
   /** For {@code EXECUTE}, the text of its {@code PREPARE}. */
   private String findExecutedText(StatementProfile profile) {
     String preparedText =
@@ -336,43 +242,14 @@ final class OperationWriter {
     return preparedText != null ? preparedText : profile.statement().text();
   }
 
-  private void trackEffects(
-      StatementProfile profile, @Nullable String lockingText, StatementFacts facts) {
-    if (capture == null) {
-      capture = executor.getDatabase().createCapture();
-    }
-    hasPrivateSchema |= profile.kind() == StatementKind.DDL;
-
-    String text = lockingText != null ? lockingText : findExecutedText(profile);
-    Table queue =
-        facts.mayLockRows() && lockingText == null && !hasPrivateSchema
-            ? DequeueStatement.findTable(text, executor.getDatabase().getCatalog())
-            : null;
-    if (queue != null) {
-      capture.onDequeue(queue.oid());
-    }
-    boolean reportsLocks = (lockingText != null || queue != null) && facts.hasOneLockingQuery();
-    capture.onStatement(
-        queue == null ? text : "",
-        !facts.isOpaque() && (!facts.mayLockRows() || reportsLocks),
-        executor.getAppliedVersion());
-    // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
-    if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
-      SessionEffects routineEffects = executor.getSchemaFacts().routineEffects();
-      getSettingTracker().beforeStatement(profile, routineEffects);
-      isParsingAltered |=
-          profile.affectsParsing()
-              || (profile.kind() != StatementKind.SET && routineEffects.affectsParsing());
-    }
-  }
-
   private void writeExecute(
       int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
-    ReturningClause clause = returningPortals.get(portal);
+    TransactionCapture capture = effects.getCapture();
+    ReturningClause clause = portals.findReturningClause(portal);
     // A row limit has no effect on a statement without a result.
     int rowLimit = clause == null || clause.extendsResult() ? maxRows : 0;
     if (clause != null
-        && Objects.requireNonNull(captureMode)
+        && Objects.requireNonNull(effects.getCaptureMode())
             .beforeExecute(rowLimit, createHiddenHandler(index))) {
       TransactionCapture receiver = Objects.requireNonNull(capture);
       connection.writeExecute(
@@ -381,10 +258,10 @@ final class OperationWriter {
           ReturnedRowFilter.create(
               clause, handler, image -> receiver.onReturnedRow(clause, image)));
     } else {
-      connection.writeExecute(portal, rowLimit, filterReplies(portal, handler));
+      connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
     }
     unnamedStatement = null;
-    StatementProfile profile = specialPortals.get(portal);
+    StatementProfile profile = portals.findSpecialStatement(portal);
     if (profile == null) {
       return;
     }
@@ -392,7 +269,7 @@ final class OperationWriter {
       getSqlStatements().recordExecution(profile, profile.preparedName(), index);
     }
     if (profile.settingChange() != null) {
-      getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
+      effects.getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
     } else if (profile.kind() == StatementKind.ROLLBACK_TO && capture != null) {
       capture.onSavepointRollback();
     } else if (profile.kind() == StatementKind.DECLARE) {
@@ -427,92 +304,20 @@ final class OperationWriter {
     }
   }
 
-  /** Whether {@link #completeAnalyses} could make {@link #isSnapshotValid} true. */
-  boolean needsAnalyses(long snapshotVersion) {
-    return !unanalyzedStatements.isEmpty()
-        && !executor.getDatabase().isSnapshotValid(snapshotVersion, null);
+  TransactionEffects getEffects() {
+    return effects;
   }
 
-  /** Finds the tables of the current run's statements, unless the schema has changed since. */
-  CompletableFuture<Void> completeAnalyses() {
-    List<StatementProfile> profiles = List.copyOf(unanalyzedStatements);
-    unanalyzedStatements.clear();
-    return Futures.forEachInOrder(
-        profiles,
-        profile ->
-            executor
-                .getAnalyzer()
-                .analyze(profile, context)
-                .exceptionally(failure -> StatementFacts.UNKNOWN)
-                .thenAccept(
-                    facts ->
-                        runFacts.add(
-                            backend.schemaEpoch == executor.getSchemaEpoch()
-                                ? facts
-                                : StatementFacts.UNKNOWN)));
+  Portals getPortals() {
+    return portals;
   }
 
-  /** Whether no table of the current run was truncated or rewritten after the snapshot. */
-  boolean isSnapshotValid(long snapshotVersion) {
-    if (needsAnalyses(snapshotVersion)) {
-      return false;
-    }
-    for (StatementFacts facts : runFacts) {
-      if (!executor.getDatabase().isSnapshotValid(snapshotVersion, facts.analysis().tables())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Must follow each run. Returns false if the transaction's writeset could lack rows. */
-  boolean checkCaptureAfterRun() {
-    if (captureMode == null) {
-      return true;
-    }
-    captureMode.afterRun(
-        executor.isSchemaChanging() || backend.schemaEpoch != executor.getSchemaEpoch());
-    return capture == null || !captureMode.mayHaveMissedRows();
-  }
-
-  /**
-   * Whether the backend knows effects that its replies have not shown. In a failed transaction, the
-   * extraction fails too.
-   */
-  boolean needsExtraction() {
-    return capture != null
-        && (captureMode == null
-            || captureMode.usesTriggers()
-            || capture.needsExtraction()
-            || connection.getTransactionStatus() == 'E');
-  }
-
-  /** Null while the transaction has only run plain reads. */
-  @Nullable TransactionCapture getCapture() {
-    return capture;
-  }
-
-  /** Whether a statement can have changed the session. */
-  boolean hasSessionEffects() {
-    return settingTracker != null;
-  }
-
-  /** Whether the requests since the previous call can return rows that the capture must know. */
-  boolean takeAwaitsLockedRows() {
-    boolean awaited = awaitsLockedRows;
-    awaitsLockedRows = false;
-    return awaited;
+  SnapshotCheck getSnapshotCheck() {
+    return snapshotCheck;
   }
 
   boolean reportsAllParameters() {
     return reportsAllParameters;
-  }
-
-  SettingTracker getSettingTracker() {
-    if (settingTracker == null) {
-      settingTracker = new SettingTracker(start.state(), variables, backend);
-    }
-    return settingTracker;
   }
 
   /** Removes what a rollback leaves in the backend. */
@@ -524,7 +329,7 @@ final class OperationWriter {
   }
 
   private StatementFacts findFacts(StatementProfile profile) {
-    return isParsingAltered && profile.shape() != null
+    return effects.isParsingAltered() && profile.shape() != null
         ? StatementFacts.UNKNOWN
         : executor.getAnalyzer().findFacts(profile, context);
   }

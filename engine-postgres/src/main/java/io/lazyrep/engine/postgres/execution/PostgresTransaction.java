@@ -7,18 +7,11 @@ import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.engine.postgres.calls.TransactionCalls;
-import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.connection.ReplyHandler;
-import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.FrontendMessages;
-import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
-import io.netty.buffer.ByteBuf;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code VACUUM} runs without {@code BEGIN}. All else runs in a transaction block, which {@link
  * TransactionFinisher} ends.
  */
-final class PostgresTransaction
-    implements EngineTransaction, Borrower, ReplyCollector.Listener, TransactionCalls.Listener {
+final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCollector.Listener {
   private enum State {
     /** Waits for the next run. */
     IDLE,
@@ -59,7 +51,7 @@ final class PostgresTransaction
   private State state = State.IDLE;
   private @Nullable PooledBackend backend;
   private @Nullable OperationWriter writer;
-  private @Nullable TransactionCalls calls;
+  private @Nullable NoticeHandler notices;
   private long snapshotVersion;
   private boolean isInteractive;
   private boolean isMaintenance;
@@ -71,11 +63,7 @@ final class PostgresTransaction
   /** The outcome of an abort between two runs. */
   private @Nullable Outcome pendingOutcome;
 
-  /** The ParameterStatus values at the start, and those that the session was last told. */
-  private Map<String, String> initialParameters = Map.of();
-
-  private Map<String, String> reportedParameters = Map.of();
-
+  private @Nullable ParameterChanges parameterChanges;
   private List<Operation> operations = List.of();
   private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
   private boolean finishes;
@@ -152,9 +140,16 @@ final class PostgresTransaction
     writer = new OperationWriter(executor, start, context, acquired, replies, variables);
     // The server takes the snapshot later, so it includes at least this version.
     snapshotVersion = executor.getAppliedVersion();
-    initialParameters = acquired.connection.getReportedParameters();
-    reportedParameters = initialParameters;
-    acquired.connection.setNoticeListener(this::onNotice);
+    parameterChanges = new ParameterChanges(acquired.connection.getReportedParameters());
+    notices =
+        new NoticeHandler(
+            this,
+            executor.getAgentCalls(),
+            acquired.connection.getProcessId(),
+            writer.getEffects(),
+            replies,
+            variables);
+    acquired.connection.setNoticeListener(notices::onNotice);
     if (!isMaintenance) {
       writer.writeBegin();
       if (start.mode() == TransactionStart.Mode.GROUP
@@ -218,13 +213,13 @@ final class PostgresTransaction
   private void endSegment() {
     BackendConnection connection = getBackend().connection;
     // The locked rows are a parameter of the extraction, which then needs a segment of its own.
-    if (!getWriter().takeAwaitsLockedRows() && finishes && !isMaintenance) {
+    if (!getWriter().getPortals().takeAwaitsLockedRows() && finishes && !isMaintenance) {
       finisher =
           new TransactionFinisher(
               this, executor, start, getBackend(), getWriter(), snapshotVersion);
       if (connection.isIdle()
           && connection.getTransactionStatus() == 'T'
-          && !getWriter().needsExtraction()) {
+          && !getWriter().getEffects().needsExtraction()) {
         // The agent already has everything that a round trip could tell.
         getBackend().allowDeferredRollback();
         continueWhenUncancelled(this::onSegmentEnd);
@@ -232,24 +227,14 @@ final class PostgresTransaction
       }
       finisher.writeStatements(operations.size());
     }
-    ReplyHandler errorHandler =
-        replies.createHandler(
-            finishes ? operations.size() : Math.max(0, operations.size() - 1),
-            ReplyCollector.Filter.NONE);
     connection.writeSync(
-        new ReplyHandler() {
-          @Override
-          public void onMessage(byte type, ByteBuf message) {
-            if (type == 'Z' && state == State.RUNNING) {
-              continueWhenUncancelled(PostgresTransaction.this::onSegmentEnd);
-            }
-          }
-
-          @Override
-          public void onError(PostgresException error) {
-            errorHandler.onError(error);
-          }
-        });
+        replies.createSyncHandler(
+            finishes ? operations.size() : Math.max(0, operations.size() - 1),
+            () -> {
+              if (state == State.RUNNING) {
+                continueWhenUncancelled(this::onSegmentEnd);
+              }
+            }));
     connection.flush();
   }
 
@@ -265,14 +250,15 @@ final class PostgresTransaction
   }
 
   private void onSegmentEnd() {
-    if (getWriter().needsAnalyses(snapshotVersion)) {
-      continueAfter(getWriter().completeAnalyses(), analyzed -> onSegmentEnd());
+    if (getWriter().getSnapshotCheck().needsAnalyses(snapshotVersion)) {
+      continueAfter(getWriter().getSnapshotCheck().completeAnalyses(), analyzed -> onSegmentEnd());
       return;
     }
     BackendConnection connection = getBackend().connection;
     recordCost();
     PostgresException error = replies.getError();
-    if (!getWriter().checkCaptureAfterRun() || !getWriter().isSnapshotValid(snapshotVersion)) {
+    if (!getWriter().getEffects().checkCaptureAfterRun()
+        || !getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
     } else if (error != null && ExecutionErrors.isStaleStatement(error, connection)) {
       connection.clearStatementCache();
@@ -294,7 +280,7 @@ final class PostgresTransaction
     } else if (finishes) {
       completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     } else {
-      completeRun(new Outcome.Open(getWriter().getCapture() != null));
+      completeRun(new Outcome.Open(getWriter().getEffects().getCapture() != null));
     }
   }
 
@@ -325,7 +311,8 @@ final class PostgresTransaction
 
   /** Whether the backend has reported a parameter since the transaction began. */
   boolean hasChangedParameters() {
-    return getBackend().connection.getReportedParameters() != initialParameters;
+    return !Objects.requireNonNull(parameterChanges)
+        .isInitial(getBackend().connection.getReportedParameters());
   }
 
   /** Continues with the result of {@code future}, unless the transaction has ended by then. */
@@ -352,20 +339,12 @@ final class PostgresTransaction
 
   /** Reports {@code outcome}, and those of {@code parameters} that the session does not know. */
   void completeRun(Outcome outcome, Map<String, String> parameters) {
-    Map<String, String> changedParameters = Map.of();
-    if (getWriter().reportsAllParameters()) {
-      changedParameters = parameters;
-    } else if (parameters != reportedParameters) {
-      changedParameters = new HashMap<>(parameters);
-      changedParameters.entrySet().removeAll(reportedParameters.entrySet());
-    }
-    reportedParameters = parameters;
+    Map<String, String> changedParameters =
+        Objects.requireNonNull(parameterChanges)
+            .takeChanges(parameters, getWriter().reportsAllParameters());
     byte[] output = replies.takeOutput();
     replies.clearError();
-    if (calls != null) {
-      Map<String, String> newVariables = calls.takeNewVariables();
-      variables.update(operations.size(), all -> all.putAll(newVariables));
-    }
+    Objects.requireNonNull(notices).endRun(operations.size());
     operations = List.of();
     if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
       state = State.AWAITING_VERDICT;
@@ -388,50 +367,10 @@ final class PostgresTransaction
         && finished.writeset() != null;
   }
 
-  /** Drops the server's debug output, which shows the engine's statements and their parameters. */
-  private void onNotice(ByteBuf message) {
-    ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
-    boolean isDebugOutput =
-        (notice.getSeverity().equals("DEBUG") || notice.getSeverity().equals("LOG"))
-            && !"exec_stmt_raise".equals(notice.fields().get('R'));
-    if (TransactionCalls.isCall(notice)) {
-      handleCall(notice);
-    } else if (!isDebugOutput) {
-      replies.addNotice(message);
-    }
-  }
-
-  private void handleCall(ErrorFields notice) {
-    TransactionCapture capture = getWriter().getCapture();
-    if (backend == null) {
-      return;
-    }
-    if (capture == null) {
-      abortWith(ExecutionErrors.SCHEMA_CHANGED);
-      return;
-    }
-    if (calls == null) {
-      calls =
-          new TransactionCalls(
-              executor.getAgentCalls(),
-              backend.connection.getProcessId(),
-              capture.getCallEffects(),
-              variables::getAll,
-              this);
-    }
-    calls.handleCall(notice);
-  }
-
-  @Override
-  public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+  void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
     if (listener != null) {
       listener.onLockCall(call, resultCallback);
     }
-  }
-
-  @Override
-  public void onCallFailure(SqlError error) {
-    abortWith(error);
   }
 
   @Override
@@ -439,7 +378,7 @@ final class PostgresTransaction
     if (state == State.ENDED || listener == null) {
       return;
     }
-    if (getWriter().isSnapshotValid(snapshotVersion)) {
+    if (getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
       hasStreamedOutput = true;
       listener.onOutput(messages);
     } else {
@@ -516,8 +455,8 @@ final class PostgresTransaction
       if (writer != null) {
         writer.cleanUp();
       }
-      if (calls != null) {
-        calls.close();
+      if (notices != null) {
+        notices.close();
       }
       released.release();
     }

@@ -59,6 +59,24 @@ final class ReplyCollector {
     return new OperationHandler(operationIndex, filter);
   }
 
+  /** Returns the handler of a Sync, whose error belongs to the operation {@code operationIndex}. */
+  ReplyHandler createSyncHandler(int operationIndex, Runnable readyCallback) {
+    ReplyHandler errorHandler = createHandler(operationIndex, Filter.NONE);
+    return new ReplyHandler() {
+      @Override
+      public void onMessage(byte type, ByteBuf message) {
+        if (type == 'Z') {
+          readyCallback.run();
+        }
+      }
+
+      @Override
+      public void onError(PostgresException cause) {
+        errorHandler.onError(cause);
+      }
+    };
+  }
+
   /** Outputs {@code messages} once every earlier operation has succeeded. */
   void addLocalReply(int operationIndex, byte[] messages) {
     localReplies.add(new LocalReply(operationIndex, messages));

@@ -28,6 +28,7 @@ final class TransactionFinisher {
   private final TransactionStart start;
   private final PooledBackend backend;
   private final OperationWriter writer;
+  private final TransactionEffects effects;
   private final long snapshotVersion;
   private @Nullable CompletableFuture<CapturedChanges> extraction;
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
@@ -45,17 +46,18 @@ final class TransactionFinisher {
     this.start = start;
     this.backend = backend;
     this.writer = writer;
+    this.effects = writer.getEffects();
     this.snapshotVersion = snapshotVersion;
   }
 
   /** Adds the extraction to the last segment, and the ROLLBACK too if nothing can prevent it. */
   void writeStatements(int operationCount) {
-    TransactionCapture capture = writer.getCapture();
-    if (capture != null && writer.needsExtraction()) {
+    TransactionCapture capture = effects.getCapture();
+    if (capture != null && effects.needsExtraction()) {
       extraction = capture.enqueueExtraction(backend.connection);
     }
-    if (writer.hasSessionEffects()) {
-      sessionProbe = writer.getSettingTracker().enqueueProbe();
+    if (effects.hasSessionEffects()) {
+      sessionProbe = effects.getSettingTracker().enqueueProbe();
     } else if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS) {
       writer.writeCommand("ROLLBACK", operationCount);
     }
@@ -63,7 +65,7 @@ final class TransactionFinisher {
 
   /** Continues after that segment has succeeded. */
   void finish() {
-    TransactionCapture capture = writer.getCapture();
+    TransactionCapture capture = effects.getCapture();
     if (extraction != null) {
       transaction.continueAfter(extraction, this::finishWithChanges);
     } else if (capture != null) {
@@ -78,7 +80,7 @@ final class TransactionFinisher {
 
   private void finishWithChanges(CapturedChanges changes) {
     if (sessionProbe != null) {
-      SessionChanges session = writer.getSettingTracker().interpretProbe(sessionProbe.join());
+      SessionChanges session = effects.getSettingTracker().interpretProbe(sessionProbe.join());
       newSettings = session.settings();
       boolean changedLocalState =
           session.wroteTemporaryTable() || !session.localObjects().equals(backend.localObjects);
@@ -159,7 +161,7 @@ final class TransactionFinisher {
     backend.isRetired = true;
     CompletableFuture<Void> committed = action.apply(backend.connection);
     committed
-        .thenCompose(ignored -> writer.getSettingTracker().findLocalObjects())
+        .thenCompose(ignored -> effects.getSettingTracker().findLocalObjects())
         .whenComplete(
             (localObjects, failure) -> {
               boolean isAwaited = endCommit.getAsBoolean();

@@ -1,0 +1,98 @@
+package io.lazyrep.engine.postgres.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.engine.postgres.calls.AgentCalls;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.pgwire.WireFormat;
+import io.netty.buffer.ByteBuf;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the notices of one transaction's backend to the client, or answers them as agent calls.
+ */
+final class NoticeHandler implements TransactionCalls.Listener {
+  private final PostgresTransaction transaction;
+  private final AgentCalls agentCalls;
+  private final int processId;
+  private final TransactionEffects effects;
+  private final ReplyCollector replies;
+  private final SessionVariables variables;
+  private @Nullable TransactionCalls calls;
+  private boolean isClosed;
+
+  NoticeHandler(
+      PostgresTransaction transaction,
+      AgentCalls agentCalls,
+      int processId,
+      TransactionEffects effects,
+      ReplyCollector replies,
+      SessionVariables variables) {
+    this.transaction = transaction;
+    this.agentCalls = agentCalls;
+    this.processId = processId;
+    this.effects = effects;
+    this.replies = replies;
+    this.variables = variables;
+  }
+
+  /** Drops the server's debug output, which shows the engine's statements and their parameters. */
+  void onNotice(ByteBuf message) {
+    ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
+    boolean isDebugOutput =
+        (notice.getSeverity().equals("DEBUG") || notice.getSeverity().equals("LOG"))
+            && !"exec_stmt_raise".equals(notice.fields().get('R'));
+    if (TransactionCalls.isCall(notice)) {
+      handleCall(notice);
+    } else if (!isDebugOutput) {
+      replies.addNotice(message);
+    }
+  }
+
+  private void handleCall(ErrorFields notice) {
+    if (isClosed) {
+      return;
+    }
+    TransactionCapture capture = effects.getCapture();
+    if (capture == null) {
+      transaction.abortWith(ExecutionErrors.SCHEMA_CHANGED);
+      return;
+    }
+    if (calls == null) {
+      calls =
+          new TransactionCalls(
+              agentCalls, processId, capture.getCallEffects(), variables::getAll, this);
+    }
+    calls.handleCall(notice);
+  }
+
+  @Override
+  public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+    transaction.onLockCall(call, resultCallback);
+  }
+
+  @Override
+  public void onCallFailure(SqlError error) {
+    transaction.abortWith(error);
+  }
+
+  /** Stores the session variables that the calls of a run with {@code operationCount} have set. */
+  void endRun(int operationCount) {
+    if (calls != null) {
+      Map<String, String> newVariables = calls.takeNewVariables();
+      variables.update(operationCount, all -> all.putAll(newVariables));
+    }
+  }
+
+  /** Must precede the release of the backend. */
+  void close() {
+    isClosed = true;
+    if (calls != null) {
+      calls.close();
+    }
+  }
+}
