@@ -39,6 +39,15 @@ public final class Hashing {
     return combine(hash, tail);
   }
 
+  /** Extends {@code seed} with a signed big-endian integer of 1 to 8 bytes, whatever its width. */
+  public static long combineInteger(long seed, byte[] bytes, int offset, int length) {
+    long value = bytes[offset];
+    for (int index = 1; index < length; index++) {
+      value = value << 8 | (bytes[offset + index] & 0xff);
+    }
+    return combine(seed, value);
+  }
+
   public static long hash(long seed, byte[] bytes) {
     return hash(seed, bytes, 0, bytes.length);
   }

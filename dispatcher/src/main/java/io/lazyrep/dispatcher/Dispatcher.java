@@ -7,6 +7,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.transport.NettyReactor;
@@ -56,6 +57,7 @@ public final class Dispatcher implements RunningNode {
         .description("Authenticated client connections")
         .register(context.metrics());
     DispatcherMetrics metrics = new DispatcherMetrics(context.metrics());
+    ResultCache results = new ResultCache(config.get(DispatcherSettings.RESULT_CACHE_MB));
     SecureRandom random = new SecureRandom();
     for (int number = 1; number <= getLoopCount(config); number++) {
       NettyReactor reactor = context.transport().createReactor("dispatcher-loop-" + number);
@@ -68,6 +70,7 @@ public final class Dispatcher implements RunningNode {
                             reactor,
                             new RemoteCertifierClient(reactor, config),
                             metrics,
+                            results,
                             random.nextLong());
                     return new Loop(
                         reactor, cluster, new SqlServer(config, cluster, registry, statusSource));

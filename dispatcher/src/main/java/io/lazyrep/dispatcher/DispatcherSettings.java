@@ -84,8 +84,23 @@ public final class DispatcherSettings {
           true,
           "Whether transactions that keep conflicting are queued, and autocommit updates among them committed in groups.");
 
+  public static final Setting<Integer> RESULT_CACHE_MB =
+      Setting.ofInt(
+          "dispatcher.result_cache_mb",
+          32,
+          0,
+          "Memory for results of reads, which are reused while their rows are unchanged. 0 disables it.");
+
+  public static final Setting<Boolean> SCOPE_VERSIONS =
+      Setting.ofBoolean(
+          "dispatcher.scope_versions",
+          true,
+          "Whether a statement that names a key prefix waits only for the writes to that prefix.");
+
   public static final List<Setting<?>> ALL =
       List.of(
+          RESULT_CACHE_MB,
+          SCOPE_VERSIONS,
           CONTENTION_CONTROL,
           EVENT_LOOPS,
           PACKING_MICROS,

@@ -21,13 +21,17 @@ final class BackgroundOnSale {
 
   /** Returns once the data is loaded and the measured load runs. */
   static BackgroundOnSale start(TestCluster cluster, int durationSeconds) {
+    return start(cluster, createSettings(durationSeconds));
+  }
+
+  static BenchSettings createSettings(int durationSeconds) {
     BenchSettings settings = new BenchSettings();
     settings.scale = 1;
     settings.connections = 8;
     settings.warmupSeconds = 1;
     settings.rate = 400;
     settings.durationSeconds = durationSeconds;
-    return start(cluster, settings);
+    return settings;
   }
 
   static BackgroundOnSale start(TestCluster cluster, BenchSettings settings) {

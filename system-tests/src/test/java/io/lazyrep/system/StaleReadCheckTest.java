@@ -2,6 +2,7 @@ package io.lazyrep.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.bench.BenchSettings;
 import io.lazyrep.bench.report.Anomaly;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.core.config.EngineKind;
@@ -15,14 +16,16 @@ class StaleReadCheckTest {
   @ParameterizedTest
   @EnumSource(EngineKind.class)
   void firesWithoutTheBarrier(EngineKind engine) throws Exception {
-    try (TestCluster cluster =
-        TestCluster.builder(engine)
-            .certifiers(1)
-            .replicas(1)
-            .injectFault(InjectedFault.SKIP_BARRIER)
-            .start()) {
-      BackgroundOnSale load = BackgroundOnSale.start(cluster, 8);
-      // A dispatcher still waits for its own commits, so each hold exposes those of the other one.
+    try (TestCluster cluster = TestCluster.builder(engine).certifiers(1).replicas(1).start()) {
+
+      // The loader needs fresh reads too, so the fault begins after it.
+      BenchSettings settings = BackgroundOnSale.createSettings(8);
+      settings.loadOnly = true;
+      BackgroundOnSale.start(cluster, settings).waitForReport();
+      cluster.restartDispatchersWith(InjectedFault.SKIP_BARRIER);
+      settings.loadOnly = false;
+      settings.skipLoad = true;
+      BackgroundOnSale load = BackgroundOnSale.start(cluster, settings);
       while (load.isRunning()) {
         try (AutoCloseable ignored = cluster.holdApply("replica-1", "public.seats")) {
           Polling.sleep(Duration.ofMillis(100));

@@ -134,7 +134,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final PortRange ports = PortRange.reserve();
   private final Thread cleanupHook = new Thread(this::destroy);
-  private final String javaOptions;
+  private String javaOptions;
   private final Path directory;
   private @Nullable ClusterClient client;
 
@@ -272,6 +272,12 @@ public final class TestCluster implements AutoCloseable {
   public void restart(String nodeId) {
     kill(nodeId);
     startNode(nodeId);
+  }
+
+  /** Restarts every dispatcher, and gives {@code fault} to each node that starts from now on. */
+  public void restartDispatchersWith(InjectedFault fault) {
+    javaOptions += "," + fault.name();
+    getNodeIds(Role.DISPATCHER).forEach(this::restart);
   }
 
   /** The node's JVM, for a signal that must not reach its engine. */

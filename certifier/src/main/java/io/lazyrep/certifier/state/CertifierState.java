@@ -45,6 +45,7 @@ public final class CertifierState {
 
   private final ConflictWindow window;
   private final ConflictDetector conflicts;
+  private final RecentScopes scopes;
   private final LockTable locks;
   private final UploadTable uploads;
   private final Map<String, Long> counters;
@@ -73,6 +74,7 @@ public final class CertifierState {
     logBytes = image.logBytes();
     window = new ConflictWindow(image.window(), generations);
     conflicts = new ConflictDetector(image.conflicts(), window);
+    scopes = new RecentScopes(position.version());
     locks = new LockTable(image.locks());
     uploads = new UploadTable(image.uploads());
     counters = new LinkedHashMap<>(image.counters());
@@ -228,6 +230,7 @@ public final class CertifierState {
     position = committed.getPosition();
     logBytes += writeset.estimateBytes();
     conflicts.recordCommit(writeset, committed.version());
+    scopes.recordCommit(writeset, committed.version());
     newCommits.add(committed);
     return committed.version();
   }
@@ -248,7 +251,8 @@ public final class CertifierState {
   }
 
   public Barrier createBarrier(long knownVersion) {
-    return conflicts.createBarrier(knownVersion, position.version());
+    return conflicts.createBarrier(
+        knownVersion, position.version(), scopes.listChanges(knownVersion, position.version()));
   }
 
   public LogPosition getPosition() {

@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.Verdict.Aborted;
 import io.lazyrep.core.certification.Verdict.Cause;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TableAccess.Mode;
 import io.lazyrep.core.writeset.Writeset;
@@ -149,9 +150,9 @@ final class ConflictDetector {
   }
 
   /** Takes time in proportion to the tables that changed after {@code knownVersion}. */
-  Barrier createBarrier(long knownVersion, long committedVersion) {
+  Barrier createBarrier(long knownVersion, long committedVersion, ScopeChanges scopes) {
     if (knownVersion >= committedVersion || writtenTables.isEmpty()) {
-      return new Barrier(committedVersion, schemaVersion, Map.of());
+      return new Barrier(committedVersion, schemaVersion, Map.of(), scopes);
     }
     Map<String, Long> changed = new LinkedHashMap<>();
     var entries = writtenTables.object2LongEntrySet();
@@ -162,7 +163,7 @@ final class ConflictDetector {
       }
       changed.put(entry.getKey(), entry.getLongValue());
     }
-    return new Barrier(committedVersion, schemaVersion, changed);
+    return new Barrier(committedVersion, schemaVersion, changed, scopes);
   }
 
   Image exportImage() {

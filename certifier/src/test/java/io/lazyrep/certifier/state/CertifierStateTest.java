@@ -94,7 +94,10 @@ class CertifierStateTest {
     certify(2, writeKeys("s.c", 3));
     certify(3, writeKeys("s.a", 4));
     certify(4, referenceKey(5));
-    assertThat(state.createBarrier(2)).isEqualTo(new Barrier(5, 0, Map.of("s.a", 4L, "s.c", 3L)));
+    assertThat(state.createBarrier(2))
+        .usingRecursiveComparison()
+        .ignoringFields("scopes")
+        .isEqualTo(new Barrier(5, 0, Map.of("s.a", 4L, "s.c", 3L)));
     assertThat(state.createBarrier(0).tableVersions()).containsOnlyKeys("s.a", "s.b", "s.c");
   }
 
@@ -187,7 +190,9 @@ class CertifierStateTest {
       commands.add(createRandomCommand(random));
       expected.add(
           List.of(
-              state.createBarrier(0),
+              state.createBarrier(0).committedVersion(),
+              state.createBarrier(0).schemaVersion(),
+              state.createBarrier(0).tableVersions(),
               state.applyCommand(1, firstRequestId + index, commands.get(index))));
     }
     LogPosition expectedPosition = state.getPosition();
@@ -196,7 +201,9 @@ class CertifierStateTest {
     for (int index = 0; index < 300; index++) {
       assertThat(
               List.of(
-                  state.createBarrier(0),
+                  state.createBarrier(0).committedVersion(),
+                  state.createBarrier(0).schemaVersion(),
+                  state.createBarrier(0).tableVersions(),
                   state.applyCommand(1, firstRequestId + index, commands.get(index))))
           .isEqualTo(expected.get(index));
     }

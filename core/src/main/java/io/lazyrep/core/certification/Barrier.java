@@ -1,5 +1,6 @@
 package io.lazyrep.core.certification;
 
+import io.lazyrep.core.scope.ScopeChanges;
 import java.util.Map;
 
 /**
@@ -9,4 +10,17 @@ import java.util.Map;
  * @param tableVersions every table whose version exceeds both the request's {@code knownVersion}
  *     and {@code schemaVersion}
  */
-public record Barrier(long committedVersion, long schemaVersion, Map<String, Long> tableVersions) {}
+public record Barrier(
+    long committedVersion,
+    long schemaVersion,
+    Map<String, Long> tableVersions,
+    ScopeChanges scopes) {
+  /** Creates a barrier that tells nothing about scopes. */
+  public Barrier(long committedVersion, long schemaVersion, Map<String, Long> tableVersions) {
+    this(
+        committedVersion,
+        schemaVersion,
+        tableVersions,
+        new ScopeChanges(committedVersion, new long[0]));
+  }
+}

@@ -77,7 +77,8 @@ final class Codecs {
           (output, constant) -> output.writeByte(Arrays.asList(constants).indexOf(constant)),
           input -> constants[input.readUnsignedByte()]);
     } else if (type.isRecord()) {
-      return new RecordCodec(type);
+      RecordCodec codec = new RecordCodec(type);
+      return type.isAnnotationPresent(Recurring.class) ? new MemoizingCodec(codec) : codec;
     } else if (type.isSealed()) {
       return new SealedCodec(type);
     }

@@ -1,5 +1,6 @@
 package io.lazyrep.core.execution;
 
+import io.lazyrep.core.scope.ScopeKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param tables every table that it can read or write, named as in {@code TableAccess}; null if
  *     unknown, which includes statements that the engine cannot parse
  * @param isPlainRead whether it cannot write, lock or change session state
+ * @param isDeterministic whether it is a plain read whose result depends only on its text, its
+ *     parameters, the session's state and the rows of {@code tables}
+ * @param scopeKeys those of its one target table, if built-in equality conditions on their columns
+ *     would bound the rows of that table that it depends on
  */
-public record Analysis(@Nullable List<String> tables, boolean isPlainRead) {
+public record Analysis(
+    @Nullable List<String> tables,
+    boolean isPlainRead,
+    boolean isDeterministic,
+    List<ScopeKey> scopeKeys) {
   public static final Analysis UNKNOWN = new Analysis(null, false);
+
+  public Analysis(@Nullable List<String> tables, boolean isPlainRead) {
+    this(tables, isPlainRead, false, List.of());
+  }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.core.execution;
 
+import io.lazyrep.core.codec.Recurring;
 import java.util.Map;
 
 /**
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param variables the engine's non-transactional state, such as {@code currval} results and the
  *     statements of SQL {@code PREPARE}
  */
+@Recurring
 public record SessionState(
     String user,
     Map<String, String> startupParameters,

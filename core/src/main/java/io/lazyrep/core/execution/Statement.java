@@ -1,5 +1,6 @@
 package io.lazyrep.core.execution;
 
+import io.lazyrep.core.codec.Recurring;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  *     ASCII-safe client encoding
  * @param parameterTypes the type OIDs of the Parse message, where 0 is unspecified
  */
+@Recurring
 public record Statement(String text, List<Integer> parameterTypes) {
   public static Statement of(String text) {
     return new Statement(text, List.of());

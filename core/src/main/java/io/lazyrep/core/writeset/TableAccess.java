@@ -1,5 +1,8 @@
 package io.lazyrep.core.writeset;
 
+import io.lazyrep.core.scope.ScopeKey;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The conflict keys of a transaction in one table.
  *
@@ -12,9 +15,22 @@ package io.lazyrep.core.writeset;
  * @param stableSinceVersion for {@link Mode#EXCLUSIVE}, the version after which no other writeset
  *     may have accessed the table. It exceeds the snapshot version when a statement, such as DDL,
  *     saw the latest rows under a table lock. Ignored in other modes.
+ * @param scopes for {@link Mode#WRITE}, every scope that a changed row left or entered, under each
+ *     {@link ScopeKey} of the table; null for the whole table
  */
 public record TableAccess(
-    String table, Mode mode, long stableSinceVersion, long[] exclusiveKeys, long[] sharedKeys) {
+    String table,
+    Mode mode,
+    long stableSinceVersion,
+    long[] exclusiveKeys,
+    long[] sharedKeys,
+    long @Nullable [] scopes) {
+  /** Creates an access that may have changed any scope. */
+  public TableAccess(
+      String table, Mode mode, long stableSinceVersion, long[] exclusiveKeys, long[] sharedKeys) {
+    this(table, mode, stableSinceVersion, exclusiveKeys, sharedKeys, null);
+  }
+
   /** How the whole table was accessed. */
   public enum Mode {
     /** Only foreign-key references to its rows. Does not raise the table's version. */

@@ -42,6 +42,7 @@ public record Writeset(
     long byteCount = 32L + changes.length;
     for (TableAccess access : tables) {
       long keyCount = (long) access.exclusiveKeys().length + access.sharedKeys().length;
+      keyCount += access.scopes() == null ? 0 : access.scopes().length;
       byteCount += 16L + access.table().length() + keyCount * Long.BYTES;
     }
     for (Notification notification : notifications) {

@@ -25,7 +25,9 @@ public record ClusterAccess(
     ResendPolicy resendPolicy,
     Watchdog watchdog,
     NotificationHub notifications,
-    TransactionIds ids) {
+    TransactionIds ids,
+    ResultCache results,
+    boolean tracksScopes) {
 
   /**
    * Connects to the replicas. Call it on {@code reactor}.
@@ -37,6 +39,7 @@ public record ClusterAccess(
       Reactor reactor,
       CertifierClient certifier,
       DispatcherMetrics metrics,
+      ResultCache results,
       long issuer) {
     VersionVector versions = new VersionVector();
     CommitHistory history = new CommitHistory();
@@ -60,7 +63,9 @@ public record ClusterAccess(
             new ResendPolicy(),
             new Watchdog(reactor),
             new NotificationHub(certifier),
-            new TransactionIds(issuer, versions, config.secret()));
+            new TransactionIds(issuer, versions, config.secret()),
+            results,
+            config.get(DispatcherSettings.SCOPE_VERSIONS));
     access.updateReplicas(config);
     return access;
   }

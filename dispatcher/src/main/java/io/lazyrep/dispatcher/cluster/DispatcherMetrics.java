@@ -57,6 +57,7 @@ public final class DispatcherMetrics {
   private final Counter groups;
   private final Counter groupedStatements;
   private final Counter resends;
+  private final Counter cachedReads;
   private final Counter delayedUpdates;
 
   public DispatcherMetrics(MeterRegistry registry) {
@@ -82,6 +83,7 @@ public final class DispatcherMetrics {
         createCounter("queued_transactions", "Contended transactions that waited for a permit");
     groups = createCounter("groups", "Committed groups of contended autocommit updates");
     groupedStatements = createCounter("grouped_statements", "The statements of those groups");
+    cachedReads = createCounter("cached_reads", "Reads that the result cache answered");
     resends = createCounter("resends", "Duplicate attempts after a slow or silent replica");
     delayedUpdates = createCounter("delayed_updates", "Updates that waited for admission");
   }
@@ -119,6 +121,12 @@ public final class DispatcherMetrics {
   public void recordGroup(int statementCount) {
     groups.increment();
     groupedStatements.increment(statementCount);
+  }
+
+  /** Also counts the transaction, which no replica has started. */
+  public void recordCachedRead() {
+    cachedReads.increment();
+    recordTransaction(TransactionOutcome.READ);
   }
 
   public void recordResend() {

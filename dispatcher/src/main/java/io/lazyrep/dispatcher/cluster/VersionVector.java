@@ -1,12 +1,23 @@
 package io.lazyrep.dispatcher.cluster;
 
 import io.lazyrep.core.certification.Barrier;
+import io.lazyrep.core.scope.ScopeChanges;
+import io.lazyrep.core.scope.ScopeKey;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
-/** The latest committed version of each table, as of the newest barrier that was merged. */
+/** The latest committed version of each table and scope, as of the newest merged barrier. */
 public final class VersionVector {
+  private static final int SCOPE_SLOT_COUNT = 1 << 18;
+
   private final Object2LongOpenHashMap<String> tableVersions = new Object2LongOpenHashMap<>();
   private final Object2LongOpenHashMap<String> unqualifiedVersions = new Object2LongOpenHashMap<>();
+
+  /** Scopes share a slot by their low bits, so each has an upper bound of its version. */
+  private final long[] scopeVersions = new long[SCOPE_SLOT_COUNT];
+
+  /** Any scope may have changed up to this version, because barriers did not reach further back. */
+  private long unknownScopesVersion;
+
   private long committedVersion;
   private long schemaVersion;
 
@@ -20,6 +31,7 @@ public final class VersionVector {
     if (barrier.committedVersion() <= committedVersion) {
       return;
     }
+    mergeScopes(barrier.scopes());
     committedVersion = barrier.committedVersion();
     if (barrier.schemaVersion() > schemaVersion) {
       schemaVersion = barrier.schemaVersion();
@@ -34,6 +46,29 @@ public final class VersionVector {
               tableVersions.put(table, version.longValue());
               unqualifiedVersions.mergeLong(getUnqualifiedName(table), version, Math::max);
             });
+  }
+
+  private void mergeScopes(ScopeChanges changes) {
+    if (changes.sinceVersion() > committedVersion) {
+      unknownScopesVersion = changes.sinceVersion();
+    }
+    for (int index = 0; index < changes.entries().length; index++) {
+      int slot = toSlot(changes.getScope(index));
+      scopeVersions[slot] = Math.max(scopeVersions[slot], changes.getVersion(index));
+    }
+  }
+
+  /** The least version at which the schema and {@code scope} of {@code table} are current. */
+  public long getScopeVersion(String table, long scope) {
+    long changedVersion =
+        Math.max(scopeVersions[toSlot(scope)], scopeVersions[toSlot(ScopeKey.hashTable(table))]);
+    return Math.min(
+        getTableVersion(table),
+        Math.max(Math.max(schemaVersion, unknownScopesVersion), changedVersion));
+  }
+
+  private static int toSlot(long scope) {
+    return (int) scope & (SCOPE_SLOT_COUNT - 1);
   }
 
   public long getCommittedVersion() {

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.sql.RelativeTime;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsClientData whether it is {@code COPY ... FROM STDIN}
  * @param onlyTakesLock whether it does nothing but request one transaction-level advisory lock
  * @param usesObjectIds whether it may read or pass object ids, which differ between replicas
+ * @param hasRelativeTime whether a literal may stand for the current date or time
  */
 public record ParsedStatement(
     Statement statement,
@@ -32,7 +34,9 @@ public record ParsedStatement(
     boolean onlyTakesLock,
     boolean usesObjectIds,
     FenceRequest fences,
-    BlockRule blockRule) {
+    BlockRule blockRule,
+    ScopeFilter scopeFilter,
+    boolean hasRelativeTime) {
 
   /** A longer statement is not analyzed, and so waits for all tables. */
   private static final int MAX_TOKENS = 10_000;
@@ -79,7 +83,9 @@ public record ParsedStatement(
         onlyTakesLock(tokens),
         usesObjectIds(statement, tokens),
         FenceRequest.parse(kind, tokens),
-        BlockRule.find(kind, tokens));
+        BlockRule.find(kind, tokens),
+        isAnalyzed ? ScopeFilter.parse(statement, tokens) : ScopeFilter.NONE,
+        RelativeTime.occursIn(tokens));
   }
 
   /** Throws 42P02 for a parameter symbol, which a Query message cannot bind. */

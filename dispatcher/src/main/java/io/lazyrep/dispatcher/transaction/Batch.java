@@ -20,6 +20,8 @@ public final class Batch {
   private final List<ParsedStatement> statements = new ArrayList<>(1);
   private FenceRequest fences = FenceRequest.NONE;
   private long byteCount;
+  private int executionCount;
+  private byte @Nullable [] arguments;
   private boolean needsSnapshot;
   private boolean isUpdate;
 
@@ -27,6 +29,12 @@ public final class Batch {
   public void add(Operation operation, @Nullable ParsedStatement statement) {
     operations.add(operation);
     byteCount += estimateBytes(operation);
+    if (operation instanceof Operation.Bind bind) {
+      executionCount++;
+      arguments = bind.arguments();
+    } else if (operation instanceof Operation.Query) {
+      executionCount++;
+    }
     needsSnapshot |=
         !(operation instanceof Operation.Parse
             || operation instanceof Operation.DescribeStatement
@@ -69,6 +77,16 @@ public final class Batch {
   /** The statements that it executes, without consecutive repetitions. */
   List<ParsedStatement> getStatements() {
     return statements;
+  }
+
+  /** Returns its statement if it has one Bind or Query, and executes nothing else. */
+  @Nullable ParsedStatement findOnlyExecution() {
+    return executionCount == 1 && statements.size() == 1 ? statements.get(0) : null;
+  }
+
+  /** The arguments of its last Bind. */
+  byte @Nullable [] getArguments() {
+    return arguments;
   }
 
   /** Returns the first statement that has a shape. */

@@ -49,6 +49,7 @@ public final class BatchExecution
   private boolean hasRetried;
   private boolean awaitsAnalysis;
   private boolean hasEnded;
+  private @Nullable CacheableRead cacheableRead;
   private @Nullable AttemptRace race;
   private @Nullable Attempt attempt;
   private @Nullable ReplicaConnection avoidedReplica;
@@ -184,6 +185,18 @@ public final class BatchExecution
     }
     Freshness freshness = new Freshness(cluster, session, finish);
     transaction.freshness = freshness;
+    cacheableRead =
+        finish && !transaction.isExplicit()
+            ? CacheableRead.find(cluster.results(), session, freshness, batch)
+            : null;
+    byte[] cachedResult = cacheableRead == null ? null : cacheableRead.findResult();
+    if (cachedResult != null) {
+      cluster.metrics().recordCachedRead();
+      end();
+      listener.onOutput(cachedResult);
+      listener.onCommitted(false);
+      return;
+    }
     race =
         new AttemptRace(
             cluster,
@@ -255,6 +268,9 @@ public final class BatchExecution
       completion = null;
       abortTransaction(ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Finished finished) {
+      if (cacheableRead != null && !output.isStreaming()) {
+        cacheableRead.putResult(source, messages, result);
+      }
       commit(source, finished);
     } else if (outcome instanceof Outcome.Failed failure) {
       onOperationFailed(failure);

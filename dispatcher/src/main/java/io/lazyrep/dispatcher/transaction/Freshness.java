@@ -8,6 +8,7 @@ import io.lazyrep.dispatcher.cluster.ClusterErrors;
 import io.lazyrep.dispatcher.cluster.StatementProfile;
 import io.lazyrep.dispatcher.cluster.VersionVector;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.ScopeFilter;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
@@ -86,8 +87,17 @@ final class Freshness {
       if (analysis == null || analysis.tables() == null) {
         return barrierVersion;
       }
+      ScopeFilter.Scope scope =
+          isWholeTransaction && cluster.tracksScopes() && batch.findOnlyExecution() != null
+              ? statement.scopeFilter().findScope(analysis.scopeKeys(), batch.getArguments())
+              : null;
       for (String table : analysis.tables()) {
-        required = Math.max(required, versions.getTableVersion(table));
+        required =
+            Math.max(
+                required,
+                scope != null && scope.key().table().equals(table)
+                    ? versions.getScopeVersion(table, scope.hash())
+                    : versions.getTableVersion(table));
       }
     }
     for (String table : declaredTables == null ? Set.<String>of() : declaredTables) {
@@ -104,8 +114,17 @@ final class Freshness {
   boolean checkResult(Attempt attempt, long reportedSnapshotVersion) {
     snapshotVersion =
         Math.max(snapshotVersion, Math.max(reportedSnapshotVersion, attempt.getStartVersion()));
-    return snapshotVersion >= barrierVersion
-        || attempt.getReplica().getSchemaVersion() <= barrierSchemaVersion;
+    return snapshotVersion >= barrierVersion || hasAnalyzedSchema(attempt);
+  }
+
+  /** Whether the latest result of {@code attempt} has the schema that the analyses describe. */
+  boolean hasAnalyzedSchema(Attempt attempt) {
+    return attempt.getReplica().getSchemaVersion() <= barrierSchemaVersion;
+  }
+
+  /** A lower bound of the version of the snapshot that the results so far came from. */
+  long getSnapshotVersion() {
+    return snapshotVersion;
   }
 
   /**

@@ -12,6 +12,7 @@ import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.pgwire.Scram;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -50,7 +51,8 @@ final class SimulatedCluster {
         new ClusterConfig(
             "test", "cluster secret", EngineKind.EMBEDDED, USER, USER, VERIFIER, nodes, settings);
     ClusterAccess access =
-        ClusterAccess.create(config, dispatcher, certifier, new DispatcherMetrics(metrics), 1);
+        ClusterAccess.create(
+            config, dispatcher, certifier, new DispatcherMetrics(metrics), new ResultCache(1), 1);
     server =
         new SqlServer(
             config,

@@ -16,6 +16,17 @@ final class QueryTree {
   private static final String SELECT_COMMAND = "1";
   private static final Set<String> WRITE_COMMANDS = Set.of("2", "3", "4", "5");
 
+  /** The nodes whose value can depend on the clock or on chance without naming a function. */
+  private static final Set<String> UNSTABLE_NODES =
+      Set.of(
+          "SQLVALUEFUNCTION",
+          "COERCEVIAIO",
+          "COERCETODOMAIN",
+          "TABLESAMPLECLAUSE",
+          "TABLEFUNC",
+          "JSONEXPR",
+          "XMLEXPR");
+
   final Set<Long> relations = new HashSet<>();
   final Set<Long> functions = new HashSet<>();
   boolean writes;
@@ -26,6 +37,13 @@ final class QueryTree {
 
   boolean hasUtilityCommand;
   boolean hasUserType;
+  boolean hasUserOperator;
+
+  /** Whether it has one of {@link #UNSTABLE_NODES} or a system column. */
+  boolean hasUnstableNode;
+
+  /** The queries and subqueries. */
+  int queryCount;
 
   /** Adds the references of {@code text}. */
   void scan(String text) {
@@ -36,6 +54,7 @@ final class QueryTree {
       if (field.startsWith(":")) {
         addField(field, word);
       }
+      hasUnstableNode |= UNSTABLE_NODES.contains(word);
       field = word;
     }
   }
@@ -51,7 +70,10 @@ final class QueryTree {
           lockingQueryCount++;
         }
       }
+      case ":opno" -> hasUserOperator |= parseOid(value) >= FIRST_USER_OID;
+      case ":varattno" -> hasUnstableNode |= value.startsWith("-");
       case ":commandType" -> {
+        queryCount++;
         writes |= WRITE_COMMANDS.contains(value);
         hasUtilityCommand |= !value.equals(SELECT_COMMAND) && !WRITE_COMMANDS.contains(value);
       }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
  * Where user code can run, at one schema version.
  *
  * @param pureFunctions the functions that read no user table and have no effect
+ * @param immutableFunctions the built-in functions whose result depends only on their arguments
  * @param relationsWithCode the relations whose index, check, statistics or partition expressions
  *     call user code, which the planner may evaluate for any query
  * @param hasTypeWithCode whether some domain check, cast or range type can call user code
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
  */
 public record SchemaFacts(
     Set<Long> pureFunctions,
+    Set<Long> immutableFunctions,
     Set<Long> relationsWithCode,
     boolean hasTypeWithCode,
     SessionEffects routineEffects,
@@ -40,6 +42,9 @@ public record SchemaFacts(
           AND 'cstring'::regtype <> ALL (p.proargtypes)
         END
       """;
+
+  private static final String IMMUTABLE_FUNCTIONS =
+      "SELECT oid::int8 FROM pg_proc WHERE oid < 16384 AND provolatile = 'i'";
 
   private static final String RELATIONS_WITH_CODE =
       """
@@ -98,6 +103,7 @@ public record SchemaFacts(
   /** Reads the catalogs in one round trip on a superuser's {@code connection}. */
   public static CompletableFuture<SchemaFacts> load(BackendConnection connection) {
     CompletableFuture<QueryResult> functions = connection.enqueue(PURE_FUNCTIONS);
+    CompletableFuture<QueryResult> immutables = connection.enqueue(IMMUTABLE_FUNCTIONS);
     CompletableFuture<QueryResult> relations = connection.enqueue(RELATIONS_WITH_CODE);
     CompletableFuture<QueryResult> typeCode = connection.enqueue(TYPE_CODE);
     CompletableFuture<QueryResult> bodies = connection.enqueue(ROUTINE_BODIES);
@@ -112,6 +118,7 @@ public record SchemaFacts(
               typeCode.join().rows().forEach(row -> typeTree.scan(row.getString(0)));
               return new SchemaFacts(
                   pureFunctions,
+                  collectOids(immutables.join()),
                   collectOids(relations.join()),
                   !pureFunctions.containsAll(typeTree.functions),
                   SessionEffects.ofRoutines(

@@ -157,7 +157,7 @@ public final class StatementAnalyzer {
             ? CompletableFuture.completedFuture(null)
             : enqueueClauseLookup(connection, dml);
     return QueryTreeReader.readTree(connection, profile.statement())
-        .thenApply(tree -> classifyTree(tree, facts, clause.join()));
+        .thenApply(tree -> classifyTree(tree, facts, dml, clause.join()));
   }
 
   private CompletableFuture<@Nullable ReturningClause> enqueueClauseLookup(
@@ -175,7 +175,10 @@ public final class StatementAnalyzer {
   }
 
   private StatementFacts classifyTree(
-      QueryTree tree, SchemaFacts facts, @Nullable ReturningClause clause) {
+      QueryTree tree,
+      SchemaFacts facts,
+      @Nullable SimpleDml dml,
+      @Nullable ReturningClause clause) {
     boolean usesSequence = tree.functions.remove(NEXTVAL_OID);
     if (tree.hasUtilityCommand
         || (tree.hasUserType && facts.hasTypeWithCode())
@@ -189,7 +192,11 @@ public final class StatementAnalyzer {
     }
     boolean isPlainRead = !tree.writes && !tree.locksRows && !usesSequence;
     return new StatementFacts(
-        new Analysis(tables, isPlainRead),
+        new Analysis(
+            tables,
+            isPlainRead,
+            isPlainRead && ResultDependencies.isDeterministic(tree, catalog.get(), facts),
+            ResultDependencies.listScopeKeys(tree, catalog.get(), dml)),
         tree.locksRows,
         tree.lockingQueryCount == 1,
         tree.writes,

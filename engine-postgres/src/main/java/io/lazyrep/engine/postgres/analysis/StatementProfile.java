@@ -3,12 +3,12 @@ package io.lazyrep.engine.postgres.analysis;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.sql.RelativeTime;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
 import io.lazyrep.sql.Token;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +40,6 @@ public record StatementProfile(
 
   private static final int MAX_IDENTIFIER_LENGTH = 63;
 
-  /** The date and time literals that PostgreSQL evaluates when it parses a statement. */
-  private static final Pattern RELATIVE_TIME =
-      Pattern.compile("\\b(now|today|tomorrow|yesterday)\\b", Pattern.CASE_INSENSITIVE);
-
   public static StatementProfile of(Statement statement) {
     List<Token> tokens = SqlLexer.tokenize(statement.text(), MAX_TOKEN_COUNT);
     // The server ignores empty statements, so ";COMMIT" is one statement.
@@ -66,7 +62,7 @@ public record StatementProfile(
         statement,
         kind,
         isAnalyzable ? StatementShape.of(tokens) : null,
-        isAnalyzable && !hasRelativeTime(tokens),
+        isAnalyzable && !RelativeTime.occursIn(tokens),
         isAnalyzable
             && kind == StatementKind.QUERY
             && tokens.stream().anyMatch(token -> token.isWord("for")),
@@ -92,15 +88,6 @@ public record StatementProfile(
     for (int index = 1; index < tokens.size(); index++) {
       if (tokens.get(index - 1).isWord("from")
           && (tokens.get(index).isWord("stdin") || tokens.get(index).isWord("stdout"))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean hasRelativeTime(List<Token> tokens) {
-    for (Token token : tokens) {
-      if (token.type() == Token.Type.STRING && RELATIVE_TIME.matcher(token.value()).find()) {
         return true;
       }
     }

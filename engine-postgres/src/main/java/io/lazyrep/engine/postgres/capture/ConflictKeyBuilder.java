@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.scope.ScopeSet;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
@@ -41,6 +42,7 @@ final class ConflictKeyBuilder {
     long stableSinceVersion = Long.MAX_VALUE;
     final LongOpenHashSet exclusiveKeys = new LongOpenHashSet(4);
     final LongOpenHashSet sharedKeys = new LongOpenHashSet(0);
+    final ScopeSet scopes = new ScopeSet();
   }
 
   private final Catalog catalog;
@@ -170,7 +172,8 @@ final class ConflictKeyBuilder {
                   access.mode,
                   access.mode == TableAccess.Mode.EXCLUSIVE ? access.stableSinceVersion : 0,
                   access.exclusiveKeys.toLongArray(),
-                  access.sharedKeys.toLongArray()));
+                  access.sharedKeys.toLongArray(),
+                  access.scopes.toArray()));
         });
     return tables;
   }
@@ -194,6 +197,10 @@ final class ConflictKeyBuilder {
     access.mode = TableAccess.Mode.WRITE;
     byte[] oldImage = event.first();
     byte[] newImage = event.second();
+    if (event.isRowWrite()) {
+      RowScopes.addImage(access.scopes, table, oldImage);
+      RowScopes.addImage(access.scopes, table, newImage);
+    }
     if (oldImage != null) {
       KeyDefinition rowKey = table.keys().rowKey();
       long hash =

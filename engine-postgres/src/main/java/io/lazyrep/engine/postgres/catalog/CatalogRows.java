@@ -72,12 +72,14 @@ record CatalogRows(
       long typeOid,
       boolean isNotNull,
       boolean isGenerated,
-      boolean isAlwaysIdentity) {
+      boolean isAlwaysIdentity,
+      boolean isDeterministic) {
     private static final String QUERY =
         """
         SELECT attrelid::int8, attnum, attname, atttypid::int8, attnotnull,
           attgenerated <> '' AND attnum <> ALL (lazyrep_internal.list_copied_columns(attrelid)),
-          attidentity = 'a'
+          attidentity = 'a',
+          coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true)
         FROM pg_attribute JOIN lazyrep_internal.user_relations r ON r.oid = attrelid
         WHERE relkind IN ('r', 'p', 'm') AND attnum > 0 AND NOT attisdropped
         ORDER BY attrelid, attnum
@@ -91,7 +93,8 @@ record CatalogRows(
           row.getLong(3),
           row.getBoolean(4),
           row.getBoolean(5),
-          row.getBoolean(6));
+          row.getBoolean(6),
+          row.getBoolean(7));
     }
   }
 

@@ -21,13 +21,7 @@ public enum KeyEncoding {
   public long hashValue(long seed, byte[] bytes, int offset, int length) {
     return switch (this) {
       case BYTES -> Hashing.hash(seed, bytes, offset, length);
-      case INTEGER -> {
-        long value = bytes[offset];
-        for (int index = 1; index < length; index++) {
-          value = value << 8 | (bytes[offset + index] & 0xff);
-        }
-        yield Hashing.combine(seed, value);
-      }
+      case INTEGER -> Hashing.combineInteger(seed, bytes, offset, length);
       case PADDED_TEXT -> {
         int trimmedLength = length;
         while (trimmedLength > 0 && bytes[offset + trimmedLength - 1] == ' ') {

@@ -1,6 +1,8 @@
 package io.lazyrep.engine.postgres.catalog;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.core.scope.ScopeType;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.Attribute;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.ForeignKey;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.Index;
@@ -16,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the row identity and the conflict keys of one table from its indexes. */
 final class TableBuilder {
@@ -150,7 +154,40 @@ final class TableBuilder {
         rowSeed,
         rowKey,
         constraintKeys,
-        List.copyOf(referenceKeys.values()));
+        List.copyOf(referenceKeys.values()),
+        listScopeKeys());
+  }
+
+  /** A member of a tree has none, because its versions are those of the root. */
+  private List<ScopeKey> listScopeKeys() {
+    if (relation.hasTextImages() || !relation.name().toString().equals(rootName)) {
+      return List.of();
+    }
+    Stream<List<Integer>> indexed =
+        indexes.stream().map(columns -> columns.stream().map(IndexColumn::number).toList());
+    Stream<List<Integer>> referencing =
+        references.stream()
+            .map(
+                reference ->
+                    reference.foreignKey().numbers().stream().map(Long::intValue).toList());
+    return ScopeKey.listPrefixes(
+        rootName, Stream.concat(indexed, referencing).map(this::listScopeColumns).toList());
+  }
+
+  private List<ScopeKey.@Nullable Column> listScopeColumns(List<Integer> numbers) {
+    List<ScopeKey.@Nullable Column> columns = new ArrayList<>();
+    for (int number : numbers) {
+      Attribute attribute = number > 0 ? attributes.get(getField(number)) : null;
+      ScopeType type = attribute == null ? null : ScopeType.find(attribute.typeOid());
+      columns.add(
+          attribute == null
+                  || type == null
+                  || attribute.isGenerated()
+                  || !attribute.isDeterministic()
+              ? null
+              : new ScopeKey.Column(attribute.name(), getField(number), type));
+    }
+    return columns;
   }
 
   /** Builds the key of the index {@code columns} from this table's attributes {@code numbers}. */

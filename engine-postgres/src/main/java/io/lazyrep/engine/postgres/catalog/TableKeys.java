@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.catalog;
 
+import io.lazyrep.core.scope.ScopeKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param rowKey the key that identifies a row, or null if the whole image does
  * @param constraintKeys one key for each unique index and exclusion constraint
  * @param referenceKeys one key for each foreign key, equal to a constraint key of its parent
+ * @param scopeKeys read from the binary row image; empty if every write changes the whole table
  */
 public record TableKeys(
     @Nullable String derivation,
     long rowSeed,
     @Nullable KeyDefinition rowKey,
     List<KeyDefinition> constraintKeys,
-    List<KeyDefinition> referenceKeys) {
+    List<KeyDefinition> referenceKeys,
+    List<ScopeKey> scopeKeys) {
 
   /**
    * One key of a row.

@@ -1,0 +1,83 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.codec.Codec;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.cluster.ResultCache;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
+import io.lazyrep.sql.RelativeTime;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An autocommit read whose result any session with the same state may reuse. A cached result stands
+ * for a replica at its version: it is used only after the barrier, and only if it has the required
+ * version.
+ */
+final class CacheableRead {
+  /** Everything but the rows that the result depends on. */
+  private record Key(SessionState state, List<Operation> operations) {}
+
+  private static final Codec<Key> KEY_CODEC = Codec.of(Key.class);
+  private static final int MAX_BATCH_BYTES = ResultCache.MAX_ENTRY_BYTES / 4;
+
+  private final ResultCache cache;
+  private final Freshness freshness;
+  private final Batch batch;
+  private final byte[] key;
+
+  private CacheableRead(ResultCache cache, Freshness freshness, Batch batch, byte[] key) {
+    this.cache = cache;
+    this.freshness = freshness;
+    this.batch = batch;
+    this.key = key;
+  }
+
+  /** Returns null unless {@code batch}, which is a whole implicit transaction, is such a read. */
+  static @Nullable CacheableRead find(
+      ResultCache cache, SessionContext session, Freshness freshness, Batch batch) {
+    ParsedStatement statement = batch.findOnlyExecution();
+    if (!cache.isEnabled()
+        || statement == null
+        || statement.hasRelativeTime()
+        || batch.getByteCount() > MAX_BATCH_BYTES
+        || session.getPreferredReplica() != null
+        || !session.getSetting(TrackedSetting.REPLICA).isEmpty()) {
+      return null;
+    }
+    Analysis analysis = freshness.findAnalysis(statement);
+    return analysis != null && analysis.isDeterministic()
+        ? new CacheableRead(
+            cache,
+            freshness,
+            batch,
+            KEY_CODEC.encode(new Key(session.getState(), batch.getOperations())))
+        : null;
+  }
+
+  /** Returns the backend messages of a result that is current. */
+  byte @Nullable [] findResult() {
+    return cache.findResult(key, freshness.computeRequiredVersion(batch));
+  }
+
+  /**
+   * Stores {@code messages}, which are the whole output of {@code attempt}, if it ended normally.
+   */
+  void putResult(Attempt attempt, byte[] messages, Completion completion) {
+    byte[] arguments = batch.getArguments();
+    if (completion.equals(
+            Completion.of(
+                new Outcome.Finished(null, null, false, false), completion.snapshotVersion()))
+        && freshness.hasAnalyzedSchema(attempt)
+        && (arguments == null
+            || !RelativeTime.occursIn(new String(arguments, StandardCharsets.ISO_8859_1)))) {
+      cache.putResult(key, messages, freshness.getSnapshotVersion());
+    }
+  }
+}

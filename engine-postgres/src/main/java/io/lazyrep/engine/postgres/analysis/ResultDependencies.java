@@ -1,0 +1,51 @@
+package io.lazyrep.engine.postgres.analysis;
+
+import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Narrows what a statement with a known table set depends on. */
+final class ResultDependencies {
+  private ResultDependencies() {}
+
+  /** As {@code Analysis.isDeterministic}, for a plain read. Views and catalogs are left out. */
+  static boolean isDeterministic(QueryTree tree, Catalog catalog, SchemaFacts facts) {
+    return !tree.hasUnstableNode
+        && !tree.relations.isEmpty()
+        && tree.relations.stream().allMatch(oid -> catalog.findRootName(oid) != null)
+        && facts.immutableFunctions().containsAll(tree.functions);
+  }
+
+  /** As {@code Analysis.scopeKeys}. {@code dml} is present if the statement is simple DML. */
+  static List<ScopeKey> listScopeKeys(QueryTree tree, Catalog catalog, @Nullable SimpleDml dml) {
+    if (tree.queryCount != 1
+        || tree.relations.size() != 1
+        || tree.hasUserOperator
+        || tree.locksRows) {
+      return List.of();
+    }
+    Table table = catalog.findTable(tree.relations.iterator().next());
+    return table == null || (tree.writes && (dml == null || checksOtherRows(dml, table)))
+        ? List.of()
+        : table.keys().scopeKeys();
+  }
+
+  /**
+   * Whether a constraint can make the outcome depend on rows of {@code table} that do not match.
+   */
+  private static boolean checksOtherRows(SimpleDml dml, Table table) {
+    return dml.command() != SimpleDml.Command.UPDATE
+        || table.keys().referenceKeys().stream()
+            .anyMatch(key -> key.rootName().equals(table.rootName()))
+        || Arrays.stream(table.fixedFields())
+            .mapToObj(table.columns()::get)
+            .anyMatch(
+                column -> column.isGenerated() || dml.assignedColumns().contains(column.name()))
+        || !dml.assignedColumns().stream()
+            .allMatch(
+                name -> table.columns().stream().anyMatch(column -> column.name().equals(name)));
+  }
+}
