@@ -35,7 +35,7 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
   private final ReplicaAgent agent;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Map<Long, Cancellable> lookups = new LinkedHashMap<>();
-  private final Map<Long, Cancellable> permits = new LinkedHashMap<>();
+  private final Map<Long, SemaphoreTable.Request> permits = new LinkedHashMap<>();
   private final Set<SessionId> pinnedSessions = new LinkedHashSet<>();
   private @Nullable Link<ReplicaResponse> link;
   private int queueLength;
@@ -53,7 +53,7 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
   @Override
   public void onClose(Link<ReplicaResponse> closed) {
     agent.removeDispatcher(this);
-    permits.values().forEach(Cancellable::cancel);
+    permits.values().forEach(permit -> permit.release(0));
     failAll();
   }
 
@@ -76,9 +76,9 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
     } else if (message instanceof ReplicaRequest.AcquirePermit acquire) {
       acquirePermit(acquire);
     } else if (message instanceof ReplicaRequest.ReleasePermit release) {
-      Cancellable permit = permits.remove(release.requestId());
+      SemaphoreTable.Request permit = permits.remove(release.requestId());
       if (permit != null) {
-        permit.cancel();
+        permit.release(release.version());
       }
     } else if (message instanceof ReplicaRequest.CloseSession close) {
       if (pinnedSessions.remove(close.session())) {
@@ -133,18 +133,27 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
 
   private void acquirePermit(ReplicaRequest.AcquirePermit request) {
     long requestId = request.requestId();
-    if (permits.size() >= MAX_PENDING_COUNT) {
+    SemaphoreTable.Request permit =
+        permits.size() >= MAX_PENDING_COUNT
+            ? null
+            : agent
+                .getSemaphores()
+                .acquire(
+                    request.key(),
+                    request.capacity(),
+                    request.maxWaiterCount(),
+                    (hasWaited, version) -> grantPermit(requestId, hasWaited, version));
+    if (permit == null) {
       send(new ReplicaResponse.Unavailable(requestId));
-      return;
+    } else {
+      permits.put(requestId, permit);
     }
-    permits.put(
-        requestId,
-        agent
-            .getSemaphores()
-            .acquire(
-                request.key(),
-                request.capacity(),
-                () -> send(new ReplicaResponse.PermitGranted(requestId))));
+  }
+
+  private void grantPermit(long requestId, boolean hasWaited, long version) {
+    // The holder's first Run will need this version, so its apply overlaps the round trip.
+    agent.getAppliedVersion().runAt(version, () -> {});
+    send(new ReplicaResponse.PermitGranted(requestId, hasWaited, version));
   }
 
   private void startLookup(

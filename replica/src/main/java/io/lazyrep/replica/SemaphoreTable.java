@@ -20,19 +20,28 @@ final class SemaphoreTable {
   private final Scheduler scheduler;
   private final Map<Long, Semaphore> semaphores = new HashMap<>();
 
+  /** Receives the fields of {@code ReplicaResponse.PermitGranted}. */
+  interface GrantListener {
+    void onGrant(boolean hasWaited, long version);
+  }
+
   SemaphoreTable(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
   /**
-   * Runs {@code grantCallback}, possibly inside this call, once fewer than {@code capacity} permits
-   * of {@code key} are held. Cancelling the result withdraws the request or releases the permit.
+   * Runs {@code listener}, possibly inside this call, once fewer than {@code capacity} permits of
+   * {@code key} are held. Returns null if {@code maxWaiterCount} requests already wait.
    */
-  Cancellable acquire(long key, int capacity, Runnable grantCallback) {
+  @Nullable Request acquire(long key, int capacity, int maxWaiterCount, GrantListener listener) {
     Semaphore semaphore = semaphores.computeIfAbsent(key, Semaphore::new);
-    Request request = new Request(semaphore, capacity, grantCallback);
+    if (!semaphore.waiters.isEmpty() && semaphore.waiters.size() >= maxWaiterCount) {
+      return null;
+    }
+    Request request = new Request(semaphore, capacity, listener);
     semaphore.waiters.add(request);
     semaphore.grantPermits();
+    request.hasWaited = true;
     return request;
   }
 
@@ -40,6 +49,7 @@ final class SemaphoreTable {
     final long key;
     final Set<Request> waiters = new LinkedHashSet<>();
     int heldCount;
+    long version;
 
     Semaphore(long key) {
       this.key = key;
@@ -53,8 +63,8 @@ final class SemaphoreTable {
         }
         waiters.remove(next);
         heldCount++;
-        next.lease = scheduler.schedule(LEASE, next::cancel);
-        next.grantCallback.run();
+        next.lease = scheduler.schedule(LEASE, () -> next.release(0));
+        next.listener.onGrant(next.hasWaited, version);
       }
       if (heldCount == 0) {
         semaphores.remove(key, this);
@@ -62,22 +72,24 @@ final class SemaphoreTable {
     }
   }
 
-  private static final class Request implements Cancellable {
-    final Semaphore semaphore;
-    final int capacity;
-    final Runnable grantCallback;
+  static final class Request {
+    private final Semaphore semaphore;
+    private final int capacity;
+    private final GrantListener listener;
+    private boolean hasWaited;
 
     /** Present while the permit is held. */
-    @Nullable Cancellable lease;
+    private @Nullable Cancellable lease;
 
-    Request(Semaphore semaphore, int capacity, Runnable grantCallback) {
+    private Request(Semaphore semaphore, int capacity, GrantListener listener) {
       this.semaphore = semaphore;
       this.capacity = capacity;
-      this.grantCallback = grantCallback;
+      this.listener = listener;
     }
 
-    @Override
-    public void cancel() {
+    /** Withdraws the request or releases the permit. Later holders get {@code version}. */
+    void release(long version) {
+      semaphore.version = Math.max(semaphore.version, version);
       if (lease != null) {
         lease.cancel();
         lease = null;

@@ -2,7 +2,6 @@ package io.lazyrep.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,31 +14,45 @@ class SemaphoreTableTest {
 
   @Test
   void grantsUpToTheCapacityInArrivalOrder() {
-    Cancellable first = acquire("a", 1, 2);
+    SemaphoreTable.Request first = acquire("a", 1, 2);
     acquire("b", 1, 2);
-    Cancellable withdrawn = acquire("c", 1, 2);
+    SemaphoreTable.Request withdrawn = acquire("c", 1, 2);
     acquire("d", 1, 2);
     acquire("e", 1, 2);
     acquire("other", 2, 1);
     assertThat(grants).containsExactly("a", "b", "other");
 
-    withdrawn.cancel();
-    first.cancel();
-    first.cancel();
+    withdrawn.release(0);
+    first.release(0);
+    first.release(0);
     assertThat(grants).containsExactly("a", "b", "other", "d");
   }
 
   @Test
   void revokesAPermitAfterItsLease() {
-    Cancellable expired = acquire("a", 1, 1);
+    SemaphoreTable.Request expired = acquire("a", 1, 1);
     acquire("b", 1, 1);
     acquire("c", 1, 1);
     network.runFor(SemaphoreTable.LEASE.plusMillis(1));
-    expired.cancel();
+    expired.release(0);
     assertThat(grants).containsExactly("a", "b");
   }
 
-  private Cancellable acquire(String name, long key, int capacity) {
-    return semaphores.acquire(key, capacity, () -> grants.add(name));
+  @Test
+  void boundsTheQueueAndPassesTheHighestVersionOn() {
+    SemaphoreTable.GrantListener listener =
+        (hasWaited, version) -> grants.add(hasWaited + " " + version);
+    SemaphoreTable.Request first = semaphores.acquire(1, 1, 2, listener);
+    SemaphoreTable.Request second = semaphores.acquire(1, 1, 2, listener);
+    assertThat(semaphores.acquire(1, 1, 2, listener)).isNotNull();
+    assertThat(semaphores.acquire(1, 1, 2, listener)).isNull();
+    first.release(7);
+    second.release(0);
+    assertThat(grants).containsExactly("false 0", "true 7", "true 7");
+  }
+
+  private SemaphoreTable.Request acquire(String name, long key, int capacity) {
+    return semaphores.acquire(
+        key, capacity, Integer.MAX_VALUE, (hasWaited, version) -> grants.add(name));
   }
 }

@@ -63,10 +63,16 @@ public sealed interface ReplicaRequest {
 
   /**
    * Waits until fewer than {@code capacity} permits of the semaphore {@code key} are held. The
-   * reply is PermitGranted, or Unavailable. A permit expires by itself.
+   * reply is PermitGranted, or Unavailable if {@code maxWaiterCount} requests already wait. A
+   * permit expires by itself.
    */
-  record AcquirePermit(long requestId, long key, int capacity) implements ReplicaRequest {}
+  record AcquirePermit(long requestId, long key, int capacity, int maxWaiterCount)
+      implements ReplicaRequest {}
 
-  /** Withdraws an AcquirePermit or releases its permit. No reply. */
-  record ReleasePermit(long requestId) implements ReplicaRequest {}
+  /**
+   * Withdraws an AcquirePermit or releases its permit. No reply.
+   *
+   * @param version a committed version that the next holder should see, or 0
+   */
+  record ReleasePermit(long requestId, long version) implements ReplicaRequest {}
 }

@@ -50,8 +50,13 @@ public sealed interface ReplicaResponse {
   /** The SCRAM verifier in PostgreSQL's format, or null if the user cannot log in. */
   record Verifier(long requestId, @Nullable String verifier) implements ReplicaResponse {}
 
-  /** The reply to AcquirePermit. */
-  record PermitGranted(long requestId) implements ReplicaResponse {}
+  /**
+   * The reply to AcquirePermit.
+   *
+   * @param version the highest version of a ReleasePermit since the semaphore was last free, or 0
+   */
+  record PermitGranted(long requestId, boolean hasWaited, long version)
+      implements ReplicaResponse {}
 
   /**
    * The replica could not serve an Analyze, a FetchVerifier or an AcquirePermit. Another replica

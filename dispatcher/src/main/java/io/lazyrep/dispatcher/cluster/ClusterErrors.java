@@ -13,6 +13,10 @@ public final class ClusterErrors {
   public static final SqlError OVERLOADED =
       createUnavailable("updates arrive faster than the replicas can apply them");
   public static final SqlError SCHEMA_CHANGED = createConflict("a concurrent schema change", null);
+  public static final SqlError ROW_QUEUE_FULL =
+      createConflict(
+          "concurrent update",
+          "Too many transactions were already waiting to change the same row.");
   public static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
 

@@ -54,6 +54,7 @@ public final class DispatcherMetrics {
   private final Timer startDelay;
   private final Counter retries;
   private final Counter queuedTransactions;
+  private final Counter shedTransactions;
   private final Counter groups;
   private final Counter groupedStatements;
   private final Counter resends;
@@ -79,6 +80,9 @@ public final class DispatcherMetrics {
                     .toArray(Duration[]::new))
             .register(registry);
     retries = createCounter("retries", "Transactions that were run again after an abort");
+    shedTransactions =
+        createCounter(
+            "shed_transactions", "Writers that got 40001 because their row's queue was full");
     queuedTransactions =
         createCounter("queued_transactions", "Contended transactions that waited for a permit");
     groups = createCounter("groups", "Committed groups of contended autocommit updates");
@@ -116,6 +120,10 @@ public final class DispatcherMetrics {
 
   public void recordQueuedTransaction() {
     queuedTransactions.increment();
+  }
+
+  public void recordShedTransaction() {
+    shedTransactions.increment();
   }
 
   public void recordGroup(int statementCount) {

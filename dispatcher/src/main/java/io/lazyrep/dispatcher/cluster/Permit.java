@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.cluster;
 
 import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +15,22 @@ public final class Permit implements Watchdog.Watched, Cancellable {
   private final ClusterAccess cluster;
   private final long key;
   private final int capacity;
+  private final int maxWaiterCount;
   private final long deadlineNanos;
   private @Nullable Runnable callback;
   private @Nullable ReplicaConnection replica;
   private Cancellable request = () -> {};
   private long requestId;
+  private long version;
+  private boolean hasWaited;
+  private boolean isRefused;
 
-  private Permit(ClusterAccess cluster, long key, int capacity, Runnable callback) {
+  private Permit(
+      ClusterAccess cluster, long key, int capacity, int maxWaiterCount, Runnable callback) {
     this.cluster = cluster;
     this.key = key;
     this.capacity = capacity;
+    this.maxWaiterCount = maxWaiterCount;
     this.callback = callback;
     deadlineNanos = cluster.getNanoTime() + MAX_WAIT_NANOS;
   }
@@ -33,7 +40,13 @@ public final class Permit implements Watchdog.Watched, Cancellable {
    * are held.
    */
   public static Permit acquire(ClusterAccess cluster, long key, int capacity, Runnable callback) {
-    Permit permit = new Permit(cluster, key, capacity, callback);
+    return acquire(cluster, key, capacity, Integer.MAX_VALUE, callback);
+  }
+
+  /** Also runs {@code callback}, with a refusal, if {@code maxWaiterCount} others already wait. */
+  public static Permit acquire(
+      ClusterAccess cluster, long key, int capacity, int maxWaiterCount, Runnable callback) {
+    Permit permit = new Permit(cluster, key, capacity, maxWaiterCount, callback);
     permit.sendRequest(cluster.getNanoTime());
     cluster.watchdog().add(permit);
     return permit;
@@ -42,6 +55,25 @@ public final class Permit implements Watchdog.Watched, Cancellable {
   /** Returns the replica of the semaphore, unless it has failed or fallen behind. */
   public @Nullable ReplicaConnection findReplica(long nowNanos) {
     return replica != null && replica.isHealthy(nowNanos) ? replica : null;
+  }
+
+  /** Whether it was granted only after another holder had released it. */
+  public boolean hasWaited() {
+    return hasWaited;
+  }
+
+  public boolean isRefused() {
+    return isRefused;
+  }
+
+  /** The highest committed version that holders have recorded, or 0. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Passes {@code committedVersion} to the next holder. */
+  public void recordVersion(long committedVersion) {
+    version = Math.max(version, committedVersion);
   }
 
   @Override
@@ -78,16 +110,27 @@ public final class Permit implements Watchdog.Watched, Cancellable {
           replica.lookUp(
               id -> {
                 requestId = id;
-                return new ReplicaRequest.AcquirePermit(id, key, capacity);
+                return new ReplicaRequest.AcquirePermit(id, key, capacity, maxWaiterCount);
               },
-              reply -> endWait());
+              this::onReply);
     }
+  }
+
+  private void onReply(ReplicaResponse reply) {
+    if (reply instanceof ReplicaResponse.PermitGranted granted) {
+      hasWaited = granted.hasWaited();
+      recordVersion(granted.version());
+    } else {
+      isRefused = true;
+      replica = null;
+    }
+    endWait();
   }
 
   private void sendRelease() {
     if (replica != null) {
       request.cancel();
-      replica.send(new ReplicaRequest.ReleasePermit(requestId));
+      replica.send(new ReplicaRequest.ReleasePermit(requestId, version));
       replica = null;
     }
   }

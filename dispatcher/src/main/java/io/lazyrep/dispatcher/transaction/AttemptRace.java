@@ -69,9 +69,9 @@ final class AttemptRace implements Attempt.Listener {
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
   void start(@Nullable ReplicaConnection avoided) {
     updateRequiredVersion();
-    ReplicaConnection lockingReplica = findLockingReplica(cluster.getNanoTime());
-    if (lockingReplica != null) {
-      launch(lockingReplica);
+    ReplicaConnection permitReplica = findPermitReplica(cluster.getNanoTime());
+    if (permitReplica != null) {
+      launch(permitReplica);
       return;
     }
     ReplicaConnection preferred = session.getPreferredReplica();
@@ -94,7 +94,7 @@ final class AttemptRace implements Attempt.Listener {
       return;
     }
     ReplicaConnection replica = current.getReplica();
-    if (replica == findLockingReplica(nowNanos)) {
+    if (replica == findPermitReplica(nowNanos)) {
       return;
     }
     boolean isBehind =
@@ -202,9 +202,9 @@ final class AttemptRace implements Attempt.Listener {
     }
   }
 
-  /** Returns the healthy replica that holds the row locks which the transaction must skip. */
-  private @Nullable ReplicaConnection findLockingReplica(long nowNanos) {
-    return transaction.mode == TransactionStart.Mode.RETAIN_LOCKS && transaction.permit != null
+  /** Returns the healthy replica on which the holders of the transaction's permit meet. */
+  private @Nullable ReplicaConnection findPermitReplica(long nowNanos) {
+    return transaction.followsPermit && transaction.permit != null
         ? transaction.permit.findReplica(nowNanos)
         : null;
   }

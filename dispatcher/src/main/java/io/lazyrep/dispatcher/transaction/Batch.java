@@ -1,11 +1,14 @@
 package io.lazyrep.dispatcher.transaction;
 
+import io.lazyrep.core.Hashing;
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that one Run sends to a replica. */
@@ -97,6 +100,18 @@ public final class Batch {
       }
     }
     return null;
+  }
+
+  /** Hashes the text and the parameter values of {@link #findFirstAnalyzed}, which must exist. */
+  long hashFirstStatement() {
+    Statement first = Objects.requireNonNull(findFirstAnalyzed()).statement();
+    long hash = first.text().hashCode();
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Bind bind && bind.statement().equals(first)) {
+        return Hashing.hash(hash, bind.arguments());
+      }
+    }
+    return Hashing.hash(0, first.text());
   }
 
   FenceRequest getFences() {

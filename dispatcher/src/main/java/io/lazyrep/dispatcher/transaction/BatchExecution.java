@@ -94,6 +94,9 @@ public final class BatchExecution
     session.getLocks().stopFenceTimer();
     if (isFirstBatch && batch.isUpdate()) {
       preconditions.awaitAdmission(preconditions::await);
+    } else if (transaction.isShed && batch.isUpdate()) {
+      cluster.metrics().recordShedTransaction();
+      abortTransaction(ClusterErrors.ROW_QUEUE_FULL);
     } else {
       preconditions.await();
     }
@@ -158,7 +161,7 @@ public final class BatchExecution
   private boolean tryQueue() {
     ParsedStatement statement = batch.findFirstAnalyzed();
     transaction.firstShape = statement == null ? null : statement.shape();
-    Contention contention = session.getContention().findContention(transaction);
+    Contention contention = session.getContention().findContention(transaction, batch, finish);
     return contention != null
         && session
             .getContention()
@@ -286,7 +289,7 @@ public final class BatchExecution
 
   private void onOperationFailed(Outcome.Failed failure) {
     if (RetryPolicy.isConflict(failure)) {
-      session.getContention().recordConflict(transaction);
+      session.getContention().recordConflict(transaction, null);
       if (canRetry() && retryAfterLoss(null)) {
         return;
       }
@@ -347,7 +350,12 @@ public final class BatchExecution
     Outcome.Finished finished = getFinished();
     if (finished.writeset() != null) {
       session.setLastUpdateNanos(transaction.runNanos);
-      session.getContention().recordCommit(transaction);
+      session
+          .getContention()
+          .recordCommit(
+              transaction,
+              finished.writeset(),
+              Objects.requireNonNull(certification).getCommittedVersion());
     }
     acceptResult();
     boolean isPinned =
@@ -360,7 +368,7 @@ public final class BatchExecution
   public void onAborted(Verdict.Aborted abort) {
     preconditions.raiseMinimumVersion(abort.retryVersion());
     if (abort.cause() == Verdict.Cause.CONFLICT) {
-      session.getContention().recordConflict(transaction);
+      session.getContention().recordConflict(transaction, getFinished().writeset());
     }
     SqlError error = ClusterErrors.describeAbort(abort);
     if (!canRetry()

@@ -45,6 +45,7 @@ final class Certification implements Attempt.Listener {
   private TransactionId id;
   private CertifierClient.@Nullable Submission submission;
   private long deadlineNanos;
+  private long committedVersion;
   private boolean isCommitted;
   private boolean isCancelled;
   private boolean hasUnpinned;
@@ -114,6 +115,11 @@ final class Certification implements Attempt.Listener {
     return hasUnpinned;
   }
 
+  /** Returns 0 unless it has committed. */
+  long getCommittedVersion() {
+    return committedVersion;
+  }
+
   /** Ends a wait for a fence. A submitted writeset still gets its verdict. */
   void cancel() {
     isCancelled = true;
@@ -150,6 +156,7 @@ final class Certification implements Attempt.Listener {
   private void onVerdict(Verdict verdict) {
     if (verdict instanceof Verdict.Committed committed) {
       isCommitted = true;
+      committedVersion = committed.version();
       if (!awaitsVerdict) {
         listener.onCommitted();
       } else if (attempt.hasEnded()) {

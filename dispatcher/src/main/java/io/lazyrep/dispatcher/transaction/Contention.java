@@ -8,7 +8,7 @@ package io.lazyrep.dispatcher.transaction;
  */
 final class Contention {
   private static final double CONTENDED_LOSS_RATIO = 0.25;
-  private static final double SAMPLE_WEIGHT = 1.0 / 32;
+  private static final double CONTENDED_WAIT_RATIO = 0.125;
   private static final long MIN_PERIOD_NANOS = 1_000_000_000L;
   private static final long MAX_PERIOD_NANOS = 16_000_000_000L;
   private static final long GROUPING_SUSPENSION_NANOS = 500_000_000;
@@ -23,7 +23,9 @@ final class Contention {
   private static final double TARGET_SKIPPING_LOSS_RATIO = 0.2;
 
   private final boolean skipsLockedRows;
-  private double lossRatio;
+  private final RowPredictor predictor = new RowPredictor();
+  private final MovingAverage lossRatio = new MovingAverage(32);
+  private final MovingAverage waitRatio = new MovingAverage(32);
   private double capacity = INITIAL_CAPACITY;
   private long periodNanos;
   private long expiryNanos;
@@ -49,6 +51,18 @@ final class Contention {
     return (int) capacity;
   }
 
+  RowPredictor getPredictor() {
+    return predictor;
+  }
+
+  /** A wait for a row's permit stands for a conflict, so frequent waits postpone the expiry. */
+  void recordRowPermit(boolean wasBusy, long nowNanos) {
+    waitRatio.add(wasBusy);
+    if (waitRatio.get() >= CONTENDED_WAIT_RATIO && expiryNanos - nowNanos < MIN_PERIOD_NANOS) {
+      expiryNanos = nowNanos + MIN_PERIOD_NANOS;
+    }
+  }
+
   boolean isGroupable(long nowNanos) {
     return nowNanos - groupingResumeNanos >= 0;
   }
@@ -69,12 +83,12 @@ final class Contention {
     if (isContended(nowNanos)) {
       return;
     }
-    lossRatio += SAMPLE_WEIGHT * (loss - lossRatio);
-    if (lossRatio >= CONTENDED_LOSS_RATIO) {
+    lossRatio.add(hasLost);
+    if (lossRatio.get() >= CONTENDED_LOSS_RATIO) {
       boolean isRenewal = nowNanos - expiryNanos < periodNanos;
       periodNanos = isRenewal ? Math.min(MAX_PERIOD_NANOS, 2 * periodNanos) : MIN_PERIOD_NANOS;
       expiryNanos = nowNanos + periodNanos;
-      lossRatio = CONTENDED_LOSS_RATIO / 2;
+      lossRatio.set(CONTENDED_LOSS_RATIO / 2);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.lazyrep.core.Hashing;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.Permit;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Autocommit updates join a {@link StatementQueue}, which runs many in one transaction.
  *   <li>Transactions that begin with {@code SKIP LOCKED} all run on the replica of their permit,
  *       and keep their row locks until that replica applies them.
+ *   <li>Interactive transactions whose first statement predicts a row that they write wait for that
+ *       row's only permit, and take their snapshot after their predecessor's commit.
  *   <li>All others wait for a permit, which limits how many run at once, and then run anywhere.
  * </ul>
  *
@@ -32,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 public final class ContentionControl {
   private static final int MAX_SHAPE_COUNT = 1024;
   private static final int MAX_SHAPE_CHARS = 8192;
+
+  /** A longer queue for one row would soon hold every connection of the application. */
+  private static final int MAX_ROW_WAITER_COUNT = 32;
+
+  /** How many transactions that found such a queue full may read at once. */
+  private static final int SHED_CAPACITY = 32;
 
   private record QueueKey(String shape, List<Integer> parameterTypes, SessionState state) {}
 
@@ -50,7 +59,8 @@ public final class ContentionControl {
   }
 
   /** Records that an attempt of {@code transaction} has lost to a concurrent writer. */
-  void recordConflict(Transaction transaction) {
+  void recordConflict(Transaction transaction, @Nullable Writeset writeset) {
+    recordWriteset(transaction, writeset, 0);
     String shape = transaction.firstShape;
     if (!isEnabled || shape == null || shape.length() > MAX_SHAPE_CHARS) {
       return;
@@ -58,24 +68,42 @@ public final class ContentionControl {
     long nowNanos = cluster.getNanoTime();
     shapes
         .computeIfAbsent(shape, key -> new Contention(key, nowNanos))
-        .recordAttempt(true, transaction.permit != null, nowNanos);
+        .recordAttempt(true, transaction.isLimitedByShape, nowNanos);
     if (shapes.size() > MAX_SHAPE_COUNT) {
       shapes.remove(shapes.keySet().iterator().next());
     }
   }
 
-  /** Records that {@code transaction} has committed a writeset. */
-  void recordCommit(Transaction transaction) {
+  /** Records that {@code transaction} has committed {@code writeset} as {@code version}. */
+  void recordCommit(Transaction transaction, Writeset writeset, long version) {
+    recordWriteset(transaction, writeset, version);
     Contention contention = shapes.get(transaction.firstShape);
     if (contention != null) {
-      contention.recordAttempt(false, transaction.permit != null, cluster.getNanoTime());
+      contention.recordAttempt(false, transaction.isLimitedByShape, cluster.getNanoTime());
     }
   }
 
-  /** Returns the history of the transaction's shape, if that is contended. */
-  @Nullable Contention findContention(Transaction transaction) {
+  private static void recordWriteset(
+      Transaction transaction, @Nullable Writeset writeset, long version) {
+    if (transaction.predictor != null && writeset != null) {
+      transaction.predictor.recordWriteset(transaction.firstStatementHash, writeset);
+    }
+    if (transaction.permit != null && transaction.mode == TransactionStart.Mode.NORMAL) {
+      transaction.permit.recordVersion(version);
+    }
+  }
+
+  /** Returns the history of the shape that {@code firstBatch} begins with, if that is contended. */
+  @Nullable Contention findContention(Transaction transaction, Batch firstBatch, boolean finish) {
     Contention contention = shapes.get(transaction.firstShape);
-    return contention != null && contention.isContended(cluster.getNanoTime()) ? contention : null;
+    if (contention == null || Boolean.TRUE.equals(transaction.getReadOnly())) {
+      return null;
+    }
+    if (!finish && !contention.skipsLockedRows()) {
+      transaction.predictor = contention.getPredictor();
+      transaction.firstStatementHash = firstBatch.hashFirstStatement();
+    }
+    return contention.isContended(cluster.getNanoTime()) ? contention : null;
   }
 
   /** Queues the first batch of a contended transaction, and returns whether it did. */
@@ -107,15 +135,41 @@ public final class ContentionControl {
                   new StatementQueue(
                       cluster, this, contention, ~key, () -> queues.remove(queueKey)))
           .add(queued);
+    } else if (transaction.predictor != null && transaction.predictor.isPredictive()) {
+      cluster.metrics().recordQueuedTransaction();
+      // A first statement that locks the row would wait for it on one server too.
+      boolean locksRow = queued.batch().isUpdate() || shape.contains(" for ");
+      transaction.permit =
+          Permit.acquire(
+              cluster,
+              transaction.firstStatementHash,
+              1,
+              locksRow ? Integer.MAX_VALUE : MAX_ROW_WAITER_COUNT,
+              () -> onRowPermit(contention, queued, key));
     } else {
       cluster.metrics().recordQueuedTransaction();
+      transaction.isLimitedByShape = true;
       if (contention.skipsLockedRows() && canRunAnywhere(session)) {
         transaction.mode = TransactionStart.Mode.RETAIN_LOCKS;
+        transaction.followsPermit = true;
       }
       transaction.permit =
           Permit.acquire(cluster, key, contention.getCapacity(), queued.runAlone());
     }
     return true;
+  }
+
+  private void onRowPermit(Contention contention, QueuedBatch queued, long shapeKey) {
+    Transaction transaction = queued.transaction();
+    Permit permit = Objects.requireNonNull(transaction.permit);
+    contention.recordRowPermit(permit.hasWaited() || permit.isRefused(), cluster.getNanoTime());
+    transaction.isShed = permit.isRefused();
+    transaction.followsPermit = permit.hasWaited() && canRunAnywhere(queued.session());
+    if (transaction.isShed) {
+      transaction.permit = Permit.acquire(cluster, shapeKey, SHED_CAPACITY, queued.runAlone());
+    } else {
+      queued.runAlone().run();
+    }
   }
 
   private static boolean isGroupable(QueuedBatch queued) {

@@ -35,6 +35,7 @@ final class Preconditions {
   private @Nullable Cancellable pending;
   private @Nullable SqlError timeoutError;
   private long timeoutNanos;
+  private boolean hasEarlyBarrier;
 
   /** {@code queueHook} precedes the barrier, and returns true if it has taken the batch over. */
   Preconditions(
@@ -84,13 +85,22 @@ final class Preconditions {
       proceed(readyCallback);
     } else if (!queueHook.getAsBoolean()) {
       awaitBarrier();
+    } else if (transaction.permit != null) {
+      pending = cluster.barriers().await(() -> hasEarlyBarrier = true);
     }
   }
 
   /** Continues after the queue hook. */
   void resumeAfterQueue() {
     renewStartDeadline();
-    awaitBarrier();
+    stopWaiting();
+    // The barrier of its arrival makes it fresh, and the permit gives its predecessors' version.
+    if (hasEarlyBarrier && transaction.followsPermit && transaction.permit != null) {
+      raiseMinimumVersion(transaction.permit.getVersion());
+      proceed(readyCallback);
+    } else {
+      awaitBarrier();
+    }
   }
 
   private void awaitBarrier() {

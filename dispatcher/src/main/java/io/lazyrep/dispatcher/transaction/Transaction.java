@@ -42,8 +42,23 @@ public final class Transaction {
   /** The key of its {@link Contention}. */
   @Nullable String firstShape;
 
-  /** Held from before its barrier until its end, if its shape is contended. */
+  /** Present until its end, if it is interactive and its shape has lost a conflict before. */
+  @Nullable RowPredictor predictor;
+
+  /** Valid while {@link #predictor} is present. */
+  long firstStatementHash;
+
+  /** Held from before its snapshot until its end, if its shape is contended. */
   @Nullable Permit permit;
+
+  /** Whether {@link #permit} is one of those whose number adapts to the losses of its shape. */
+  boolean isLimitedByShape;
+
+  /** Whether it runs on the replica of {@link #permit}. */
+  boolean followsPermit;
+
+  /** Whether its row's queue was full, so that it may only read. */
+  boolean isShed;
 
   /** Present while it waits for a group or runs in one. */
   @Nullable StatementQueue queue;
@@ -116,6 +131,10 @@ public final class Transaction {
     if (attempt != null) {
       attempt.abort();
     }
+    if (predictor != null && attempt != null && abortError == null) {
+      predictor.recordEnd(!hasEffects);
+    }
+    predictor = null;
     if (permit != null) {
       permit.cancel();
       permit = null;
@@ -157,6 +176,7 @@ public final class Transaction {
     abortAttempt();
     attempt = null;
     hasEffects = false;
+    isShed = false;
   }
 
   @Nullable TransactionId getRevealedId() {

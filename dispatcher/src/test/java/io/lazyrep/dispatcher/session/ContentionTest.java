@@ -117,6 +117,55 @@ class ContentionTest {
                     && run.start().mode() == TransactionStart.Mode.RETAIN_LOCKS);
   }
 
+  @Test
+  void theHolderOfARowPermitPassesItsVersionOn() {
+    causeRowContention("SELECT seats");
+    cluster.replicas.forEach(replica -> replica.requests.clear());
+    clients.get(0).query("BEGIN; SELECT seats");
+    assertThat(clients.get(0).query("UPDATE seats; COMMIT")).isEqualTo("C:UPDATE C:COMMIT Z:I");
+    cluster.runForMillis(10);
+    assertThat(cluster.replicas.stream().flatMap(replica -> replica.requests.stream()))
+        .anyMatch(
+            request ->
+                request instanceof ReplicaRequest.AcquirePermit acquire && acquire.capacity() == 1)
+        .anyMatch(
+            request ->
+                request instanceof ReplicaRequest.ReleasePermit release
+                    && release.version() == cluster.certifier.committedVersion);
+  }
+
+  @Test
+  void aFullRowQueueFailsWritersButNoReader() {
+    causeRowContention("SELECT seats");
+    cluster.replicas.forEach(replica -> replica.hasFullQueues = true);
+    TestClient client = clients.get(0);
+    client.query("BEGIN; SELECT seats");
+    assertThat(client.query("SELECT fans; COMMIT")).endsWith("C:COMMIT Z:I");
+    client.query("BEGIN; SELECT seats");
+    assertThat(client.query("UPDATE seats")).isEqualTo("E:40001 Z:E");
+    cluster.runForMillis(10);
+    assertThat(cluster.getCount("shed_transactions")).isEqualTo(1);
+    assertThat(cluster.countOpenAttempts()).isZero();
+  }
+
+  @Test
+  void aFirstStatementThatLocksItsRowIsNeverShed() {
+    causeRowContention("SELECT seats FOR UPDATE");
+    cluster.replicas.forEach(replica -> replica.hasFullQueues = true);
+    clients.get(0).query("BEGIN; SELECT seats FOR UPDATE");
+    assertThat(clients.get(0).query("UPDATE seats; COMMIT")).isEqualTo("C:UPDATE C:COMMIT Z:I");
+  }
+
+  private void causeRowContention(String firstStatement) {
+    clients.forEach(client -> client.query("BEGIN; " + firstStatement + "; UPDATE seats"));
+    clients.forEach(client -> client.query("COMMIT"));
+    // The predictor samples only transactions that start after their shape's first conflict.
+    for (TestClient client : clients) {
+      client.query("BEGIN; " + firstStatement);
+      client.query("UPDATE seats; COMMIT");
+    }
+  }
+
   private void causeContention() {
     startUpdates();
     assertAllCommit(clients);

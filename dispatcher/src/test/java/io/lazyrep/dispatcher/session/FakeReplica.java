@@ -24,6 +24,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   final List<ReplicaRequest> requests = new ArrayList<>();
   final List<String> executedStatements = new ArrayList<>();
   boolean isEngineStalled;
+  boolean hasFullQueues;
   String verifier = SimulatedCluster.VERIFIER;
 
   FakeReplica(SimulatedReactor reactor, FakeCertifier certifier) {
@@ -89,7 +90,10 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   : new Analysis(List.of("public." + table), false),
               0));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
-      source.send(new ReplicaResponse.PermitGranted(acquire.requestId()));
+      source.send(
+          hasFullQueues && acquire.maxWaiterCount() < Integer.MAX_VALUE
+              ? new ReplicaResponse.Unavailable(acquire.requestId())
+              : new ReplicaResponse.PermitGranted(acquire.requestId(), false, 0));
     } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {
       source.send(
           new ReplicaResponse.Verifier(
