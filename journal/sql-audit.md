@@ -44,13 +44,45 @@ values that no row has shown, by call depth.
 ## Locking functions that were not called
 
 A foreign-key check and `FOR UPDATE` leave the same `xmax`. Any function that named a parent table with
-a locking clause therefore made the writers of its children conflict. `track_functions = pl` counts
-the calls in a transaction, so only called functions matter now. SQL functions can be inlined and are
-not counted.
+a locking clause therefore made the writers of its children conflict. `track_functions` counts
+the calls in a transaction, so only called functions matter now. With `pl`, every SQL function counted
+as called. A volatile one that locks rows is never inlined, so `all` counts those too.
 
-## Left open
+## Side effects of falsely immutable functions
 
-- `ON CONFLICT DO UPDATE ... WHERE` locks rows that it skips. Treating it as a hidden lock would make
-  the common `IS DISTINCT FROM` upsert lock any large table whole.
-- A falsely immutable function can still write during apply, where no trigger fires, and on 15 it can
-  change roles during `ANALYZE`. Its text cannot prove the absence of such calls.
+Replicas evaluate index and constraint expressions again, where no trigger fires. A write there was
+repeated on each replica, and the derivation of conflict keys committed it on the origin alone. A
+`nextval` there would have waited forever for an agent that does not answer the applier.
+
+| option | result |
+|---|---|
+| Apply with `transaction_read_only` set after the executor has started | On 15 a function can reset it. Not built. |
+| Compare the command id before and after each applied statement, and roll back | Sees every write, but only after the commit, when the one remedy is an invalid index. It misses repeated DDL and autovacuum. Not built. |
+| Refuse every volatile callee | Refuses honest helpers, because volatile is the default. Not built. |
+| Read the code at each DDL statement, and refuse what can reach a write | Chosen. |
+
+The first audit guessed that text cannot prove the absence of such calls. It can, if dynamic SQL counts
+as a write: PostgreSQL runs commands only in volatile functions, and static code reaches one only by a
+name (function, aggregate, view, table with a policy) or through an operator or cast, of which all
+count as reached. The price is a false refusal for `EXECUTE` in such a function, or for a column that
+has the name of a writing function.
+
+A function without side effects can still make a unique index fail on replicas. The invalid index then
+accepted duplicates, so writes are now refused until `REINDEX`.
+
+## Locks that no row image shows
+
+| lock | chosen | rejected |
+|---|---|---|
+| a row that a `BEFORE` trigger skips | A lock trigger, only on tables with such a trigger | The `xmax` scan: every table with an `updated_at` trigger would be locked whole above 16 MB |
+| a row that an upsert skips | Append `OR record_skipped_row(...)` to the condition. Where the text is not ours, the scan | A `BEFORE INSERT` trigger on all tables: it costs every insert, and disables the batching of `COPY` |
+| the three weakest table locks | A reference to the table without keys, if the transaction writes | Certifying readers too: their one snapshot needs no lock |
+
+The scan still falls back to the whole table above 16 MB. `pg_walinspect` could list the locked rows of
+any statement, but it is an optional extension and reads only flushed WAL. It was not built.
+
+## currval
+
+It was stored under the sequence's name, so a rename lost it, and a new sequence of that name showed the
+old value. The counter's name changes at each `setval`, and OIDs differ between replicas. A sequence
+now has a key that its creating replica derives and the log carries.

@@ -71,22 +71,71 @@ class PostgresCornerCasesTest {
   }
 
   @Test
-  void refusesAWriteThatAnalyzeWouldCommitLocally() throws SQLException {
+  void refusesWritesWhileAUniqueIndexIsInvalid() throws SQLException {
     execute(
         first,
         """
-        CREATE TABLE side_effects (n int);
-        CREATE TABLE analyzed AS SELECT 1 AS id;
-        CREATE FUNCTION write_row() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-          IF current_query() ~ '^ANALYZE' THEN
-            RESET transaction_read_only;
-            INSERT INTO public.side_effects VALUES (1);
-          END IF; END $$;
-        CREATE FUNCTION hide_write(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
-          PERFORM public.write_row(); RETURN $1; END $$;
-        CREATE INDEX ON analyzed (hide_write(id))""");
-    assertFails(first, "ANALYZE analyzed", "0A000");
-    assertOnBothReplicas("SELECT count(*) FROM side_effects", "0");
+        CREATE TABLE codes (id int PRIMARY KEY); INSERT INTO codes VALUES (1), (2);
+        CREATE FUNCTION count_codes(int) RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT $1 * count(*) FROM public.codes';
+        CREATE TABLE coded (id int); CREATE UNIQUE INDEX ON coded (count_codes(id));
+        INSERT INTO coded VALUES (1)""");
+    // The key is 2 * 2 on the origin, and the existing 2 on replicas, which apply the deletion first.
+    execute(first, "UPDATE codes SET id = id; INSERT INTO coded VALUES (2); DELETE FROM codes WHERE id = 2");
+    assertOnBothReplicas("SELECT count(*) FROM coded", "2");
+    assertFails(second, "INSERT INTO coded VALUES (1)", "0A000");
+    execute(second, "REINDEX TABLE coded");
+    assertFails(second, "INSERT INTO coded VALUES (1)", "23505");
+    execute(first, "DROP TABLE coded");
+  }
+
+  @Test
+  void certifiesOnlyTheRowThatAnUpsertSkipsInALargeTable() throws SQLException {
+    execute(first, "CREATE TABLE prices (id serial PRIMARY KEY, code int UNIQUE, note text)");
+    execute(first, "INSERT INTO prices (code, note) SELECT n, repeat('x', 1500) FROM generate_series(1, 14000) n");
+    // The repetitions run analyzed and prepared.
+    for (String upsert :
+        List.of(
+            "INSERT INTO prices (code) VALUES (1) ON CONFLICT (code) DO UPDATE SET note = '' WHERE prices.code <> excluded.code",
+            "WITH u AS (INSERT INTO public.prices AS \"P\" (code) VALUES (1) ON CONFLICT (code) DO UPDATE SET note = (SELECT '' WHERE true) WHERE NULL -- skipped\n RETURNING id) TABLE u")) {
+      for (int round = 0; round < 3; round++) {
+        execute(first, "BEGIN; " + upsert);
+        execute(second, "UPDATE prices SET note = note WHERE code = 2");
+        execute(first, "COMMIT");
+        execute(first, "BEGIN; " + upsert);
+        execute(second, "UPDATE prices SET note = note WHERE code = 1");
+        assertFails(first, "COMMIT", "40001");
+      }
+    }
+    execute(first, "DROP TABLE prices");
+  }
+
+  @Test
+  void certifiesTheRowThatAnUpsertSkipsInAPartitionOrThroughAView() throws SQLException {
+    execute(
+        first,
+        """
+        CREATE TABLE stock (id int PRIMARY KEY, total int) PARTITION BY RANGE (id);
+        CREATE TABLE stock_all PARTITION OF stock DEFAULT;
+        CREATE VIEW stock_view AS TABLE stock; INSERT INTO stock VALUES (1, 0)""");
+    for (String target : List.of("stock", "stock_view", "stock_view")) {
+      String upsert = "INSERT INTO " + target + " AS s VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET total = s.total + 1 WHERE ";
+      execute(first, "BEGIN; " + upsert + "s.total < 0");
+      execute(second, upsert + "s.total >= 0");
+      assertFails(first, "COMMIT", "40001");
+    }
+    assertOnBothReplicas("SELECT total FROM stock", "3");
+  }
+
+  @Test
+  void keepsCurrvalWithItsSequence() throws SQLException {
+    execute(first, "CREATE SEQUENCE original START 7; SELECT nextval('original')");
+    execute(second, "ALTER SEQUENCE original RENAME TO renamed; CREATE SEQUENCE original");
+    execute(first, "SET lazyrep.replica = 'replica-2'");
+    assertThat(queryValue(first, "SELECT currval('renamed')")).isEqualTo("7");
+    assertFails(first, "SELECT currval('original')", "55000");
+    assertThat(queryValue(first, "SELECT nextval('renamed')")).isEqualTo("8");
+    execute(second, "ALTER SEQUENCE renamed RESTART 100");
+    assertThat(queryValue(first, "SELECT currval('renamed')")).isEqualTo("8");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres;
 
+import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,8 @@ class ConflictKeyTest {
           SELECT count(*) FROM (SELECT FROM t WHERE id = 1 FOR NO KEY UPDATE) s
           SELECT * FROM v WHERE id = 1 FOR UPDATE
           SELECT lock_first()
+          SELECT skip_first()
+          DO 'BEGIN INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET total = 2 WHERE false; END'
           """)
   void rowLockConflictsWithWriteOfThatRow(String lockingSql) {
     PAIR.commit(
@@ -137,11 +141,50 @@ class ConflictKeyTest {
         """
         CREATE FUNCTION lock_first() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
           PERFORM FROM t WHERE id = 1 FOR UPDATE; EXCEPTION WHEN division_by_zero THEN NULL; END $$""",
+        """
+        CREATE FUNCTION skip_first() RETURNS void LANGUAGE sql AS $$
+          INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET total = length(';') WHERE false $$""",
         "INSERT INTO t VALUES (1, 0), (2, 0)",
         "INSERT INTO child VALUES (1), (2)");
     assertConflict(lockingSql, "UPDATE t SET total = 1 WHERE id = 1");
     assertConflict(lockingSql, lockingSql);
     assertNoConflict(lockingSql, "UPDATE t SET total = 1 WHERE id = 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE t SET note = 'skipped' WHERE id = 1", "DELETE FROM t WHERE id = 1"})
+  void rowThatATriggerSkipsIsLocked(String skippedWrite) {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id)",
+        "CREATE TABLE t_all PARTITION OF t DEFAULT",
+        "INSERT INTO t VALUES (1), (2)",
+        """
+        CREATE FUNCTION skip_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          RETURN CASE WHEN NEW.note = 'kept' THEN NEW END; END $$""");
+    String trigger = "CREATE TRIGGER a BEFORE UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION skip_write()";
+    assertThat(PAIR.first.capture(trigger, skippedWrite)).isNotNull();
+    PAIR.commit(trigger);
+
+    assertConflict(skippedWrite, "UPDATE t SET note = 'kept' WHERE id = 1");
+    assertNoConflict(skippedWrite, "UPDATE t SET note = 'kept' WHERE id = 2");
+    PAIR.commit("DROP TRIGGER a ON t", skippedWrite);
+    assertThat(PAIR.queryRows("SELECT tgname FROM pg_trigger WHERE tgname ~ 'lock'")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ACCESS SHARE", "ROW SHARE", "ROW EXCLUSIVE"})
+  void weakTableLockConflictsOnlyWithAStrongOne(String mode) {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "CREATE TABLE other (id int)",
+        "CREATE PROCEDURE lock_weakly() LANGUAGE plpgsql AS 'BEGIN LOCK t IN " + mode + " MODE; END'");
+
+    for (String lock : List.of("LOCK t IN " + mode + " MODE", "CALL lock_weakly()")) {
+      String writer = lock + "; INSERT INTO other VALUES (1)";
+      assertConflict(writer, "LOCK t");
+      assertNoConflict(writer, writer);
+      assertNoConflict(writer, "INSERT INTO t VALUES (1)");
+    }
   }
 
   @Test

@@ -43,12 +43,14 @@ public final class TransactionCalls {
 
   private static final class Lease {
     final String sequence;
+    final String sequenceKey;
     final SequenceDefinition definition;
     long leasedCount;
     long lastValue;
 
-    Lease(String sequence, SequenceDefinition definition) {
+    Lease(String sequence, String sequenceKey, SequenceDefinition definition) {
       this.sequence = sequence;
+      this.sequenceKey = sequenceKey;
       this.definition = definition;
     }
   }
@@ -100,8 +102,8 @@ public final class TransactionCalls {
     switch (fields[0]) {
       case "lease" -> leaseValues(fields, callToken);
       case "drawn" -> onDrawn(leasesByOid.get(fields[1]), Long.parseLong(fields[2]));
-      case "current" -> setCurrentValue(decodeName(fields[1]), Long.parseLong(fields[2]));
-      case "currval" -> reply(callToken, getVariable(VARIABLE_PREFIX + decodeName(fields[1])));
+      case "current" -> setCurrentValue(fields[1], Long.parseLong(fields[2]));
+      case "currval" -> reply(callToken, getVariable(VARIABLE_PREFIX + fields[1]));
       case "lastval" -> reply(callToken, getVariable(LAST_VALUE_VARIABLE));
       case "lock" ->
           callLock(
@@ -153,8 +155,8 @@ public final class TransactionCalls {
       return;
     }
     Lease lease =
-        leasesByOid.computeIfAbsent(fields[1], oid -> new Lease(decodeName(fields[2]), definition));
-    String sessionValue = getVariable(VARIABLE_PREFIX + lease.sequence);
+        leasesByOid.computeIfAbsent(fields[1], oid -> new Lease(decodeName(fields[2]), fields[10], definition));
+    String sessionValue = getVariable(VARIABLE_PREFIX + lease.sequenceKey);
     pendingLease =
         shared
             .getSequences()
@@ -186,12 +188,12 @@ public final class TransactionCalls {
         && value <= lease.definition.maxValue()) {
       effects.setSequenceBound(
           lease.sequence, new Step.SequenceBound(lease.definition.counterName(), value));
-      setCurrentValue(lease.sequence, value);
+      setCurrentValue(lease.sequenceKey, value);
     }
   }
 
-  private void setCurrentValue(String sequence, long value) {
-    newVariables.put(VARIABLE_PREFIX + sequence, Long.toString(value));
+  private void setCurrentValue(String sequenceKey, long value) {
+    newVariables.put(VARIABLE_PREFIX + sequenceKey, Long.toString(value));
     newVariables.put(LAST_VALUE_VARIABLE, Long.toString(value));
   }
 

@@ -56,6 +56,9 @@ record CaptureEvent(
   /** A table that is locked against writers at the end of the transaction. */
   static final char TABLE_LOCK = 'X';
 
+  /** A table that {@code LOCK TABLE} may have locked in a mode that admits writers. */
+  static final char WEAK_TABLE_LOCK = 'x';
+
   /** The image of a locked row, or nothing if the transaction has since changed that row. */
   static final char UPDATE_LOCK = 'u';
 

@@ -203,6 +203,9 @@ public final class CapturedChanges {
       }
     }
     byte[] changes = draft.changes().encode();
+    if (changes.length > 0 || !notifications.isEmpty()) {
+      draft.keys().addWeakTableLocks(events);
+    }
     List<TableAccess> tables = new ArrayList<>(draft.keys().build());
     tables.addAll(callEffects.listAccesses(resetSequences, snapshotVersion, changes.length > 0));
     long size = changes.length;

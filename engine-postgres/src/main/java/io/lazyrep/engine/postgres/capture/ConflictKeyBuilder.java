@@ -117,6 +117,18 @@ final class ConflictKeyBuilder {
     }
   }
 
+  /**
+   * Makes the transaction conflict with the stronger locks of the tables that it has locked weakly.
+   * A transaction that changes nothing needs no such conflict, because it reads one snapshot.
+   */
+  void addWeakTableLocks(List<CaptureEvent> events) {
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.WEAK_TABLE_LOCK) {
+        Optional.ofNullable(catalog.findRootName(event.relationOid())).ifPresent(this::getAccess);
+      }
+    }
+  }
+
   private void lockTableUnlessExclusive(String rootName) {
     if (!isExclusive(rootName)) {
       lockTable(rootName, snapshotVersion);

@@ -79,6 +79,9 @@ public final class KeyDeriver {
               + ": "
               + error.getMessage());
     }
+    if (error.getSqlState().equals(SqlError.FEATURE_NOT_SUPPORTED)) {
+      return new SqlErrorException(error.toSqlError());
+    }
     return new SqlErrorException(
         SqlError.ofUnsupported(
             "a row of table " + table.name() + " cannot be replicated: " + error.getField('M'),

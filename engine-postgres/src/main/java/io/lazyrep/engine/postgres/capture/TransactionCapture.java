@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.capture;
 
+import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -41,17 +42,20 @@ public final class TransactionCapture {
   /** It also matches inside the body of a DO block. Comments may separate the words. */
   private static final Pattern LOCKING_CLAUSE =
       Pattern.compile(
-          "\\bfor\\b\\s*(/\\*|--|'|%|(no|key|update|share)\\b)|^\\s*execute\\b|\\bupdate\\s+exclusive\\b",
+          "\\bfor\\b\\s*(/\\*|--|'|%|(no|key|update|share)\\b)|^\\s*execute\\b|\\bupdate\\s+exclusive\\b|\\b(share|exclusive)\\s+mode\\b",
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern QUOTED_LOCKING_CLAUSE =
       Pattern.compile(
           "[(,>]\\s*'[^']{0,200}\\bfor\\s+(no|key|update|share)\\b", Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern UPSERT_CLAUSE =
+      Pattern.compile("\\bdo\\b\\s*(/\\*|--|update\\b)", Pattern.CASE_INSENSITIVE);
+
   /** More locking SQL than this is replaced by text that reaches every table. */
   private static final int MAX_LOCKING_SQL_CHARS = 1 << 16;
 
-  private static final String ANY_LOCKING_SQL = "execute for update";
+  private static final String ANY_LOCKING_SQL = "execute for update; on conflict do update where; lock mode; ";
 
   private final CaptureContext context;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
@@ -89,11 +93,28 @@ public final class TransactionCapture {
     if (kind == StatementKind.DDL && tokens.get(0).isWord("reassign")) {
       unrecordedDdl = text;
     }
-    if (!LockingSelect.isRewritten(text)
-        && LOCKING_CLAUSE.matcher(text).find()
-        && !lockingSql.contains(text)) {
+    boolean hasNestedUpsert =
+        !tokens.isEmpty()
+            && !tokens.get(0).isWord("insert")
+            && !tokens.get(0).isWord("with")
+            && UPSERT_CLAUSE.matcher(text).find();
+    if (kind == StatementKind.LOCK
+        || hasNestedUpsert
+        || (!LockingSelect.isRewritten(text) && LOCKING_CLAUSE.matcher(text).find())) {
       // A function can append a string with a locking clause to a query on any table.
-      lockingSql += " " + text + (QUOTED_LOCKING_CLAUSE.matcher(text).find() ? " execute" : "");
+      addLockingSql(text + (QUOTED_LOCKING_CLAUSE.matcher(text).find() ? " execute" : ""));
+    }
+  }
+
+  /** Precedes a statement with {@code upsert} that does not record the rows which it skips. */
+  public void onUnrecordedUpsert(ConditionalUpsert upsert) {
+    hasOnlyPlainDml = false;
+    addLockingSql("insert into " + SqlText.quoteIdentifier(upsert.tableName()) + " on conflict do update where");
+  }
+
+  private void addLockingSql(String text) {
+    if (!lockingSql.contains(text)) {
+      lockingSql += text + "\n; ";
       if (lockingSql.length() > MAX_LOCKING_SQL_CHARS) {
         lockingSql = ANY_LOCKING_SQL;
       }

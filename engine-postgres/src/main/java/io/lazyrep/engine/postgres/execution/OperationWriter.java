@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
@@ -138,13 +139,11 @@ final class OperationWriter {
     boolean isQuery = operation instanceof Operation.Query;
     ReplyCollector.OperationHandler handler =
         replies.createHandler(index, isQuery ? Filter.SIMPLE_QUERY : Filter.ALL);
-    String lockingText =
-        effects.hasPrivateSchema()
-            ? null
-            : entry.findLockingText(executor.getDatabase().getCatalog());
-    String name =
-        prepareStatement(
-            index, entry, clause == null ? lockingText : entry.getReturningText(clause));
+    Catalog catalog = executor.getDatabase().getCatalog();
+    String lockingText = effects.hasPrivateSchema() ? null : entry.findLockingText(catalog);
+    String upsertText = effects.hasPrivateSchema() ? null : entry.findUpsertText(catalog);
+    String rewrittenText = upsertText != null ? upsertText : lockingText;
+    String name = prepareStatement(index, entry, clause == null ? rewrittenText : entry.getReturningText(clause));
     if (operation instanceof Operation.Parse) {
       replies.addLocalReply(index, PARSE_COMPLETE);
       return;
@@ -157,6 +156,9 @@ final class OperationWriter {
     snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
     if (!facts.isPlainRead()) {
       effects.addStatement(profile, findExecutedText(profile), lockingText, facts);
+      if (upsertText == null) {
+        entry.upserts.forEach(Objects.requireNonNull(effects.getCapture())::onUnrecordedUpsert);
+      }
     }
     if (operation instanceof Operation.Bind bind) {
       portals.addPortal(bind.portal(), profile, hasLockColumn, clause);

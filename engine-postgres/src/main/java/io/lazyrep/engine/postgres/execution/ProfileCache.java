@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.engine.postgres.capture.ConditionalUpsert;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.execution.Operation;
@@ -22,7 +24,10 @@ final class ProfileCache {
     /** Shared by the statements that differ only in their literals. */
     final ShapeSpeed speed;
 
+    final List<ConditionalUpsert> upserts;
+
     private @Nullable Catalog rewriteCatalog;
+    private @Nullable String upsertText;
     private @Nullable String lockingText;
     private @Nullable ReturningClause returningClause;
     private String returningText = "";
@@ -30,15 +35,37 @@ final class ProfileCache {
     private Entry(StatementProfile profile, ShapeSpeed speed) {
       this.profile = profile;
       this.speed = speed;
+      boolean mayHaveUpsert =
+          profile.shape() != null
+              ? profile.shape().text().contains("conflict")
+              : profile.kind() == StatementKind.DML || profile.kind() == StatementKind.QUERY;
+      upserts = mayHaveUpsert ? ConditionalUpsert.findAll(profile.statement().text()) : List.of();
     }
 
     /** Returns the text that also reports the rows that it locks, or null if there is none. */
     @Nullable String findLockingText(Catalog catalog) {
-      if (profile.mayHaveLockingClause() && catalog != rewriteCatalog) {
-        rewriteCatalog = catalog;
-        lockingText = LockingSelect.rewrite(profile.statement().text(), catalog);
-      }
+      updateRewrites(catalog);
       return lockingText;
+    }
+
+    /** Returns the text that also records the rows that it skips, or null if there is none. */
+    @Nullable String findUpsertText(Catalog catalog) {
+      updateRewrites(catalog);
+      return upsertText;
+    }
+
+    private void updateRewrites(Catalog catalog) {
+      if (catalog == rewriteCatalog) {
+        return;
+      }
+      String text = profile.statement().text();
+      if (!upserts.isEmpty()) {
+        rewriteCatalog = catalog;
+        upsertText = ConditionalUpsert.rewrite(text, upserts, catalog);
+      } else if (profile.mayHaveLockingClause()) {
+        rewriteCatalog = catalog;
+        lockingText = LockingSelect.rewrite(text, catalog);
+      }
     }
 
     /** Returns the text with {@code clause}. */

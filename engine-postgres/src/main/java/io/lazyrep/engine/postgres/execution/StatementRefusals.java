@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.NotifyStatements;
@@ -17,7 +18,7 @@ final class StatementRefusals {
           SqlError.ofUnsupported(
               "this command is supported only as a statement of its own",
               "Remove the semicolons before it.");
-      case DDL, PROCEDURAL -> NotifyStatements.findRefusal(profile.statement().text());
+      case DDL, PROCEDURAL -> RoutineRefusals.findRefusal(profile.statement().text());
       case PREPARE ->
           variables.hasCapacity(profile.statement().text().length())
               ? null

@@ -132,7 +132,7 @@ final class ServerConfiguration {
     parameters.put("log_min_error_statement", "panic");
     parameters.put("log_checkpoints", "off");
     // The call counts tell which functions with a locking clause a transaction has run.
-    parameters.put("track_functions", "pl");
+    parameters.put("track_functions", "all");
     // capture.sql uses it to suspend the row triggers, so its reset value must be off.
     parameters.put("log_replication_commands", "off");
     return parameters;

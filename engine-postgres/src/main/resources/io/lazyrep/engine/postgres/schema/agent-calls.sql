@@ -18,6 +18,10 @@ DECLARE
   poll_count int := 0;
   deadlock_time timestamptz := clock_timestamp() + interval '3 seconds';
 BEGIN
+  IF current_setting('lazyrep_internal.is_agent', true) IS DISTINCT FROM 'on' THEN
+    PERFORM lazyrep_internal.refuse('sequences and advisory locks need a session of the cluster',
+      'Connect to a dispatcher.');
+  END IF;
   PERFORM lazyrep_internal.send_to_agent(request, token);
   LOOP
     reply := pg_read_file(path, 0, 200, true);

@@ -122,6 +122,13 @@ DECLARE
     settings jsonb := '{}';
     result bytea;
 BEGIN
+    -- Only the derivation of conflict keys is a query, so this refuses a write before its commit.
+    IF is_query THEN
+        PERFORM lazyrep_internal.refuse(
+            format('index %s is invalid, so it enforces no constraint', indexrelid::regclass),
+            'Make its functions immutable, then use REINDEX.')
+        FROM pg_index WHERE indrelid = table_id AND NOT indisready AND (indisunique OR indisexclusion);
+    END IF;
     SELECT relowner, relacl, relforcerowsecurity, relnamespace, nspacl INTO STRICT saved
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = table_id;
     is_table_restricted := saved.relforcerowsecurity

@@ -58,7 +58,8 @@ CREATE OR REPLACE VIEW lazyrep_internal.own_locks AS
         bool_or(mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock',
                          'AccessExclusiveLock')) AS blocks_writers,
         bool_or(mode = 'RowShareLock') AS may_lock_rows,
-        bool_or(mode = 'ShareUpdateExclusiveLock') AS blocks_maintenance
+        bool_or(mode = 'ShareUpdateExclusiveLock') AS blocks_maintenance,
+        bool_or(mode = 'RowExclusiveLock') AS may_write_rows
     FROM pg_lock_status()
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
     GROUP BY relation;

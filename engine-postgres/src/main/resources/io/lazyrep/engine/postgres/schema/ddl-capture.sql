@@ -207,6 +207,8 @@ BEGIN
     RETURN ARRAY(
         WITH RECURSIVE changed (relation_id) AS (
             SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass
+            UNION SELECT tgrelid FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON t.oid = objid
+                WHERE classid = 'pg_trigger'::regclass
             UNION SELECT inhrelid FROM changed JOIN pg_inherits ON inhparent = relation_id)
         SELECT relation_id FROM changed);
 END $$;
@@ -264,6 +266,7 @@ BEGIN
     END IF;
     relation_ids := lazyrep_internal.list_changed_relations(TG_TAG);
     PERFORM lazyrep_internal.check_definitions(TG_TAG, relation_ids);
+    PERFORM lazyrep_internal.check_side_effects(CASE WHEN TG_TAG ~ 'TABLE$' THEN source END);
     PERFORM lazyrep_internal.check_time_constants(TG_TAG, source);
     PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
     PERFORM lazyrep_internal.record_table_names();

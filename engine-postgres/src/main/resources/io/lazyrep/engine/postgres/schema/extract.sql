@@ -33,49 +33,104 @@ BEGIN
     RETURN false;
 END $$;
 
+-- Records the lock of a row that ON CONFLICT DO UPDATE skips. See ConditionalUpsert.java.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_skipped_row(table_id oid, row_id tid) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    -- Any client can call this, so it ignores a row that the transaction has not locked.
+    EXECUTE format(
+        'INSERT INTO lazyrep_internal.events (kind, relation_id, first_value) '
+            'SELECT ''u'', $1, %s FROM ONLY %s t '
+            'WHERE t.ctid = $2 AND lazyrep_internal.is_own_row_lock(t.xmax, $3, ''{}'')',
+        lazyrep_internal.get_image_expression(table_id), table_id::regclass)
+    USING table_id, row_id, (SELECT relminmxid FROM pg_class WHERE oid = table_id);
+    RETURN false;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_locking_clause(source text) RETURNS boolean
+LANGUAGE sql IMMUTABLE
+RETURN source ~ '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M|\mfor\s*(/\*|--)|\mupdate\s+exclusive\M'
+    -- Dynamic SQL can compute the lock mode.
+    OR (source ~ '\mexecute\M' AND source ~ '\mfor\s*(''|%)');
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_lock_command(source text) RETURNS boolean
+LANGUAGE sql IMMUTABLE RETURN source ~ '\mlock\M.*\mmode\M';
+
+-- The statements in source that have ON CONFLICT DO UPDATE ... WHERE, or null if there are none.
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_conditional_upserts(source text) RETURNS text
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    -- It does not cross the end of a statement.
+    gap CONSTANT text := $re$(?:[^;']|'[^']*'|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/)*$re$;
+    clause CONSTANT text := '\mdo(?:\s+|\s*(?:--|/\*)' || gap || ')update\M' || gap || '\mwhere\M';
+    outline text;
+BEGIN
+    IF strpos(source, 'conflict') = 0 THEN
+        RETURN NULL;
+    END IF;
+    outline := regexp_replace(source, $re$\(\s*select\M(?:[^()';]|\([^()';]*\))*\)$re$, '()', 'g');
+    IF outline !~ clause THEN
+        RETURN NULL;
+    ELSIF source ~ '\mexecute\M' THEN
+        RETURN source;
+    END IF;
+    RETURN coalesce((SELECT string_agg(match[1], ' ')
+        FROM regexp_matches(outline, '\minto\M' || gap || clause, 'g') match), source);
+END $$;
+
 -- The result of collect_locking_sql at the applied version. The applier maintains it.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_locking_sources (function_id oid, source text);
 
--- The source of the functions and views that have a locking clause. function_id is null unless the
--- server counts each call, which it does not for an inlined SQL function.
+-- The source of the functions, views and rules that can take a lock which no event shows.
+-- function_id is null unless the server counts each call, which it does not for an inlined function.
 CREATE OR REPLACE FUNCTION lazyrep_internal.collect_locking_sql()
 RETURNS TABLE (function_id oid, source text) LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY
-    SELECT counted_id, lower(body) FROM (
-        SELECT CASE lanname WHEN 'plpgsql' THEN p.oid END,
-            coalesce(pg_get_function_sqlbody(p.oid), prosrc)
+    SELECT * FROM (
+        SELECT CASE WHEN lanname = 'plpgsql' OR provolatile = 'v' THEN p.oid END,
+            lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc))
         FROM pg_proc p JOIN pg_language l ON l.oid = prolang
         WHERE p.oid >= 16384 AND pronamespace::regnamespace
             <> ALL ('{pg_catalog,lazyrep_internal,lazyrep_private}'::regnamespace[])
-        OFFSET 0) functions (counted_id, body)
-    WHERE body ~* '\mfor\s+(no\s+key\s+|key\s+)?(update|share)\M|\mfor\s*(/\*|--)|\mupdate\s+exclusive\M'
-        -- Dynamic SQL can compute the lock mode.
-        OR (body ~* '\mexecute\M' AND body ~* '\mfor\s*(''|%)')
-    UNION ALL
-    SELECT NULL, lower(pg_get_ruledef(oid)) FROM pg_rewrite
-    WHERE oid >= 16384 AND strpos(ev_action::text, ':hasForUpdate true') > 0;
+        UNION ALL
+        SELECT NULL, lower(pg_get_ruledef(oid)) FROM pg_rewrite
+        WHERE oid >= 16384 AND ev_action::text ~ ':hasForUpdate true|\{ONCONFLICTEXPR '
+        OFFSET 0) sources (counted_id, body)
+    WHERE lazyrep_internal.has_locking_clause(body) OR lazyrep_internal.has_lock_command(body)
+        OR lazyrep_internal.extract_conditional_upserts(body) IS NOT NULL;
 END $$;
 
--- The locking SQL that this transaction can have run. The call counters include recent transactions
--- of the same backend.
-CREATE OR REPLACE FUNCTION lazyrep_internal.get_locking_sql(client_sql text, has_ddl boolean)
-RETURNS text LANGUAGE plpgsql AS $$
+-- The locking SQL that this transaction can have run, by the kind of lock. The call counters include
+-- recent transactions of the same backend.
+CREATE OR REPLACE FUNCTION lazyrep_internal.classify_locking_sql(
+    client_sql text, has_ddl boolean, OUT clauses text, OUT upserts text, OUT commands text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    sources text[];
 BEGIN
     IF has_ddl OR pg_my_temp_schema() <> 0 THEN
-        RETURN concat(lower(client_sql),
-            (SELECT string_agg(source, ' ') FROM lazyrep_internal.collect_locking_sql()));
+        sources := ARRAY(SELECT source FROM lazyrep_internal.collect_locking_sql());
+    ELSE
+        sources := ARRAY(SELECT source FROM lazyrep_internal.applied_locking_sources
+            WHERE function_id IS NULL OR pg_stat_get_xact_function_calls(function_id) > 0);
     END IF;
-    RETURN concat(lower(client_sql), (
-        SELECT string_agg(source, ' ') FROM lazyrep_internal.applied_locking_sources
-        WHERE function_id IS NULL OR current_setting('track_functions') = 'none'
-            OR pg_stat_get_xact_function_calls(function_id) > 0));
+    client_sql := lower(client_sql);
+    clauses := CASE WHEN client_sql ~ '\m(for|execute|update\s+exclusive)\M' THEN client_sql ELSE '' END;
+    IF sources <> '{}' OR client_sql <> '' THEN
+        SELECT concat(clauses, ' ', string_agg(source, ' ') FILTER (
+                WHERE position > 1 AND lazyrep_internal.has_locking_clause(source))),
+            string_agg(lazyrep_internal.extract_conditional_upserts(source), ' '),
+            string_agg(source, ' ') FILTER (WHERE lazyrep_internal.has_lock_command(source))
+        INTO clauses, upserts, commands
+        FROM unnest(client_sql || sources) WITH ORDINALITY all_sources (source, position);
+    END IF;
 END $$;
 
 -- Whether locking_sql can reach a table: by its name or an ancestor's, through a view, or through
 -- dynamic SQL.
 CREATE OR REPLACE FUNCTION lazyrep_internal.can_reach_table(locking_sql text, table_id oid)
-RETURNS boolean LANGUAGE plpgsql AS $$
+RETURNS boolean LANGUAGE plpgsql STRICT AS $$
 BEGIN
     RETURN locking_sql ~ '\mexecute\M' OR (btrim(locking_sql) <> '' AND EXISTS (
         WITH RECURSIVE reaching (relation_id) AS (
@@ -112,31 +167,38 @@ RETURNS TABLE (kind "char", relation_id oid, image bytea) LANGUAGE plpgsql AS $$
 DECLARE
     max_scanned_bytes CONSTANT bigint := 16 * 1024 * 1024;
     locked record;
-    locking_sql text;
+    locking_sql record := lazyrep_internal.classify_locking_sql(client_sql, has_ddl);
+    may_skip_rows boolean;
 BEGIN
     FOR locked IN
         SELECT l.*, c.relminmxid, c.relkind = 'r' AND c.relpersistence = 'p' AS is_table
         FROM lazyrep_internal.own_locks l LEFT JOIN pg_class c ON c.oid = l.relation_id
         WHERE blocks_writers OR may_lock_rows OR blocks_maintenance
+            OR locking_sql.upserts IS NOT NULL OR locking_sql.commands IS NOT NULL
     LOOP
         relation_id := locked.relation_id;
         kind := 'X';
-        locking_sql := coalesce(locking_sql, lazyrep_internal.get_locking_sql(client_sql, has_ddl));
         -- ANALYZE takes SHARE UPDATE EXCLUSIVE too, and must not conflict with writers.
         IF locked.blocks_writers
-            OR (locked.blocks_maintenance AND locking_sql ~ '\mupdate\s+exclusive\M')
+            OR (locked.blocks_maintenance AND locking_sql.clauses ~ '\mupdate\s+exclusive\M')
         THEN
             RETURN NEXT;
             CONTINUE;
         END IF;
-        CONTINUE WHEN locked.is_table IS NOT TRUE OR NOT locked.may_lock_rows
-            OR pg_current_xact_id_if_assigned() IS NULL;
+        IF lazyrep_internal.can_reach_table(locking_sql.commands, relation_id) THEN
+            RETURN QUERY SELECT 'x'::"char", locked.relation_id, NULL::bytea;
+        END IF;
+        CONTINUE WHEN locked.is_table IS NOT TRUE OR pg_current_xact_id_if_assigned() IS NULL;
+        may_skip_rows := locked.may_write_rows AND locking_sql.upserts IS NOT NULL
+            AND lazyrep_internal.can_reach_table(locking_sql.upserts, relation_id);
+        CONTINUE WHEN NOT (locked.may_lock_rows OR may_skip_rows);
         IF relation_id = ANY (known_tables) THEN
             RETURN QUERY SELECT * FROM lazyrep_internal.list_known_locks(
                 relation_id, known_tables, known_rows, known_kinds);
         END IF;
         -- Foreign-key checks take the same table lock, and the row images cover them.
-        CONTINUE WHEN NOT lazyrep_internal.can_reach_table(locking_sql, relation_id)
+        CONTINUE WHEN NOT may_skip_rows
+            AND NOT lazyrep_internal.can_reach_table(locking_sql.clauses, relation_id)
             AND (relation_id = ANY (known_tables) OR EXISTS (
                 SELECT FROM pg_trigger WHERE tgrelid = locked.relation_id AND tgconstrrelid <> 0));
         IF pg_relation_size(relation_id) > max_scanned_bytes THEN
@@ -148,7 +210,8 @@ BEGIN
                 'AND (age(t.xmax) <= 0 OR mxid_age(t.xmax) BETWEEN 1 AND mxid_age($3)) '
                 'AND lazyrep_internal.is_own_row_lock(t.xmax, $3, $4)',
             lazyrep_internal.get_image_expression(relation_id), relation_id::regclass)
-        USING CASE WHEN locking_sql ~ '\mshare\M' AND locking_sql !~ '\m(for|key)\s+update\M|\mfor\s*(''|%|/\*|--)'
+        USING CASE WHEN NOT may_skip_rows AND locking_sql.clauses ~ '\mshare\M'
+                AND locking_sql.clauses !~ '\m(for|key)\s+update\M|\mfor\s*(''|%|/\*|--)'
                 THEN 's' ELSE 'u' END::"char",
             relation_id, locked.relminmxid,
             ARRAY(SELECT transactionid FROM pg_lock_status()
@@ -218,7 +281,7 @@ BEGIN
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, l.image, NULL::bytea
     FROM lazyrep_internal.list_locks(
-        convert_from(client_sql, pg_client_encoding()) || ' ', has_ddl,
+        convert_from(client_sql, pg_client_encoding()), has_ddl,
         known_tables, known_rows, known_kinds) l;
     IF has_ddl AND EXISTS (
         SELECT FROM pg_type t JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace

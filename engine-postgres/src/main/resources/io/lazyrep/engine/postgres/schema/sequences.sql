@@ -10,8 +10,17 @@ CREATE TABLE lazyrep_internal.sequences (
   filenode oid NOT NULL,
   counter_name text NOT NULL,
   origin_value bigint NOT NULL,
-  is_origin_called boolean NOT NULL
+  is_origin_called boolean NOT NULL,
+  sequence_key text NOT NULL
 );
+
+-- Identifies a sequence in a session's state. Unlike its OID, the key is the same on all replicas,
+-- and unlike its name and its counter, it never changes. The creator's replica derives it.
+CREATE FUNCTION lazyrep_internal.get_sequence_key(sequence regclass) RETURNS text LANGUAGE sql STABLE
+RETURN coalesce(
+  (SELECT sequence_key FROM lazyrep_internal.sequences WHERE sequence_id = sequence),
+  md5(concat_ws(' ', current_setting('unix_socket_directories'),
+                extract(epoch FROM pg_postmaster_start_time()), sequence::oid)));
 
 ALTER FUNCTION pg_catalog.nextval(regclass) RENAME TO lazyrep_nextval;
 ALTER FUNCTION pg_catalog.currval(regclass) RENAME TO lazyrep_currval;
@@ -67,7 +76,7 @@ BEGIN
     reply := lazyrep_internal.call_agent(concat_ws(
       ' ', 'lease', sequence::oid, lazyrep_internal.encode_name(sequence), shared.counter_name,
       shared.origin_value, shared.is_origin_called, shared.seqincrement, shared.seqmin, shared.seqmax,
-      shared.seqcycle));
+      shared.seqcycle, shared.sequence_key));
     IF reply = '' THEN
       RAISE sequence_generator_limit_exceeded USING MESSAGE = format(
         'nextval: reached %s value of sequence "%s" (%s)',
@@ -115,7 +124,7 @@ BEGIN
   END IF;
   IF NEW.is_called THEN
     PERFORM lazyrep_internal.send_to_agent(
-      concat_ws(' ', 'current', lazyrep_internal.encode_name(NEW.sequence), NEW.value));
+      concat_ws(' ', 'current', lazyrep_internal.get_sequence_key(NEW.sequence), NEW.value));
   END IF;
   RETURN NEW;
 END $$;
@@ -165,7 +174,7 @@ END $$;
 
 CREATE FUNCTION pg_catalog.currval(regclass) RETURNS bigint LANGUAGE sql STRICT SECURITY DEFINER
 RETURN lazyrep_internal.get_current_value(
-  concat('currval ', lazyrep_internal.encode_name($1)),
+  concat('currval ', lazyrep_internal.get_sequence_key($1)),
   format('currval of sequence "%s" is not yet defined in this session',
          (SELECT relname FROM pg_class WHERE oid = $1)));
 
@@ -322,7 +331,7 @@ BEGIN
     CONTINUE WHEN NOT is_drawn;
     IF value IS NULL THEN
       PERFORM lazyrep_internal.send_to_agent(
-        concat_ws(' ', 'current', lazyrep_internal.encode_name(target.sequence), native_value));
+        concat_ws(' ', 'current', lazyrep_internal.get_sequence_key(target.sequence), native_value));
     ELSE
       NEW := jsonb_populate_record(NEW, jsonb_build_object(target.column_name, value));
     END IF;
@@ -377,15 +386,16 @@ BEGIN
     -- The rows written so far are applied before this statement, under these names.
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_agent_statement(format(
-      'SELECT lazyrep_internal.register_sequence(%L, %L, %L, %L)',
-      private.sequence, gen_random_uuid(), state.last_value, state.is_called));
+      'SELECT lazyrep_internal.register_sequence(%L, %L, %L, %L, %L)',
+      private.sequence, gen_random_uuid(), state.last_value, state.is_called,
+      lazyrep_internal.get_sequence_key(private.sequence)));
     INSERT INTO lazyrep_internal.events (kind, first_value)
     VALUES ('S', lazyrep_internal.encode_fields(private.nspname || '.' || private.relname));
   END LOOP;
 END $$;
 
 CREATE FUNCTION lazyrep_internal.register_sequence(
-  sequence regclass, counter text, value bigint, is_called boolean)
+  sequence regclass, counter text, value bigint, is_called boolean, key text DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- setval alone would outlast the rollback of a trial.
@@ -394,7 +404,7 @@ BEGIN
   WHERE NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = s.sequence_id);
   PERFORM lazyrep_setval(sequence, value, is_called);
   INSERT INTO lazyrep_internal.sequences
-  VALUES (sequence, pg_relation_filenode(sequence), counter, value, is_called)
+  VALUES (sequence, pg_relation_filenode(sequence), counter, value, is_called, coalesce(key, counter))
   ON CONFLICT (sequence_id) DO UPDATE
   SET (filenode, counter_name, origin_value, is_origin_called) =
       (excluded.filenode, counter, value, is_called);

@@ -150,6 +150,14 @@ BEGIN
   END LOOP;
 END $$;
 
+-- No backend listens, so the original would return no row.
+ALTER FUNCTION pg_catalog.pg_listening_channels() RENAME TO lazyrep_pg_listening_channels;
+CREATE FUNCTION pg_catalog.pg_listening_channels() RETURNS SETOF text LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE feature_not_supported USING MESSAGE = 'only the dispatcher knows the channels of a session',
+    HINT = 'Track the channels in the application.';
+END $$;
+
 -- It would show other sessions' statements, and the names of the agent's.
 REVOKE ALL ON FUNCTION pg_catalog.pg_prepared_statement() FROM PUBLIC;
 
