@@ -79,8 +79,11 @@ class PostgresCornerCasesTest {
         CREATE FUNCTION count_codes(int) RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT $1 * count(*) FROM public.codes';
         CREATE TABLE coded (id int); CREATE UNIQUE INDEX ON coded (count_codes(id));
         INSERT INTO coded VALUES (1)""");
-    // The key is 2 * 2 on the origin, and the existing 2 on replicas, which apply the deletion first.
-    execute(first, "UPDATE codes SET id = id; INSERT INTO coded VALUES (2); DELETE FROM codes WHERE id = 2");
+    // The key is 2 * 2 on the origin, and the existing 2 on replicas, which apply the deletion
+    // first.
+    execute(
+        first,
+        "UPDATE codes SET id = id; INSERT INTO coded VALUES (2); DELETE FROM codes WHERE id = 2");
     assertOnBothReplicas("SELECT count(*) FROM coded", "2");
     assertFails(second, "INSERT INTO coded VALUES (1)", "0A000");
     execute(second, "REINDEX TABLE coded");
@@ -91,7 +94,9 @@ class PostgresCornerCasesTest {
   @Test
   void certifiesOnlyTheRowThatAnUpsertSkipsInALargeTable() throws SQLException {
     execute(first, "CREATE TABLE prices (id serial PRIMARY KEY, code int UNIQUE, note text)");
-    execute(first, "INSERT INTO prices (code, note) SELECT n, repeat('x', 1500) FROM generate_series(1, 14000) n");
+    execute(
+        first,
+        "INSERT INTO prices (code, note) SELECT n, repeat('x', 1500) FROM generate_series(1, 14000) n");
     // The repetitions run analyzed and prepared.
     for (String upsert :
         List.of(
@@ -118,7 +123,10 @@ class PostgresCornerCasesTest {
         CREATE TABLE stock_all PARTITION OF stock DEFAULT;
         CREATE VIEW stock_view AS TABLE stock; INSERT INTO stock VALUES (1, 0)""");
     for (String target : List.of("stock", "stock_view", "stock_view")) {
-      String upsert = "INSERT INTO " + target + " AS s VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET total = s.total + 1 WHERE ";
+      String upsert =
+          "INSERT INTO "
+              + target
+              + " AS s VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET total = s.total + 1 WHERE ";
       execute(first, "BEGIN; " + upsert + "s.total < 0");
       execute(second, upsert + "s.total >= 0");
       assertFails(first, "COMMIT", "40001");

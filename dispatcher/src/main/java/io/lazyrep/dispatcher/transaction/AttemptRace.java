@@ -9,6 +9,7 @@ import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.ReplicaConnection;
 import io.lazyrep.dispatcher.cluster.ResendPolicy;
 import io.lazyrep.dispatcher.cluster.StatementProfile;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +124,11 @@ final class AttemptRace implements Attempt.Listener {
     long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
     boolean isSlow = older == null && usualNanos > 0 && ageNanos > policy.getDelayNanos(usualNanos);
     if (replica == session.getPreferredReplica()) {
-      long timeoutNanos = cluster.timeouts().replicaNanos();
+      // Only a statement with object ids can get another result elsewhere.
+      long timeoutNanos =
+          batch.getStatements().stream().anyMatch(ParsedStatement::usesObjectIds)
+              ? cluster.timeouts().replicaNanos()
+              : STOPPED_NANOS;
       if ((isBehind && ageNanos > timeoutNanos) || (isSilent && overdueNanos > timeoutNanos)) {
         resend(replica, nowNanos, true);
       }

@@ -115,10 +115,21 @@ class FreshnessTest {
 
     first.holdApply();
     cluster.certifier.commitForeignWrite("seats");
-    client.startQuery("SELECT seats");
+    client.startQuery("SELECT seats JOIN pg_catalog.pg_type");
     assertThat(client.receiveForMillis(500)).isEmpty();
     assertThat(client.awaitReady()).isEqualTo("D:1 Z:I");
     assertThat(cluster.getLastReplica(client)).isNotSameAs(first);
+  }
+
+  @Test
+  void aStatementWithoutObjectIdsSoonLeavesTheStalledReplicaOfItsSession() {
+    client.query("SELECT events JOIN pg_catalog.pg_type");
+    cluster.getLastReplica(client).holdApply();
+    cluster.certifier.commitForeignWrite("seats");
+
+    client.startQuery("SELECT seats");
+
+    assertThat(client.receiveForMillis(100)).isEqualTo("D:1 Z:I");
   }
 
   @Test

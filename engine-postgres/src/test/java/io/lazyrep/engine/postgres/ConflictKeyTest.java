@@ -1,13 +1,13 @@
 package io.lazyrep.engine.postgres;
 
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConflictKeyTest {
   @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
@@ -152,7 +152,8 @@ class ConflictKeyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE t SET note = 'skipped' WHERE id = 1", "DELETE FROM t WHERE id = 1"})
+  @ValueSource(
+      strings = {"UPDATE t SET note = 'skipped' WHERE id = 1", "DELETE FROM t WHERE id = 1"})
   void rowThatATriggerSkipsIsLocked(String skippedWrite) {
     PAIR.commit(
         "CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id)",
@@ -161,7 +162,8 @@ class ConflictKeyTest {
         """
         CREATE FUNCTION skip_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           RETURN CASE WHEN NEW.note = 'kept' THEN NEW END; END $$""");
-    String trigger = "CREATE TRIGGER a BEFORE UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION skip_write()";
+    String trigger =
+        "CREATE TRIGGER a BEFORE UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION skip_write()";
     assertThat(PAIR.first.capture(trigger, skippedWrite)).isNotNull();
     PAIR.commit(trigger);
 
@@ -177,7 +179,9 @@ class ConflictKeyTest {
     PAIR.commit(
         "CREATE TABLE t (id int PRIMARY KEY)",
         "CREATE TABLE other (id int)",
-        "CREATE PROCEDURE lock_weakly() LANGUAGE plpgsql AS 'BEGIN LOCK t IN " + mode + " MODE; END'");
+        "CREATE PROCEDURE lock_weakly() LANGUAGE plpgsql AS 'BEGIN LOCK t IN "
+            + mode
+            + " MODE; END'");
 
     for (String lock : List.of("LOCK t IN " + mode + " MODE", "CALL lock_weakly()")) {
       String writer = lock + "; INSERT INTO other VALUES (1)";

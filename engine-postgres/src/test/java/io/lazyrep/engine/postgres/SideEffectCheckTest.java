@@ -71,7 +71,8 @@ class SideEffectCheckTest {
                 "PERFORM query_to_xml('SELECT log_call(1)', true, true, '')",
                 "EXECUTE 'SELECT log' || '_call(1)'"))
         .allSatisfy(
-            body -> assertThat(PAIR.getSqlState(DEFINE_WRAPPER.formatted(body))).isEqualTo("0A000"));
+            body ->
+                assertThat(PAIR.getSqlState(DEFINE_WRAPPER.formatted(body))).isEqualTo("0A000"));
     assertThat(PAIR.getSqlState("CREATE OPERATOR !! (RIGHTARG = int, FUNCTION = log_call)"))
         .isEqualTo("0A000");
   }

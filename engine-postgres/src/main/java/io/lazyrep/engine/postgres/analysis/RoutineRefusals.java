@@ -34,11 +34,15 @@ public final class RoutineRefusals {
 
   /** A string that ends, or has a placeholder, before the parameter's name is complete. */
   private static final Pattern INCOMPLETE_SET =
-      Pattern.compile("\\s*+(?:set(?:\\s++session)?+|reset)\\s++[\\w.]*+(?:(?<placeholder>%)|\\z)", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "\\s*+(?:set(?:\\s++session)?+|reset)\\s++[\\w.]*+(?:(?<placeholder>%)|\\z)",
+          Pattern.CASE_INSENSITIVE);
 
   /** A string with a channel command, which can reach {@code EXECUTE} through a variable. */
   private static final Pattern CHANNEL_COMMAND =
-      Pattern.compile("\\s*+(notify|listen|unlisten)\\s++\\S*+\\s*+(?:[,;]|(?<=[,;]\\s?)|\\z)", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "\\s*+(notify|listen|unlisten)\\s++\\S*+\\s*+(?:[,;]|(?<=[,;]\\s?)|\\z)",
+          Pattern.CASE_INSENSITIVE);
 
   private RoutineRefusals() {}
 
@@ -61,7 +65,9 @@ public final class RoutineRefusals {
         boolean isDynamicSql = depth > 0 && followsExecute(tokens, index);
         if (isDynamicSql && isComputedSet(tokens, index)) {
           refusal = COMPUTED_SET;
-        } else if (depth == 0 || isDynamicSql || (hasExecute && CHANNEL_COMMAND.matcher(token.value()).lookingAt())) {
+        } else if (depth == 0
+            || isDynamicSql
+            || (hasExecute && CHANNEL_COMMAND.matcher(token.value()).lookingAt())) {
           refusal = scanTokens(SqlLexer.tokenize(token.value()), depth + 1);
         }
       }
@@ -83,7 +89,10 @@ public final class RoutineRefusals {
       return null;
     }
     Token channel = index + 1 < tokens.size() ? tokens.get(index + 1) : null;
-    return channel == null || channel.isIdentifier() || channel.isSymbol("%") || channel.isSymbol("*")
+    return channel == null
+            || channel.isIdentifier()
+            || channel.isSymbol("%")
+            || channel.isSymbol("*")
         ? refusal
         : null;
   }

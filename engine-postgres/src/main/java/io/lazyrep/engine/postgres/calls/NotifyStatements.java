@@ -1,14 +1,11 @@
 package io.lazyrep.engine.postgres.calls;
 
-import io.lazyrep.core.SqlError;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** {@code NOTIFY} calls no function and fires no trigger, so it is found in the statement text. */
 public final class NotifyStatements {

@@ -155,7 +155,8 @@ public final class TransactionCalls {
       return;
     }
     Lease lease =
-        leasesByOid.computeIfAbsent(fields[1], oid -> new Lease(decodeName(fields[2]), fields[10], definition));
+        leasesByOid.computeIfAbsent(
+            fields[1], oid -> new Lease(decodeName(fields[2]), fields[10], definition));
     String sessionValue = getVariable(VARIABLE_PREFIX + lease.sequenceKey);
     pendingLease =
         shared

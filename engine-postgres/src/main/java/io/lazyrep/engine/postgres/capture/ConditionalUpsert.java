@@ -59,7 +59,9 @@ public record ConditionalUpsert(String tableName, String aliasText, int conditio
       isConditional |= isKeyword && isUpsert && token.isWord("where");
     }
     if (isConditional) {
-      upserts.add(new ConditionalUpsert(table.value(), text.substring(alias.start(), alias.end()), previous.end()));
+      upserts.add(
+          new ConditionalUpsert(
+              table.value(), text.substring(alias.start(), alias.end()), previous.end()));
     }
   }
 
@@ -72,7 +74,8 @@ public record ConditionalUpsert(String tableName, String aliasText, int conditio
    * Makes {@code text} record each row that its {@code upserts} skip. Returns null if one of them
    * may be unable to read system columns.
    */
-  public static @Nullable String rewrite(String text, List<ConditionalUpsert> upserts, Catalog catalog) {
+  public static @Nullable String rewrite(
+      String text, List<ConditionalUpsert> upserts, Catalog catalog) {
     StringBuilder rewritten = new StringBuilder();
     int start = 0;
     for (ConditionalUpsert upsert : upserts) {
@@ -82,7 +85,9 @@ public record ConditionalUpsert(String tableName, String aliasText, int conditio
       // No operator binds more weakly than OR, so the condition needs no parentheses.
       rewritten
           .append(text, start, upsert.conditionEnd)
-          .append(" OR lazyrep_internal.record_skipped_row(%1$s.tableoid, %1$s.ctid) ".formatted(upsert.aliasText));
+          .append(
+              " OR lazyrep_internal.record_skipped_row(%1$s.tableoid, %1$s.ctid) "
+                  .formatted(upsert.aliasText));
       start = upsert.conditionEnd;
     }
     return rewritten.append(text, start, text.length()).toString();

@@ -1,8 +1,8 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
+import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
@@ -55,7 +55,8 @@ public final class TransactionCapture {
   /** More locking SQL than this is replaced by text that reaches every table. */
   private static final int MAX_LOCKING_SQL_CHARS = 1 << 16;
 
-  private static final String ANY_LOCKING_SQL = "execute for update; on conflict do update where; lock mode; ";
+  private static final String ANY_LOCKING_SQL =
+      "execute for update; on conflict do update where; lock mode; ";
 
   private final CaptureContext context;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
@@ -109,7 +110,10 @@ public final class TransactionCapture {
   /** Precedes a statement with {@code upsert} that does not record the rows which it skips. */
   public void onUnrecordedUpsert(ConditionalUpsert upsert) {
     hasOnlyPlainDml = false;
-    addLockingSql("insert into " + SqlText.quoteIdentifier(upsert.tableName()) + " on conflict do update where");
+    addLockingSql(
+        "insert into "
+            + SqlText.quoteIdentifier(upsert.tableName())
+            + " on conflict do update where");
   }
 
   private void addLockingSql(String text) {

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.execution;
 
-import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
@@ -11,6 +10,7 @@ import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
@@ -143,7 +143,9 @@ final class OperationWriter {
     String lockingText = effects.hasPrivateSchema() ? null : entry.findLockingText(catalog);
     String upsertText = effects.hasPrivateSchema() ? null : entry.findUpsertText(catalog);
     String rewrittenText = upsertText != null ? upsertText : lockingText;
-    String name = prepareStatement(index, entry, clause == null ? rewrittenText : entry.getReturningText(clause));
+    String name =
+        prepareStatement(
+            index, entry, clause == null ? rewrittenText : entry.getReturningText(clause));
     if (operation instanceof Operation.Parse) {
       replies.addLocalReply(index, PARSE_COMPLETE);
       return;

@@ -1,15 +1,15 @@
 package io.lazyrep.engine.postgres.execution;
 
-import io.lazyrep.sql.StatementKind;
-import io.lazyrep.engine.postgres.capture.ConditionalUpsert;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.capture.ConditionalUpsert;
 import io.lazyrep.engine.postgres.capture.LockingSelect;
 import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,8 @@
 package io.lazyrep.engine.postgres.execution;
 
-import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.core.SqlError;
+import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
-import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the statements that must not reach a backend. */
