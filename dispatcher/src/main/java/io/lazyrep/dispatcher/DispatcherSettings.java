@@ -84,6 +84,13 @@ public final class DispatcherSettings {
           true,
           "Whether transactions that keep conflicting are queued, and autocommit updates among them committed in groups.");
 
+  public static final Setting<Integer> MAX_ROW_QUEUE_LENGTH =
+      Setting.ofInt(
+          "dispatcher.max_row_queue_length",
+          8,
+          1,
+          "How many interactive transactions may wait for one contended row. Further writers get 40001. A higher value fails fewer, and leaves fewer connections to other rows.");
+
   public static final Setting<Integer> RESULT_CACHE_MB =
       Setting.ofInt(
           "dispatcher.result_cache_mb",
@@ -102,6 +109,7 @@ public final class DispatcherSettings {
           RESULT_CACHE_MB,
           SCOPE_VERSIONS,
           CONTENTION_CONTROL,
+          MAX_ROW_QUEUE_LENGTH,
           EVENT_LOOPS,
           PACKING_MICROS,
           MAX_CONNECTIONS,

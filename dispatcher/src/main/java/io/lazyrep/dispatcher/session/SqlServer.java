@@ -47,7 +47,11 @@ public final class SqlServer {
     this.config = config;
     this.cluster = cluster;
     this.registry = registry;
-    contention = new ContentionControl(cluster, config.get(DispatcherSettings.CONTENTION_CONTROL));
+    contention =
+        new ContentionControl(
+            cluster,
+            config.get(DispatcherSettings.CONTENTION_CONTROL),
+            config.get(DispatcherSettings.MAX_ROW_QUEUE_LENGTH));
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
     inputBudget =
         new ClientInput.InputBudget(

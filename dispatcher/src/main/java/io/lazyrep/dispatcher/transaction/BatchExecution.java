@@ -95,8 +95,9 @@ public final class BatchExecution
     if (isFirstBatch && batch.isUpdate()) {
       preconditions.awaitAdmission(preconditions::await);
     } else if (transaction.isShed && batch.isUpdate()) {
-      cluster.metrics().recordShedTransaction();
-      abortTransaction(ClusterErrors.ROW_QUEUE_FULL);
+      session.shedWrite =
+          new ContentionControl.ShedWrite(transaction.firstStatementHash, arrivalNanos);
+      shedTransaction();
     } else {
       preconditions.await();
     }
@@ -174,7 +175,13 @@ public final class BatchExecution
                     finish,
                     listener,
                     preconditions::resumeAfterQueue,
+                    this::shedTransaction,
                     this::end));
+  }
+
+  private void shedTransaction() {
+    cluster.metrics().recordShedTransaction();
+    abortTransaction(ClusterErrors.ROW_QUEUE_FULL);
   }
 
   private void startRace() {

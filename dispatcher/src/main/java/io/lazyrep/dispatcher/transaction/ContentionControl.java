@@ -36,16 +36,20 @@ public final class ContentionControl {
   private static final int MAX_SHAPE_COUNT = 1024;
   private static final int MAX_SHAPE_CHARS = 8192;
 
-  /** A longer queue for one row would soon hold every connection of the application. */
-  private static final int MAX_ROW_WAITER_COUNT = 32;
-
-  /** How many transactions that found such a queue full may read at once. */
+  /** How many transactions that found their row's queue full may read at once. */
   private static final int SHED_CAPACITY = 32;
+
+  /** For this long, a session's transaction that begins like its shed write counts as a retry. */
+  private static final long RETRY_WINDOW_NANOS = 100_000_000;
+
+  /** The first statement of a transaction that was refused a write, and the time of the refusal. */
+  record ShedWrite(long firstStatementHash, long timeNanos) {}
 
   private record QueueKey(String shape, List<Integer> parameterTypes, SessionState state) {}
 
   private final ClusterAccess cluster;
   private final boolean isEnabled;
+  private final int maxRowQueueLength;
 
   /** The shapes that have lost a conflict, the least recently used first. */
   private final Map<String, Contention> shapes = new LinkedHashMap<>(16, 0.75f, true);
@@ -53,9 +57,10 @@ public final class ContentionControl {
   /** The queues that have members. */
   private final Map<QueueKey, StatementQueue> queues = new HashMap<>();
 
-  public ContentionControl(ClusterAccess cluster, boolean isEnabled) {
+  public ContentionControl(ClusterAccess cluster, boolean isEnabled, int maxRowQueueLength) {
     this.cluster = cluster;
     this.isEnabled = isEnabled;
+    this.maxRowQueueLength = maxRowQueueLength;
   }
 
   /** Records that an attempt of {@code transaction} has lost to a concurrent writer. */
@@ -144,7 +149,7 @@ public final class ContentionControl {
               cluster,
               transaction.firstStatementHash,
               1,
-              locksRow ? Integer.MAX_VALUE : MAX_ROW_WAITER_COUNT,
+              locksRow ? Integer.MAX_VALUE : maxRowQueueLength,
               () -> onRowPermit(contention, queued, key));
     } else {
       cluster.metrics().recordQueuedTransaction();
@@ -165,11 +170,21 @@ public final class ContentionControl {
     contention.recordRowPermit(permit.hasWaited() || permit.isRefused(), cluster.getNanoTime());
     transaction.isShed = permit.isRefused();
     transaction.followsPermit = permit.hasWaited() && canRunAnywhere(queued.session());
-    if (transaction.isShed) {
-      transaction.permit = Permit.acquire(cluster, shapeKey, SHED_CAPACITY, queued.runAlone());
-    } else {
+    if (!transaction.isShed) {
       queued.runAlone().run();
+    } else if (isRetryOfShedWrite(queued)) {
+      queued.shed().run();
+    } else {
+      transaction.permit = Permit.acquire(cluster, shapeKey, SHED_CAPACITY, queued.runAlone());
     }
+  }
+
+  /** Only a refused write starts the window, so a session that only reads is never refused. */
+  private boolean isRetryOfShedWrite(QueuedBatch queued) {
+    ShedWrite previous = queued.session().shedWrite;
+    return previous != null
+        && previous.firstStatementHash() == queued.transaction().firstStatementHash
+        && cluster.getNanoTime() - previous.timeNanos() < RETRY_WINDOW_NANOS;
   }
 
   private static boolean isGroupable(QueuedBatch queued) {

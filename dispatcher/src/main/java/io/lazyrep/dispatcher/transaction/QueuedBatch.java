@@ -4,6 +4,7 @@ package io.lazyrep.dispatcher.transaction;
  * The first batch of a transaction, while {@link ContentionControl} delays it.
  *
  * @param runAlone continues the batch's own execution
+ * @param shed fails it, because the queue of its row is full
  * @param endExecution ends that execution, before {@code listener} gets the result of a group
  */
 record QueuedBatch(
@@ -13,4 +14,5 @@ record QueuedBatch(
     boolean finish,
     ResultListener listener,
     Runnable runAlone,
+    Runnable shed,
     Runnable endExecution) {}

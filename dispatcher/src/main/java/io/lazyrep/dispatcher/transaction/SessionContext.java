@@ -39,6 +39,9 @@ public final class SessionContext {
   private boolean usesObjectIds;
   private long lastUpdateNanos;
 
+  /** Its latest write that found a full queue. */
+  ContentionControl.@Nullable ShedWrite shedWrite;
+
   /** {@code startupSettings} are the defaults of the settings that the engine does not know. */
   public SessionContext(
       ClusterAccess cluster,

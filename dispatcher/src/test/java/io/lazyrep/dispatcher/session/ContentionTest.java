@@ -149,6 +149,23 @@ class ContentionTest {
   }
 
   @Test
+  void onlyAPromptRetryOfAShedWriteFailsBeforeItReads() {
+    causeRowContention("SELECT seats");
+    cluster.replicas.forEach(replica -> replica.hasFullQueues = true);
+    TestClient client = clients.get(0);
+    client.query("BEGIN; SELECT seats");
+    client.query("UPDATE seats");
+    client.query("ROLLBACK");
+    assertThat(client.query("BEGIN; SELECT seats")).isEqualTo("C:BEGIN E:40001 Z:E");
+    client.query("ROLLBACK");
+    assertThat(client.query("BEGIN READ ONLY; SELECT seats")).endsWith("Z:T");
+    client.query("ROLLBACK");
+    assertThat(clients.get(1).query("BEGIN; SELECT seats")).endsWith("Z:T");
+    cluster.runForMillis(100);
+    assertThat(client.query("BEGIN; SELECT seats")).endsWith("Z:T");
+  }
+
+  @Test
   void aFirstStatementThatLocksItsRowIsNeverShed() {
     causeRowContention("SELECT seats FOR UPDATE");
     cluster.replicas.forEach(replica -> replica.hasFullQueues = true);
