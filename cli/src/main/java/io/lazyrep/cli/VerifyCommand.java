@@ -4,6 +4,9 @@ import io.lazyrep.cli.admin.ChecksumComparison;
 import io.lazyrep.cli.admin.ClusterClient;
 import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.core.admin.ReplicaAdminRequest;
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -14,8 +17,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     description =
-        "Compares all replicas' table checksums at one version. Exit code 0 only if all are identical.")
+{
+"Compares all replicas' table checksums at one version. Exit code 0 only if all are identical.",
+"A replica that differs from the majority is taken out of service and rebuilt."})
 final class VerifyCommand implements Callable<Integer> {
+  private static final Duration REBUILD_REPLY_TIMEOUT = Duration.ofSeconds(10);
+
   @ArgGroup(multiplicity = "1")
   private ClusterLocation location = new ClusterLocation();
 
@@ -26,17 +33,42 @@ final class VerifyCommand implements Callable<Integer> {
           "How long replicas may take to reach a common version. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 60;
 
+  @Option(
+      names = "--no-rebuild",
+      description = "Leaves a replica in service that differs from the majority.")
+  private boolean skipsRebuild;
+
   @Override
   public Integer call() throws IOException {
-    return printComparison(location.readConfig(), Duration.ofSeconds(timeoutSeconds)) ? 0 : 1;
+    try (ClusterClient client = new ClusterClient(location.readConfig())) {
+      ChecksumComparison comparison = printComparison(client, Duration.ofSeconds(timeoutSeconds));
+      if (!skipsRebuild) {
+        comparison.findOutvotedReplicas().forEach(id -> requestRebuild(client, id));
+      }
+      return comparison.isIdentical() ? 0 : 1;
+    }
   }
 
   /** Returns whether all replicas are identical. */
   static boolean printComparison(ClusterConfig cluster, Duration timeout) {
     try (ClusterClient client = new ClusterClient(cluster)) {
-      ChecksumComparison comparison = ReplicaVerifier.compare(client, timeout);
-      comparison.describe().forEach(System.out::println);
-      return comparison.isIdentical();
+      return printComparison(client, timeout).isIdentical();
     }
+  }
+
+  private static ChecksumComparison printComparison(ClusterClient client, Duration timeout) {
+    ChecksumComparison comparison = ReplicaVerifier.compare(client, timeout);
+    comparison.describe().forEach(System.out::println);
+    return comparison;
+  }
+
+  private static void requestRebuild(ClusterClient client, String replicaId) {
+    var request = new ReplicaAdminRequest.Rebuild("its checksums differ from the majority's");
+    var response = client.call(ReplicaAdminRequest.PROTOCOL, replicaId, request);
+    Polling.waitForAll(REBUILD_REPLY_TIMEOUT, List.of(response));
+    System.out.println(
+        Polling.takeResult(response).isPresent()
+            ? replicaId + " is out of service and is being rebuilt; 'status' shows its progress"
+            : replicaId + " did not answer the request to rebuild; stop it, or run verify again");
   }
 }

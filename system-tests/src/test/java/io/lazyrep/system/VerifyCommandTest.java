@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,14 +17,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 class VerifyCommandTest {
   @ParameterizedTest
   @EnumSource(EngineKind.class)
-  void failsForAChangedRowAndForAnUnreachableReplica(EngineKind engine) throws Exception {
-    try (TestCluster cluster = TestCluster.builder(engine).certifiers(1).dispatchers(1).start()) {
+  void failsForAnUnreachableReplicaAndRebuildsAChangedOne(EngineKind engine) throws Exception {
+    try (TestCluster cluster = TestCluster.builder(engine).replicas(3).certifiers(1).dispatchers(1).start()) {
       cluster.execute(
           "CREATE TABLE intact (id integer PRIMARY KEY)",
           "CREATE TABLE notes (id integer PRIMARY KEY, note text)",
           "INSERT INTO notes VALUES (1, 'original')");
       assertThat(cluster.runOnDirectory("verify").requireSuccess())
-          .contains("2 replicas are identical at version 3");
+          .contains("3 replicas are identical at version 3");
 
       cluster.pause("replica-1");
       ProgramResult unreachable = cluster.runOnDirectory("verify");
@@ -32,9 +33,19 @@ class VerifyCommandTest {
       assertThat(unreachable.stdout()).contains("replica-1 was not verified");
 
       changeRow(cluster);
-      ProgramResult changed = cluster.runOnDirectory("verify");
+      ProgramResult changed = cluster.runOnDirectory("verify", "--no-rebuild");
       assertThat(changed.exitCode()).isOne();
       assertThat(changed.stdout()).contains("table public.notes differs").doesNotContain("intact");
+
+      ProgramResult repaired = cluster.runOnDirectory("verify");
+      assertThat(repaired.exitCode()).isOne();
+      assertThat(repaired.stdout()).contains("replica-2 is out of service");
+      cluster.waitUntilUp();
+      assertThat(cluster.readLog("replica-2")).containsOnlyOnce("rebuilding: its checksums differ");
+      cluster.assertReplicasIdentical();
+      try (Connection connection = cluster.connect()) {
+        assertThat(Sql.queryValue(connection, "SELECT note FROM notes")).isEqualTo("original");
+      }
     }
   }
 

@@ -52,7 +52,8 @@ public record TlsFiles(Path directory) {
             SslContextBuilder.forServer(getCertificate(nodeId).toFile(), getKey(nodeId).toFile()));
   }
 
-  SslContext createClientContext() {
+  /** Trusts only the authority's certificates for the host that is connected to. */
+  public SslContext createClientContext() {
     return build(
         getAuthorityCertificate().toString(),
         () ->

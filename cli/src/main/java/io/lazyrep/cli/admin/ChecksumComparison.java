@@ -1,6 +1,7 @@
 package io.lazyrep.cli.admin;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,23 @@ public record ChecksumComparison(
     Map<String, String> failuresByReplica) {
   public boolean isIdentical() {
     return failuresByReplica.isEmpty() && describeDifferences().isEmpty();
+  }
+
+  /**
+   * Returns the replicas that differ from a majority of all replicas, counting those that did not
+   * answer. Without such a majority it is unknown which are wrong, and none is returned.
+   */
+  public List<String> findOutvotedReplicas() {
+    int replicaCount = checksumsByReplica.size() + failuresByReplica.size();
+    for (Map<String, String> candidate : checksumsByReplica.values()) {
+      if (Collections.frequency(checksumsByReplica.values(), candidate) > replicaCount / 2) {
+        return checksumsByReplica.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(candidate))
+            .map(Map.Entry::getKey)
+            .toList();
+      }
+    }
+    return List.of();
   }
 
   /** Returns the lines of a report. */

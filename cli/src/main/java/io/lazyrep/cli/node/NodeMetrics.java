@@ -1,6 +1,7 @@
 package io.lazyrep.cli.node;
 
 import io.lazyrep.cli.admin.NodeReport;
+import io.lazyrep.cli.config.NodeCertificate;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.NodeConfig;
@@ -46,6 +47,14 @@ final class NodeMetrics {
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new DiskSpaceMetrics(node.dataDirectory().toFile()).bindTo(registry);
+  }
+
+  static void registerCertificate(MeterRegistry registry, NodeCertificate certificate) {
+    Gauge.builder(
+            "lazyrep.node.certificate_expiry_timestamp_seconds",
+            () -> certificate.expiry().getEpochSecond())
+        .description("When the node's TLS certificate expires")
+        .register(registry);
   }
 
   static NodeReport.Traffic summarizeTraffic(MeterRegistry registry) {

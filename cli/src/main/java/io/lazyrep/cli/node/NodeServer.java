@@ -6,7 +6,10 @@ import io.lazyrep.cli.config.ConfigReader;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
 import io.lazyrep.cli.config.NodeSettings;
-import io.lazyrep.cli.config.TextFiles;
+import io.lazyrep.cli.config.NodeCertificate;
+import io.lazyrep.transport.TlsSettings;
+import java.util.Optional;
+import java.util.function.Function;
 import io.lazyrep.cli.node.HttpEndpoint.Response;
 import io.lazyrep.cli.node.HttpEndpoint.Route;
 import io.lazyrep.core.admin.NodeStatus;
@@ -64,23 +67,23 @@ public final class NodeServer {
       if (node.role() == Role.REPLICA) {
         Roles.checkEngineInstalled(cluster);
       }
-      TlsFiles.find(cluster).ifPresent(files -> TextFiles.requirePrivate(files.getKey(node.id())));
-      serve();
+      serve(TlsFiles.find(cluster).map(files -> NodeCertificate.load(files, node)));
       LOG.info("{} stopped", node.id());
     } finally {
       stopped.complete(null);
     }
   }
 
-  private void serve() throws IOException {
+  private void serve(Optional<NodeCertificate> certificate) throws IOException {
     NodeMetrics.register(metrics, node, this::getStatus);
+    certificate.ifPresent(loaded -> NodeMetrics.registerCertificate(metrics, loaded));
     try (NettyTransport transport = NettyTransport.listen(cluster, node.id())) {
       serveReports(transport.createReactor("status"));
       try (StatusSampler sampler = new StatusSampler(() -> cluster);
           RunningNode started =
               Roles.start(
                   new NodeContext(cluster, node, transport, metrics), new StatusViews(sampler));
-          HttpEndpoint ignored = serveHttp(sampler)) {
+          HttpEndpoint ignored = serveHttp(sampler, certificate)) {
         role = started;
         LOG.info(
             "{} of cluster {} runs on {} with ports {}",
@@ -114,14 +117,21 @@ public final class NodeServer {
     reactor.serve(NodeReport.PROTOCOL, () -> (link, request) -> link.send(createReport()));
   }
 
-  private HttpEndpoint serveHttp(StatusSampler sampler) throws IOException {
+  private HttpEndpoint serveHttp(StatusSampler sampler, Optional<NodeCertificate> certificate) throws IOException {
     Map<String, Route> routes = new HashMap<>();
     routes.put(
         "/metrics",
         Route.of(() -> new Response(200, "text/plain; version=0.0.4", metrics.scrape())));
-    routes.put("/health", Route.of(this::createHealthResponse));
+    routes.put("/health", Route.of(() -> createHealthResponse(NodeStatus::detail)));
     StatusPage.addRoutes(routes, sampler);
-    return new HttpEndpoint(new InetSocketAddress(node.host(), node.httpPort()), routes);
+    boolean isTlsRequired = certificate.isPresent() && cluster.get(TlsSettings.REQUIRED);
+    HttpEndpoint.Access access =
+        new HttpEndpoint.Access(
+            certificate.map(NodeCertificate::serverContext).orElse(null),
+            client -> isTlsRequired && !client.isLoopbackAddress(),
+            // For load balancers. The detail is omitted, because it can contain paths and rows.
+            Map.of("/health", Route.of(() -> createHealthResponse(status -> "not up"))));
+    return new HttpEndpoint(new InetSocketAddress(node.host(), node.httpPort()), routes, access);
   }
 
   private NodeStatus getStatus() {
@@ -139,9 +149,9 @@ public final class NodeServer {
         node.role() == Role.DISPATCHER ? NodeMetrics.summarizeTraffic(metrics) : null);
   }
 
-  private Response createHealthResponse() {
+  private Response createHealthResponse(Function<NodeStatus, String> describer) {
     NodeStatus status = getStatus();
-    return status.isUp() ? Response.ofText(200, "up") : Response.ofText(503, status.detail());
+    return status.isUp() ? Response.ofText(200, "up") : Response.ofText(503, describer.apply(status));
   }
 
   private void stop() {

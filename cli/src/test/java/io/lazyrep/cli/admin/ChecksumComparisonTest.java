@@ -24,6 +24,21 @@ class ChecksumComparisonTest {
   }
 
   @Test
+  void outvotesReplicasOnlyWithAMajorityOfAllReplicas() {
+    Map<String, String> changed = Map.of("public.a", "1", "public.b", "3");
+    Map<String, Map<String, String>> twoAgainstOne =
+        Map.of("replica-1", TABLES, "replica-2", changed, "replica-3", TABLES);
+    assertThat(new ChecksumComparison(7, twoAgainstOne, Map.of()).findOutvotedReplicas())
+        .containsExactly("replica-2");
+    assertThat(
+            new ChecksumComparison(7, twoAgainstOne, Map.of("replica-4", "no reply"))
+                .findOutvotedReplicas())
+        .isEmpty();
+    Map<String, Map<String, String>> tie = Map.of("replica-1", TABLES, "replica-2", changed);
+    assertThat(new ChecksumComparison(7, tie, Map.of()).findOutvotedReplicas()).isEmpty();
+  }
+
+  @Test
   void isIdenticalOnlyIfEveryReplicaAnswered() {
     Map<String, Map<String, String>> checksums = Map.of("replica-1", TABLES, "replica-2", TABLES);
     assertThat(new ChecksumComparison(7, checksums, Map.of()).isIdentical()).isTrue();
