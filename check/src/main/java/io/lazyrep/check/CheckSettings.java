@@ -20,6 +20,12 @@ public final class CheckSettings {
   public int durationSeconds = 20;
 
   @Option(
+      names = "--min-transactions",
+      paramLabel = "N",
+      description = "Exceed the duration until this many have ended. Default: ${DEFAULT-VALUE}.")
+  public int minTransactionCount;
+
+  @Option(
       names = "--clients",
       paramLabel = "N",
       description = "Client threads, each with two connections. Default: ${DEFAULT-VALUE}.")
@@ -52,6 +58,7 @@ public final class CheckSettings {
 
   void validate() {
     BenchSettings.requireRange("--duration", durationSeconds, 1, 86_400);
+    BenchSettings.requireRange("--min-transactions", minTransactionCount, 0, MAX_TRANSACTIONS);
     BenchSettings.requireRange("--clients", clientCount, 1, 1024);
     BenchSettings.requireRange("--max-rate", maxRate, 1, MAX_TRANSACTIONS);
     BenchSettings.requireRange(

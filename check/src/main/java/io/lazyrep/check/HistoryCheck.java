@@ -150,11 +150,17 @@ public final class HistoryCheck {
     client.resolveAllOutcomes();
   }
 
+  private long countOutcomes() {
+    return recorder.getOutcomes().values().stream().mapToLong(Long::longValue).sum();
+  }
+
   private void superviseLoad(BooleanSupplier stopRequested) throws InterruptedException {
     long startNanos = recorder.readClock();
     listener.onMeasurementStart();
+    long minEndCount = countOutcomes() + settings.minTransactionCount;
     int second = 0;
-    while (second < settings.durationSeconds && !stopRequested.getAsBoolean()) {
+    while ((second < settings.durationSeconds || countOutcomes() < minEndCount)
+        && !stopRequested.getAsBoolean()) {
       Thread.sleep(POLL_PERIOD_MS);
       if (TimeUnit.NANOSECONDS.toSeconds(recorder.readClock() - startNanos) > second) {
         listener.onProgress(++second + " s: " + recorder.getOutcomes());

@@ -30,6 +30,7 @@ class HistoryCheckTest {
   @BeforeEach
   void chooseSmallRun() {
     settings.durationSeconds = 2;
+    settings.minTransactionCount = 2000;
     settings.clientCount = 6;
   }
 
@@ -85,6 +86,8 @@ class HistoryCheckTest {
                 "read-committed",
                 "--duration",
                 "3",
+                "--min-transactions",
+                "3000",
                 "--models",
                 "list-append,bank,seats"));
     arguments.addAll(POSTGRES.getOptions());

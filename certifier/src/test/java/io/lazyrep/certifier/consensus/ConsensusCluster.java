@@ -65,6 +65,7 @@ final class ConsensusCluster implements AutoCloseable {
   private final Map<String, Node> nodes = new TreeMap<>();
   private final Map<String, FaultyDisk> disks = new HashMap<>();
   private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
+  private final Set<String> blockedRequesters = ConcurrentHashMap.newKeySet();
   private final List<String> committedValues = new ArrayList<>();
 
   /** Formats and starts the nodes. */
@@ -129,7 +130,8 @@ final class ConsensusCluster implements AutoCloseable {
           new FaultyTransport(
               NettyTransport.listen(config, id),
               id,
-              (from, to) -> blockedDirections.contains(List.of(from, to)));
+              (from, to) -> blockedDirections.contains(List.of(from, to)),
+              blockedRequesters::contains);
       Reactor reactor = transport.createReactor("state-machine");
       ListStateMachine state = new ListStateMachine();
       NodeContext context =
@@ -177,7 +179,13 @@ final class ConsensusCluster implements AutoCloseable {
     senderIds.forEach(from -> receiverIds.forEach(to -> blockedDirections.add(List.of(from, to))));
   }
 
+  /** The node still replies to a leader, but cannot collect votes. */
+  void blockRequests(String senderId) {
+    blockedRequesters.add(senderId);
+  }
+
   void healNetwork() {
+    blockedRequesters.clear();
     blockedDirections.clear();
   }
 

@@ -15,11 +15,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A transport with partitions. As with TCP, a blocked message waits while its link is open. */
 record FaultyTransport(
-    NettyTransport delegate, String localId, BiPredicate<String, String> isBlocked)
+    NettyTransport delegate,
+    String localId,
+    BiPredicate<String, String> isBlocked,
+    Predicate<String> areRequestsBlocked)
     implements Transport {
   @Override
   public NettyReactor createReactor(String threadName) {
@@ -31,7 +35,8 @@ record FaultyTransport(
     delegate.close();
   }
 
-  private <I, O> LinkHandler<I, O> addFilter(Reactor reactor, LinkHandler<I, O> handler) {
+  private <I, O> LinkHandler<I, O> addFilter(
+      Reactor reactor, LinkHandler<I, O> handler, boolean isServer) {
     return new LinkHandler<>() {
       private final Queue<I> messages = new ArrayDeque<>();
       private Cancellable retryTimer = () -> {};
@@ -56,7 +61,9 @@ record FaultyTransport(
       }
 
       private void deliverMessages(Link<O> link) {
-        while (!messages.isEmpty() && !isBlocked.test(link.getPeerId(), localId)) {
+        while (!messages.isEmpty()
+            && !isBlocked.test(link.getPeerId(), localId)
+            && !(isServer && areRequestsBlocked.test(link.getPeerId()))) {
           handler.onMessage(link, messages.remove());
         }
       }
@@ -68,12 +75,12 @@ record FaultyTransport(
     @Override
     public <Q, R> Cancellable connect(
         Protocol<Q, R> protocol, String nodeId, LinkHandler<R, Q> handler) {
-      return delegate.connect(protocol, nodeId, transport.addFilter(this, handler));
+      return delegate.connect(protocol, nodeId, transport.addFilter(this, handler, false));
     }
 
     @Override
     public <Q, R> void serve(Protocol<Q, R> protocol, Supplier<LinkHandler<Q, R>> handlerFactory) {
-      delegate.serve(protocol, () -> transport.addFilter(this, handlerFactory.get()));
+      delegate.serve(protocol, () -> transport.addFilter(this, handlerFactory.get(), true));
     }
 
     @Override

@@ -109,6 +109,8 @@ class RaftConsensusTest {
       Node follower =
           cluster.getNode(cluster.getOtherIds(cluster.commitValue("first").id()).get(0));
       cluster.assertConvergence();
+      // As the leader, a node with paused delivery would commit nothing.
+      cluster.blockRequests(follower.id());
       follower.reactor().execute(() -> follower.consensus().setDeliveryPaused(true));
       for (int number = 0; number < 24; number++) {
         cluster.commitValue(number + "x".repeat(1 << 20), cluster.getOtherIds(follower.id()));
