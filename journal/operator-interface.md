@@ -43,6 +43,12 @@ measures how many versions commit during a lead time, aims that far ahead, and d
 with each refusal. If updates stop before the target, it notices and aims again. Reading 300 GB has
 no sensible timeout, so a separate status request decides whether a replica is still alive.
 
+At first `verify` only reported. A replica was rebuilt only when a base backup happened to compare
+it, and a backup compares two: with 16 replicas and two backups a day, a damaged replica could serve
+for a week, even after `verify` had named it. Now `verify` rebuilds it, and a timer runs `verify`. A
+`--repair` option was rejected, because the default would then leave wrong answers in service. The
+majority is counted over all configured replicas, so two that answer cannot outvote the rest.
+
 ## Membership
 
 Replicas and dispatchers hold no vote, so no promise depends on nodes agreeing about them. Each node
@@ -58,7 +64,21 @@ connection. Mutual TLS would need a key for every machine that runs `status`, an
 the secret exists. The certificates come from Bouncy Castle, because the JDK has no public API to
 issue one and `openssl` may be missing. The cost of TLS in throughput has not been measured.
 
+A node with another node's certificate used to start and report itself healthy, while its peers
+logged handshake failures. It now runs a handshake with itself in memory, with the client context
+that its peers use. Separate checks of the chain, the names and the key were the alternative; they
+would be a second implementation of the JDK's rules, wildcards included.
+
+## HTTP and HTTPS on one port
+
+The first server was the JDK's `HttpServer`. Its `HttpsServer` would have forced TLS on load
+balancers' health checks, and it reads requests on its worker threads, so four stalled connections
+block `/health`. The Netty server detects TLS from the first bytes. Without TLS, a client that is
+not on loopback gets only the status code of `/health`. At 256 connections the oldest is closed.
+
 ## Configuration variants
 
 Of 28 variants of the generated file (line endings, byte order mark, spacing, case and so on), 18
 gave the same result, and 10 were rejected with the key or the line. None was misread.
+Of 6 variants of the password file, the two with blank lines at the end were misread. It is now read
+like `--password-file`: the first line, with its spaces.

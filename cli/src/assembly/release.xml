@@ -17,6 +17,7 @@
         <include>LICENSE</include>
         <include>*.md</include>
         <include>docs/**</include>
+        <include>examples/*.py</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -4,6 +4,7 @@ import io.lazyrep.cli.admin.ClusterClient;
 import io.lazyrep.cli.admin.ClusterStatus;
 import io.lazyrep.cli.config.ConfigReader;
 import io.lazyrep.cli.config.NodeIds;
+import io.lazyrep.cli.config.NodePorts;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.DataDirectory;
 import io.lazyrep.cli.node.Roles;
@@ -45,6 +46,8 @@ final class FormatCommand implements Callable<Integer> {
     if (!acceptsDataLoss && DataDirectory.hasState(node.dataDirectory())) {
       throw new CommandException("data directory " + node.dataDirectory() + " is not empty");
     }
+    // Fails on any machine but the node's own.
+    NodePorts.requireBindable(node);
     Roles.formatCertifier(cluster, node);
     System.out.println("Formatted " + node.dataDirectory() + " for cluster " + cluster.clusterId());
     return 0;

@@ -2,13 +2,13 @@ package io.lazyrep.cli;
 
 import io.lazyrep.cli.admin.ChecksumComparison;
 import io.lazyrep.cli.admin.ClusterClient;
-import io.lazyrep.cli.admin.ReplicaVerifier;
-import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
-import java.util.List;
+import io.lazyrep.core.config.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -16,10 +16,10 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "verify",
-    description =
-{
-"Compares all replicas' table checksums at one version. Exit code 0 only if all are identical.",
-"A replica that differs from the majority is taken out of service and rebuilt."})
+    description = {
+      "Compares all replicas' table checksums at one version. Exit code 0 only if all are identical.",
+      "A replica that differs from the majority is taken out of service and rebuilt."
+    })
 final class VerifyCommand implements Callable<Integer> {
   private static final Duration REBUILD_REPLY_TIMEOUT = Duration.ofSeconds(10);
 

@@ -18,7 +18,8 @@ class VerifyCommandTest {
   @ParameterizedTest
   @EnumSource(EngineKind.class)
   void failsForAnUnreachableReplicaAndRebuildsAChangedOne(EngineKind engine) throws Exception {
-    try (TestCluster cluster = TestCluster.builder(engine).replicas(3).certifiers(1).dispatchers(1).start()) {
+    try (TestCluster cluster =
+        TestCluster.builder(engine).replicas(3).certifiers(1).dispatchers(1).start()) {
       cluster.execute(
           "CREATE TABLE intact (id integer PRIMARY KEY)",
           "CREATE TABLE notes (id integer PRIMARY KEY, note text)",

@@ -117,13 +117,14 @@ public final class TargetOptions {
                     "--dir and --config need the lazyrep command: pass --hosts"));
   }
 
+  /** Returns the first line of {@code file}. Spaces are part of a password. */
+  public static String readPasswordFile(Path file) throws IOException {
+    return Files.readString(file).replaceFirst("^\uFEFF", "").lines().findFirst().orElse("");
+  }
+
   private @Nullable String readPassword(@Nullable ManagedCluster cluster) throws IOException {
     if (passwordFile != null) {
-      return Files.readString(passwordFile)
-          .replaceFirst("^\uFEFF", "")
-          .lines()
-          .findFirst()
-          .orElse("");
+      return readPasswordFile(passwordFile);
     }
     return cluster != null && cluster.password() != null
         ? cluster.password()

@@ -32,14 +32,15 @@ public final class ConfigClusterLocator implements ClusterLocator {
           cluster.database(),
           cluster.owner(),
           NewCluster.readPassword(file.resolveSibling(NewCluster.PASSWORD_FILE_NAME)).orElse(null),
-          () -> findDifferences(cluster));
+          () -> findDifferences(file));
     } catch (CommandException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
   }
 
-  private static List<String> findDifferences(ClusterConfig cluster) throws IOException {
-    try (ClusterClient client = new ClusterClient(cluster)) {
+  /** Reads {@code file} again, because replicas may have been added or removed during the run. */
+  private static List<String> findDifferences(Path file) throws IOException {
+    try (ClusterClient client = new ClusterClient(ConfigReader.read(file))) {
       ChecksumComparison comparison = ReplicaVerifier.compare(client, VERIFY_TIMEOUT);
       return comparison.isIdentical() ? List.of() : comparison.describe();
     } catch (CommandException exception) {

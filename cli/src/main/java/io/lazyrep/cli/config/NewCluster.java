@@ -1,5 +1,6 @@
 package io.lazyrep.cli.config;
 
+import io.lazyrep.bench.client.TargetOptions;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
@@ -8,6 +9,7 @@ import io.lazyrep.pgwire.Scram;
 import io.lazyrep.transport.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -31,6 +33,9 @@ public record NewCluster(ClusterConfig config, String password) {
     String password = System.getenv().getOrDefault(PASSWORD_VARIABLE, generateHex(16));
     if (password.isEmpty()) {
       throw new CommandException(PASSWORD_VARIABLE + " is empty; unset it for a random password");
+    }
+    if (password.contains("\n") || password.contains("\r")) {
+      throw new CommandException(PASSWORD_VARIABLE + " contains a line break; remove it");
     }
     ClusterConfig config =
         new ClusterConfig(
@@ -67,9 +72,13 @@ public record NewCluster(ClusterConfig config, String password) {
 
   /** Returns nothing if the operator has removed {@code file}. */
   public static Optional<String> readPassword(Path file) {
-    return Files.exists(file)
-        ? Optional.of(TextFiles.read(file).replaceFirst("\\r?\\n\\z", ""))
-        : Optional.empty();
+    try {
+      return Optional.of(TargetOptions.readPasswordFile(file));
+    } catch (NoSuchFileException exception) {
+      return Optional.empty();
+    } catch (IOException exception) {
+      throw new CommandException("cannot read " + file + ": " + exception, exception);
+    }
   }
 
   /** Writes the password, and then the files of {@link ConfigWriter}. */

@@ -3,13 +3,10 @@ package io.lazyrep.cli.node;
 import io.lazyrep.cli.admin.NodeReport;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.config.ConfigReader;
+import io.lazyrep.cli.config.NodeCertificate;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
 import io.lazyrep.cli.config.NodeSettings;
-import io.lazyrep.cli.config.NodeCertificate;
-import io.lazyrep.transport.TlsSettings;
-import java.util.Optional;
-import java.util.function.Function;
 import io.lazyrep.cli.node.HttpEndpoint.Response;
 import io.lazyrep.cli.node.HttpEndpoint.Route;
 import io.lazyrep.core.admin.NodeStatus;
@@ -21,6 +18,7 @@ import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import io.lazyrep.transport.TlsFiles;
+import io.lazyrep.transport.TlsSettings;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -30,7 +28,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,7 +117,8 @@ public final class NodeServer {
     reactor.serve(NodeReport.PROTOCOL, () -> (link, request) -> link.send(createReport()));
   }
 
-  private HttpEndpoint serveHttp(StatusSampler sampler, Optional<NodeCertificate> certificate) throws IOException {
+  private HttpEndpoint serveHttp(StatusSampler sampler, Optional<NodeCertificate> certificate)
+      throws IOException {
     Map<String, Route> routes = new HashMap<>();
     routes.put(
         "/metrics",
@@ -151,7 +152,9 @@ public final class NodeServer {
 
   private Response createHealthResponse(Function<NodeStatus, String> describer) {
     NodeStatus status = getStatus();
-    return status.isUp() ? Response.ofText(200, "up") : Response.ofText(503, describer.apply(status));
+    return status.isUp()
+        ? Response.ofText(200, "up")
+        : Response.ofText(503, describer.apply(status));
   }
 
   private void stop() {

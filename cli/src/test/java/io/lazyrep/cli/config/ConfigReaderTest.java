@@ -37,6 +37,12 @@ class ConfigReaderTest {
   }
 
   @Test
+  void readsTheFirstLineOfThePasswordFile(@TempDir Path passwordDirectory) throws IOException {
+    Path password = Files.writeString(passwordDirectory.resolve("password"), "\uFEFFa b \r\n \n\n");
+    assertThat(NewCluster.readPassword(password)).contains("a b ");
+  }
+
+  @Test
   void readsWhatWasWritten() {
     ClusterConfig cluster = ConfigReader.read(file);
     assertThat(cluster.getNode("dispatcher-1"))
