@@ -39,8 +39,9 @@ final class DemoCommand implements Callable<Integer> {
   private static final String MARKER_FILE_NAME = "demo";
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
-  private static final int RATE_PER_CORE = 100;
-  private static final int MAX_RATE = 2000;
+
+  /** In a closed loop, because any fixed rate overloads a machine that is slow or busy. */
+  private static final int CONNECTION_COUNT = 8;
 
   /** The benchmark's usual limit is for a warm cluster without faults. */
   private static final int FAILOVER_LIMIT_MS = 1000;
@@ -98,9 +99,8 @@ final class DemoCommand implements Callable<Integer> {
   private static BenchReport runOnSale(LocalCluster cluster)
       throws IOException, SQLException, InterruptedException {
     BenchSettings settings = new BenchSettings();
-    settings.connections = 32;
+    settings.connections = CONNECTION_COUNT;
     settings.limitMs = FAILOVER_LIMIT_MS;
-    settings.rate = Math.min(MAX_RATE, RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
     settings.durationSeconds = (int) PHASE_DURATION.multipliedBy(5).toSeconds();
     CompletableFuture<Void> measurementStart = new CompletableFuture<>();
     CompletableFuture<Void> faults = measurementStart.thenRunAsync(() -> injectFaults(cluster));
