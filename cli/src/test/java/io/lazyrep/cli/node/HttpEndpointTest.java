@@ -9,6 +9,7 @@ import io.lazyrep.cli.node.HttpEndpoint.Route;
 import io.lazyrep.transport.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +37,7 @@ class HttpEndpointTest {
     tls = ((JdkSslContext) files.createClientContext()).context().getSocketFactory();
     endpoint =
         new HttpEndpoint(
-            new InetSocketAddress("127.0.0.1", 0),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Map.of("/metrics", createRoute("counters"), "/health", createRoute("detailed")),
             new HttpEndpoint.Access(
                 files.createServerContext("replica-1"),
@@ -89,7 +90,7 @@ class HttpEndpointTest {
   }
 
   private Socket openSocket(SocketFactory factory) throws IOException {
-    return factory.createSocket("127.0.0.1", endpoint.getAddress().getPort());
+    return factory.createSocket(InetAddress.getLoopbackAddress(), endpoint.getAddress().getPort());
   }
 
   private String sendRequest(SocketFactory factory, String methodAndTarget) throws IOException {
