@@ -39,3 +39,29 @@ version, and the agent must not learn that late. initdb writes to another name a
 
 Timeouts for a paused server count timer runs and not elapsed time. Otherwise an agent that was
 itself paused would restart a healthy server when it resumes.
+
+## Checkpoints and autovacuum
+
+On separate machines the p99 rose on all replicas in the same second. They apply the same writes, so
+they reach `max_wal_size` and the autovacuum thresholds together, and routing has no replica to
+prefer. Each server now draws these thresholds at random when it starts. Offsets by replica index
+were rejected without a measurement: replicas with different periods coincide by chance either way.
+
+The CPU figures are from `scripts/measure-apply`, as described in `postgres-capture-and-apply.md`.
+
+| option | result | verdict |
+|---|---|---|
+| Autovacuum off, to find its cost | The other server processes fell from 5 to 11 µs per writeset to 1.5, in batches of 300. A naptime of 5 s lets it analyze twelve times as often as stock PostgreSQL. | The analyze scale factor is now 0.25 to 0.5. |
+| `wal_compression = lz4` | WAL bytes per writeset in three phases after a checkpoint: 760, 611 and 483 instead of 1,524, 960 and 649. Applier CPU: +5%, +1% and −1%. | Chosen where the build has it. |
+| `wal_buffers` 64 MB, `wal_init_zero` off, `wal_writer_flush_after` 8 MB, together | No change in CPU. The longest batches took as long. | Rejected. |
+| No data checksums | 2 to 9% less applier CPU, in one run. | Rejected: corruption would go unnoticed. |
+| `GLIBC_TUNABLES` for huge pages in `malloc`, or against trimming | 5% less in one run, and nothing in the repeat. | Rejected. |
+| Huge pages for shared buffers | Not measured: the kernel had none reserved, and transparent ones were off for shared memory. | The default `huge_pages = try` uses reserved ones. |
+| `wal_level = minimal` | Not measured: online base backups need `replica`. | Rejected. |
+
+The guess that long batches (0.2 to 1.5 s) waited for WAL buffers was wrong. The only I/O wait that
+samples showed was `DataFileExtend`, and servers on one busy file system stalled together.
+
+Version 15 wakes the WAL writer at almost every asynchronous commit. With batches of 10 the signal
+is 4% of the applier's CPU, and the other processes take 6 to 9 µs per writeset. No setting avoids
+it. `postgres-write-path.md` shows that version 18 does not have this cost.

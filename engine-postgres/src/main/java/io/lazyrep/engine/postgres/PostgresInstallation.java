@@ -56,6 +56,24 @@ public record PostgresInstallation(Path binDirectory, int majorVersion) {
     return binDirectory.resolve("postgres").toRealPath().resolveSibling(name);
   }
 
+  /** Whether the server accepts {@code value}, which can depend on how it was built. */
+  public boolean acceptsParameter(String name, String value)
+      throws IOException, InterruptedException {
+    // With -C first, the server only checks its parameters, and does so for root too.
+    return new ProcessBuilder(
+                binDirectory.resolve("postgres").toString(),
+                "-C",
+                name,
+                "--config_file=/dev/null",
+                "-D/dev/null",
+                "--" + name + "=" + value)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
+
   private static List<String> listCandidates() {
     String searchPath = System.getenv().getOrDefault("PATH", "");
     List<String> candidates = new ArrayList<>(List.of(searchPath.split(File.pathSeparator, -1)));

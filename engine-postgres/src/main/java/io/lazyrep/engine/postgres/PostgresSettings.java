@@ -25,7 +25,8 @@ public final class PostgresSettings {
           "postgres.max_wal_size_mb",
           1024,
           64,
-          "The write-ahead log size that starts a checkpoint. It bounds crash recovery.");
+          "The write-ahead log size that starts a checkpoint. It bounds crash recovery. Each replica"
+              + " uses a random 70 to 100% of it, so that they checkpoint at different times.");
 
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt(

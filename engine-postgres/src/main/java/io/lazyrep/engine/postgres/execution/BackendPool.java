@@ -178,6 +178,11 @@ final class BackendPool {
     return backends.size();
   }
 
+  /** Whether a backend is borrowed or is still being released. */
+  boolean hasBusyBackend() {
+    return countBackends(backend -> !backend.isIdle) > 0;
+  }
+
   int getWaiterCount() {
     return autocommitWaiters.size() + interactiveWaiters.size();
   }

@@ -17,6 +17,9 @@ final class BlockerResolver {
 
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(16);
 
+  /** Without a local transaction, only a rare blocker such as autovacuum is possible. */
+  private static final Duration IDLE_POLL_DELAY = Duration.ofMillis(100);
+
   /** A statement that ignores cancellation for this long loses its backend. */
   private static final long TERMINATION_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -71,15 +74,22 @@ final class BlockerResolver {
       scheduler.schedule(FIRST_POLL_DELAY.minus(busyTime), this::poll);
       return;
     }
+    if (busyTime.compareTo(IDLE_POLL_DELAY) < 0 && !pool.hasBusyBackend()) {
+      schedulePoll(busyTime);
+      return;
+    }
     monitor
         .findBlockers(database.getApplierProcessId())
         .thenAccept(
             blockers -> {
               blockerNanos.keySet().retainAll(blockers);
               blockers.forEach(processId -> resolveBlocker(processId, startNanos));
-              Duration delay = blockers.isEmpty() ? busyTime.dividedBy(2) : Duration.ofMillis(1);
-              scheduler.schedule(Collections.min(List.of(delay, MAX_POLL_DELAY)), this::poll);
+              schedulePoll(blockers.isEmpty() ? busyTime.dividedBy(2) : Duration.ofMillis(1));
             });
+  }
+
+  private void schedulePoll(Duration delay) {
+    scheduler.schedule(Collections.min(List.of(delay, MAX_POLL_DELAY)), this::poll);
   }
 
   private void resolveBlocker(int processId, long pollNanos) {

@@ -83,6 +83,10 @@ public final class PostgresServer implements DatabaseServer {
     account.grantOwnership(socketDirectory);
     Map<String, String> parameters = ServerConfiguration.createParameters(cluster);
     parameters.put("unix_socket_directories", socketDirectory.toString());
+    // Full-page images are half of the WAL, so this also makes checkpoints rarer.
+    if (installation.acceptsParameter("wal_compression", "lz4")) {
+      parameters.put("wal_compression", "lz4");
+    }
     List<String> command = new ArrayList<>();
     command.add(installation.binDirectory().resolve("postgres").toString());
     command.addAll(List.of("-c", "cluster_name=" + clusterName, "-D", account.resolvePath(DATA)));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 
 /**
@@ -109,8 +110,6 @@ final class ServerConfiguration {
     parameters.put("synchronous_commit", "off");
     // A crash can lower the applied version, so the agent must see it and start the server again.
     parameters.put("restart_after_crash", "off");
-    parameters.put("max_wal_size", cluster.get(PostgresSettings.MAX_WAL_SIZE_MB) + "MB");
-    parameters.put("checkpoint_timeout", "15min");
     parameters.put("max_prepared_transactions", "0");
 
     parameters.put("default_transaction_isolation", "repeatable read");
@@ -123,9 +122,7 @@ final class ServerConfiguration {
     parameters.put("jit", "off");
     parameters.put("update_process_title", "off");
     parameters.put("random_page_cost", "1.1");
-    // Every update leaves a rolled-back row version on its origin, besides the applied one.
-    parameters.put("autovacuum_naptime", "5s");
-    parameters.put("autovacuum_vacuum_cost_limit", "1000");
+    parameters.putAll(MaintenanceSchedule.drawParameters(cluster, new Random()));
 
     // Clients' errors are theirs. Logging them would store their data and fill the disk.
     parameters.put("log_min_messages", "log");
