@@ -1,5 +1,6 @@
 package io.lazyrep.certifier;
 
+import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.certifier.backup.BackupManager;
 import io.lazyrep.certifier.backup.BackupStore;
 import io.lazyrep.certifier.consensus.RaftConsensus;
@@ -39,7 +40,7 @@ public final class Certifier implements RunningNode {
     store =
         new WritesetStore(
             node.dataDirectory().resolve("writesets"),
-            cluster.get(CertifierSettings.SEGMENT_KB) * 1024L);
+            cluster.get(CertifierSettings.SEGMENT_KB) * 1024L, FileOpener.DEFAULT);
     Reactor streamReactor = context.transport().createReactor("certifier-stream");
     stream = StreamService.start(streamReactor, cluster, node, store, storeWorker);
     Reactor reactor = context.transport().createReactor("certifier");
@@ -70,8 +71,7 @@ public final class Certifier implements RunningNode {
                         backupReactor,
                         node.id(),
                         () -> cluster,
-                        service,
-                        backupStore,
+                        service, stream, backupStore,
                         context.metrics()),
                 backupReactor)
             .join();

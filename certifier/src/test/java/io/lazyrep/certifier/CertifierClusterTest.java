@@ -1,5 +1,24 @@
 package io.lazyrep.certifier;
 
+import java.nio.file.FileSystems;
+import java.nio.file.PathMatcher;
+import java.io.UncheckedIOException;
+import java.io.InputStream;
+import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Arrays;
+import java.util.UUID;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.lazyrep.certifier.consensus.storage.FaultyDisk;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.backup.ImageResponse;
+import io.lazyrep.core.backup.ImageFile;
+import io.lazyrep.core.backup.ImageDirectory;
+import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.backup.BackupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.Hashing;
@@ -41,14 +60,19 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three certifiers with real sockets, disks and Raft. */
-@Timeout(120)
+@Timeout(300)
 class CertifierClusterTest {
-  private record Node(Transport transport, RunningNode certifier) {
+  private record Node(Transport transport, RunningNode certifier, MeterRegistry metrics) {
     void stop() {
       certifier.close();
       transport.close();
     }
   }
+
+  private static final LogPosition SEED_POSITION = new LogPosition(1, 42);
+  private static final byte[] SEED_CONTENT = new byte[1000];
+  private static final BackupInfo SEED =
+      new BackupInfo(ImageManifest.SEED_PREFIX + new UUID(1, 1), SEED_POSITION, SEED_CONTENT.length, 0);
 
   @TempDir Path directory;
 
@@ -56,11 +80,12 @@ class CertifierClusterTest {
   private ClusterConfig cluster;
   private Transport clientTransport;
   private Reactor reactor;
-  private CertifierClient client;
-  private long committedVersion;
+  private RemoteCertifierClient client;
+  private final List<Long> expectedHashes = new ArrayList<>();
+  private long committedVersion = SEED_POSITION.version();
 
   @BeforeEach
-  void startCluster() throws IOException {
+  void startCluster() throws Exception {
     List<NodeConfig> configs = new ArrayList<>();
     for (int number = 1; number <= 3; number++) {
       try (ServerSocket socket = new ServerSocket(0)) {
@@ -80,6 +105,7 @@ class CertifierClusterTest {
         Map.of(
             "certifier.snapshot_interval_kb",
             "4096",
+ "certifier.segment_kb", "64", "certifier.log_retention_kb", "0", "certifier.stream_memory_kb", "0", "certifier.scrub_interval_ms", "50",
             "certifier.min_free_disk_mb",
             "0",
             "certifier.shared_memory_directory",
@@ -89,6 +115,7 @@ class CertifierClusterTest {
     for (NodeConfig node : configs) {
       Files.createDirectories(node.dataDirectory());
       Certifier.format(cluster, node);
+ storeSeed(node);
       startNode(node);
     }
     clientTransport = NettyTransport.createClient(cluster);
@@ -96,9 +123,10 @@ class CertifierClusterTest {
     client =
         CompletableFuture.supplyAsync(() -> new RemoteCertifierClient(reactor, cluster), reactor)
             .join();
-  }
+ assertThat(submitCommand(new Command.Seed(SEED))).isEqualTo(new CommandResult.Value(1));
+ }
 
-  @AfterEach
+ @AfterEach
   void stopCluster() {
     clientTransport.close();
     nodes.values().forEach(Node::stop);
@@ -106,23 +134,136 @@ class CertifierClusterTest {
 
   @Test
   void keepsEveryWritesetAfterEachDiskIsWipedInTurn() throws Exception {
-    List<Long> expectedHashes = new ArrayList<>();
     for (NodeConfig node : cluster.nodes()) {
       for (int sizeBytes : new int[] {100, 9 << 20, 100, 200_000}) {
-        expectedHashes.add(commitWriteset(sizeBytes));
+        commitWriteset(sizeBytes);
       }
       nodes.remove(node).stop();
-      expectedHashes.add(commitWriteset(100));
+      commitWriteset(100);
       RecordFiles.deleteTree(node.dataDirectory());
       startNode(node);
-      while (!nodes.values().stream().allMatch(this::isCaughtUp)) {
-        Thread.sleep(20);
-      }
+      waitUntilCaughtUp();
+ assertThat(getSeedFile(node)).hasBinaryContent(SEED_CONTENT);
     }
     assertThat(readHashes()).isEqualTo(expectedHashes);
     CompletableFuture<Barrier> barrier = new CompletableFuture<>();
     reactor.execute(() -> client.requestBarrier(0, barrier::complete));
-    assertThat(barrier.get().committedVersion()).isEqualTo(expectedHashes.size());
+    assertThat(barrier.get().committedVersion()).isEqualTo(committedVersion);
+  }
+
+  /** The nodes that reported a backup may have lost their disks before any other one copied it. */
+  @Test
+  void keepsOwnBackupAndLogUntilItHoldsTheNextBackup() throws Exception {
+    for (int count = 0; count < 5; count++) {
+      commitWriteset(100_000);
+    }
+    var lost = new BackupInfo(new UUID(2, 2).toString(), new LogPosition(committedVersion, 7), 1, 1);
+    submitCommand(new Command.ReportBackup("certifier-1", lost));
+    submitCommand(new Command.ReportBackup("certifier-2", lost));
+    for (Node node : nodes.values()) {
+      // The retry comes a second after the first fetch, and so after several chances to truncate.
+      waitUntil(() -> node.metrics().counter("lazyrep.certifier.backup_failures").count() >= 2);
+    }
+
+    assertThat(cluster.nodes()).allSatisfy(node -> assertThat(getSeedFile(node)).exists());
+    assertThat(readHashes()).isEqualTo(expectedHashes);
+  }
+
+  @Test
+  void repairsFlippedBitInEveryKindOfFileWhileRunningAndAtStart() throws Exception {
+    NodeConfig node = cluster.getNode("certifier-1");
+    for (int sizeBytes : new int[] {100_000, 5 << 20, 100_000}) {
+      commitWriteset(sizeBytes);
+    }
+    for (String pattern :
+        List.of(
+            "backups/*/files/data",
+            "backups/*/checksums",
+            "backups/*/progress",
+            "writesets/*.log",
+            "writesets/*.open",
+            "raft/voter",
+            "raft/log/*.log",
+            "raft/snapshots/snapshot_*/{state,generation-0}",
+            "raft/snapshots/snapshot_*/__manifest")) {
+      for (boolean isRunning : new boolean[] {true, false}) {
+        commitWriteset(100);
+        waitUntilCaughtUp();
+        waitUntil(() -> findFile(node, pattern).isPresent());
+        Path file = findFile(node, pattern).orElseThrow();
+        if (!isRunning) {
+          nodes.remove(node).stop();
+          // A clean stop seals the open segment.
+          file = findFile(node, pattern).orElse(findFile(node, "writesets/*").orElseThrow());
+        }
+        Path corruptFile = file;
+        FaultyDisk.flipBit(corruptFile, 3);
+        byte[] corruptPrefix = readPrefix(corruptFile);
+        if (!isRunning) {
+          startNode(node);
+        }
+        waitUntil(() -> !Arrays.equals(readPrefix(corruptFile), corruptPrefix));
+        waitUntil(() -> Arrays.equals(readPrefix(getSeedFile(node)), new byte[4]));
+      }
+    }
+
+    
+    commitWriteset(100);
+    waitUntilCaughtUp();
+    cluster.nodes().subList(1, 3).forEach(other -> nodes.remove(other).stop());
+    assertThat(readHashes()).isEqualTo(expectedHashes);
+  }
+
+  private static void storeSeed(NodeConfig node) throws IOException {
+    var files = List.of(new ImageFile("data", false, SEED_CONTENT.length));
+    ImageDirectory image =
+        ImageDirectory.create(
+            node.dataDirectory().resolve("backups").resolve(SEED.id()),
+            new ImageManifest(SEED.id(), files, SEED_POSITION));
+    image.writeBlock(0, ImageResponse.Block.of(SEED_CONTENT));
+    image.syncBlocks(1);
+  }
+
+  private static Path getSeedFile(NodeConfig node) {
+    return node.dataDirectory().resolve("backups/" + SEED.id() + "/files/data");
+  }
+
+  /** Returns the last match that has content, or nothing if the tree changes during the search. */
+  private static Optional<Path> findFile(NodeConfig node, String pattern) {
+    PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + pattern);
+    try (Stream<Path> files = Files.walk(node.dataDirectory())) {
+      return files
+          .filter(file -> matcher.matches(node.dataDirectory().relativize(file)))
+          .filter(file -> file.toFile().length() > 0)
+          .max(Comparator.naturalOrder());
+    } catch (IOException | UncheckedIOException concurrentDeletion) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns no bytes for a file that has been deleted. */
+  private static byte[] readPrefix(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      return input.readNBytes(4);
+    } catch (IOException deletion) {
+      return new byte[0];
+    }
+  }
+
+  private CommandResult submitCommand(Command command) throws Exception {
+    CompletableFuture<CommandResult> result = new CompletableFuture<>();
+    reactor.execute(() -> client.submit(command, result::complete));
+    return result.get();
+  }
+
+  private void waitUntilCaughtUp() throws InterruptedException {
+    waitUntil(() -> nodes.values().stream().allMatch(this::isCaughtUp));
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
   }
 
   private boolean isCaughtUp(Node node) {
@@ -134,11 +275,10 @@ class CertifierClusterTest {
     Files.createDirectories(node.dataDirectory());
     Transport transport = NettyTransport.listen(cluster, node.id());
     NodeContext context = new NodeContext(cluster, node, transport, new SimpleMeterRegistry());
-    nodes.put(node, new Node(transport, Certifier.start(context)));
+    nodes.put(node, new Node(transport, Certifier.start(context), context.metrics()));
   }
 
-  /** Returns the hash of its changes. */
-  private long commitWriteset(int sizeBytes) throws Exception {
+  private void commitWriteset(int sizeBytes) throws Exception {
     byte[] changes = new byte[sizeBytes];
     new Random(committedVersion).nextBytes(changes);
     Writeset writeset = new Writeset(committedVersion, false, List.of(), List.of(), changes);
@@ -147,7 +287,7 @@ class CertifierClusterTest {
     reactor.execute(
         () -> client.certify(id, writeset, new SessionId(1, 1), List.of(), verdict::complete));
     assertThat(verdict.get()).isEqualTo(new Verdict.Committed(++committedVersion));
-    return Hashing.hash(0, changes);
+    expectedHashes.add(Hashing.hash(0, changes));
   }
 
   private List<Long> readHashes() throws Exception {
@@ -158,7 +298,7 @@ class CertifierClusterTest {
           @Override
           public void onWritesets(List<CommittedWriteset> writesets) {
             writesets.forEach(writeset -> hashes.add(Hashing.hash(0, writeset.changes())));
-            if (hashes.size() == committedVersion) {
+            if (hashes.size() == expectedHashes.size()) {
               result.complete(hashes);
             }
           }
@@ -171,7 +311,7 @@ class CertifierClusterTest {
             result.completeExceptionally(new AssertionError(reason));
           }
         };
-    reactor.execute(() -> client.subscribe(LogPosition.START, listener));
+    reactor.execute(() -> client.subscribe(SEED_POSITION, listener));
     return result.get();
   }
 }

@@ -1,5 +1,7 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.core.storage.CorruptFileException;
+import java.nio.file.NoSuchFileException;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.storage.RecordFiles;
@@ -17,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class RebuildFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RebuildFiles.class);
 
+  /** PostgreSQL needs a few WAL segments of 16 MiB. */
+  private static final long FULL_DISK_BYTES = 64 << 20;
+
   private final Path engineDirectory;
   private final Path causeFile;
   private final Path imageDirectory;
@@ -28,9 +33,19 @@ final class RebuildFiles {
   }
 
   Optional<RebuildCause> readCause() throws IOException {
-    return Files.exists(causeFile)
-        ? Optional.of(RecordFiles.readRecord(causeFile, RebuildCause.class))
-        : Optional.empty();
+    try {
+      return Optional.of(RecordFiles.readRecord(causeFile, RebuildCause.class));
+    } catch (NoSuchFileException absent) {
+      return Optional.empty();
+    } catch (CorruptFileException corruption) {
+      // This kind is safe for any cause, because it deletes nothing.
+      return Optional.of(new RebuildCause(corruption.toString(), RebuildCause.Kind.OTHER_HISTORY));
+    }
+  }
+
+  /** Whether the disk is so full that it explains the engine's failures. */
+  boolean isDiskFull() throws IOException {
+    return Files.getFileStore(causeFile.resolveSibling(".")).getUsableSpace() < FULL_DISK_BYTES;
   }
 
   void writeCause(RebuildCause cause) throws IOException {

@@ -77,26 +77,27 @@ public final class Rebuilder {
     return detail.get();
   }
 
-  void checkPeers(Runnable onServingPeer, Runnable onNoServingPeer) {
+  /**
+   * Decides whether new data could end the engine's failures. It cannot if the disk is full, or if
+   * no peer serves either, which suggests a common cause.
+   */
+  void checkRebuildHelps(Runnable onHelpful, Runnable onUseless) {
     ImageClient.collectOffers(reactor, listSourceIds())
-        .thenAccept(
-            offers ->
-                reactor.execute(
-                    offers.values().stream().anyMatch(Offer::canOpen)
-                        ? onServingPeer
-                        : onNoServingPeer));
+        .thenCombine(
+            disk.supply(files::isDiskFull).exceptionally(failure -> false),
+            (offers, isDiskFull) -> !isDiskFull && offers.values().stream().anyMatch(Offer::canOpen))
+        .thenAccept(isHelpful -> reactor.execute(isHelpful ? onHelpful : onUseless));
   }
 
   void rebuildData(RebuildCause cause, Engine engine, Runnable onCompletion) {
     LOG.warn("rebuilding: {}", cause.reason());
     setDetail(cause, () -> "looking for a source");
-    disk.run(() -> files.writeCause(cause), () -> runAttempt(cause, engine, onCompletion));
+    runAttempt(cause, engine, onCompletion);
   }
 
   private void runAttempt(RebuildCause cause, Engine engine, Runnable onCompletion) {
     CompletableFuture<Void> attempt =
-        engine
-            .stop()
+        disk.perform(() -> files.writeCause(cause)).thenCompose(ignored -> engine.stop())
             .thenCompose(ignored -> disk.supply(files::openImage))
             .thenCompose(
                 image ->

@@ -169,12 +169,11 @@ public final class ReplicaAgent {
     rebuilder.rebuildData(cause, engine, this::startEngine);
   }
 
-  /** If no peer serves either, the cause is likely a common one that new data would not remove. */
-  private void rebuildIfPeerServes() {
+  private void rebuildIfHelpful() {
     RebuildCause cause =
         new RebuildCause(
             "the engine keeps failing with \"" + lastFailure + "\"", RebuildCause.Kind.DAMAGED);
-    rebuilder.checkPeers(() -> rebuildData(cause), this::startEngine);
+    rebuilder.checkRebuildHelps(() -> rebuildData(cause), this::startEngine);
   }
 
   private void scheduleRestart(Throwable cause) {
@@ -196,7 +195,7 @@ public final class ReplicaAgent {
       failureCount = 0;
     }
     boolean suspectsData = ++failureCount >= FAILURES_BEFORE_REBUILD && !isFreshlyRebuilt;
-    reactor.schedule(restartDelay, suspectsData ? this::rebuildIfPeerServes : this::startEngine);
+    reactor.schedule(restartDelay, suspectsData ? this::rebuildIfHelpful : this::startEngine);
     restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
   }
 

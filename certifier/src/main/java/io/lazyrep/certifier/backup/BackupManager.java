@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.backup;
 
+import io.lazyrep.certifier.stream.StreamService;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.state.StorageState;
@@ -52,6 +53,7 @@ public final class BackupManager {
   private final String nodeId;
   private final Supplier<ClusterConfig> cluster;
   private final CertifierService service;
+  private final StreamService stream;
   private final BackupStore store;
   private final RemoteCertifierClient client;
   private final Counter failures;
@@ -59,6 +61,10 @@ public final class BackupManager {
   private boolean isJobRunning;
   private boolean isReporting;
   private boolean isInspecting;
+
+  /** The free space above {@code certifier.min_free_disk_mb}. */
+  private long spareBytes = Long.MAX_VALUE;
+
   private long nextBackupNanoTime;
   private long nextFetchNanoTime;
   private Duration retryDelay = MIN_RETRY_DELAY;
@@ -75,13 +81,13 @@ public final class BackupManager {
       Reactor reactor,
       String nodeId,
       Supplier<ClusterConfig> cluster,
-      CertifierService service,
-      BackupStore store,
+      CertifierService service, StreamService stream, BackupStore store,
       MeterRegistry metrics) {
     this.reactor = reactor;
     this.nodeId = nodeId;
     this.cluster = cluster;
     this.service = service;
+    this.stream = stream;
     this.store = store;
     client = new RemoteCertifierClient(reactor, cluster.get());
     failures = metrics.counter("lazyrep.certifier.backup_failures");
@@ -105,7 +111,7 @@ public final class BackupManager {
   }
 
   private void onTick() {
-    if (service.getConsensus().getRecoveryDetail() != null) {
+    if (!service.getConsensus().hasCaughtUp()) {
       return;
     }
     CertifierService.View view = service.getView();
@@ -113,6 +119,10 @@ public final class BackupManager {
     BackupInfo backup = storage.backup();
     BackupInfo candidate = storage.candidate();
     hasCaughtUp |= backup == null || store.holdsBackup(backup);
+    service.setStoredBackup(backup != null && store.holdsBackup(backup) ? backup : null);
+    if (backup != null && !needsOlderBackup(backup)) {
+      stream.setTruncationLimit(storage.getRetainedVersion());
+    }
     inspectDisk(storage);
     if (isJobRunning) {
       return;
@@ -138,6 +148,14 @@ public final class BackupManager {
     }
   }
 
+  /**
+   * A node keeps its own backup and the log after it until it holds {@code backup} too, unless it
+   * lacks the space. The quorum that reported {@code backup} may have lost a disk since.
+   */
+  private boolean needsOlderBackup(BackupInfo backup) {
+    return !store.holdsBackup(backup) && spareBytes > backup.sizeBytes();
+  }
+
   /** Checks the free space, and one block of the backup, so that corruption does not accumulate. */
   private void inspectDisk(StorageState storage) {
     if (isInspecting) {
@@ -147,14 +165,15 @@ public final class BackupManager {
     BackupInfo backup = storage.backup();
     ImageDirectory image = backup == null ? null : store.findImage(backup.id());
     if (image != null && image.isComplete() && image.getBlockCount() > 0) {
-      store.readBlock(image, verifiedBlocks++ % image.getBlockCount());
+      store.verifyBlock(image, verifiedBlocks++ % image.getBlockCount());
     }
     long minimumBytes = (long) cluster.get().get(CertifierSettings.MIN_FREE_DISK_MB) << 20;
     store
         .fetchUsableBytes()
         .whenComplete(
             (usableBytes, failure) -> {
-              boolean isLow = failure != null || usableBytes < minimumBytes;
+              spareBytes = failure != null ? -1 : usableBytes - minimumBytes;
+ boolean isLow = spareBytes < 0;
               if (isLow == storage.lowDiskNodes().contains(nodeId)) {
                 isInspecting = false;
               } else {
@@ -182,9 +201,10 @@ public final class BackupManager {
           reportBackup(candidate);
         }
       } else if (backup == null || !backup.id().equals(manifest.id())) {
-        if (manifest.isSeed()) {
+        boolean isNeeded = image.isComplete() && backup != null && needsOlderBackup(backup);
+ if (manifest.isSeed()) {
           // Only Command.Seed logs such an image, and only while the cluster is empty.
-          if (view.committedVersion() > 0) {
+          if (view.committedVersion() > 0 && !isNeeded) {
             store.deleteImage(manifest.id());
           }
         } else if (image.isComplete()
@@ -192,9 +212,9 @@ public final class BackupManager {
             && (latest == null || position.version() > latest.position().version())) {
           reportBackup(
               new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), view.logBytes()));
-        } else {
-          store.deleteImage(manifest.id());
-        }
+        } else if (!isNeeded) {
+ store.deleteImage(manifest.id());
+ }
       }
     }
   }
@@ -215,9 +235,10 @@ public final class BackupManager {
         Math.max(
             config.get(CertifierSettings.BACKUP_INTERVAL_KB) * 1024L,
             sizeBytes / 100 * config.get(CertifierSettings.BACKUP_INTERVAL_PERCENT));
-    // Truncation is the only remedy for a low disk, and a new backup for one that no node offers.
+    // Truncation is the only remedy for a low disk, and a new backup for a backup or a
+    // writeset that no node offers.
     boolean isUrgent =
-        view.storage().isRefusingUpdates() || (latest != null && !store.holdsBackup(latest));
+        view.storage().isRefusingUpdates() || stream.isFetchStalled() || (latest != null && !store.holdsBackup(latest));
     return grownBytes >= (isUrgent ? 1 : intervalBytes);
   }
 

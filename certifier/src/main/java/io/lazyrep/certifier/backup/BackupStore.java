@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class BackupStore implements ImageConnection.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(BackupStore.class);
 
+  private static final int BLOCKS_PER_MANIFEST_CHECK = 256;
+
   private final Path directory;
   private final DiskQueue disk;
   private final long reservedBytes;
@@ -99,8 +101,24 @@ public final class BackupStore implements ImageConnection.Handler {
         () -> ImageDirectory.delete(resolveImage(id)), () -> LOG.info("deleted backup {}", id));
   }
 
+  /** Verifies one block, and the manifest with every {@link #BLOCKS_PER_MANIFEST_CHECK}th. */
+  void verifyBlock(ImageDirectory image, long blockIndex) {
+    readBlock(image, blockIndex);
+    if (blockIndex % BLOCKS_PER_MANIFEST_CHECK == 0) {
+      String id = image.getManifest().id();
+      disk.submit(
+          image::repairManifest,
+          wasCorrupt -> {
+            if (wasCorrupt) {
+              LOG.error("the manifest of backup {} was corrupt, and has been rewritten", id);
+            }
+          },
+          failure -> LOG.error("cannot verify backup {}: {}", id, failure.toString()));
+    }
+  }
+
   /** Reads a block, and thereby checks it. A corrupt one makes the backup incomplete. */
-  CompletableFuture<ImageResponse.Block> readBlock(ImageDirectory image, long blockIndex) {
+  private CompletableFuture<ImageResponse.Block> readBlock(ImageDirectory image, long blockIndex) {
     return disk.supply(() -> image.readBlock(blockIndex))
         .whenComplete(
             (block, failure) -> {

@@ -20,7 +20,13 @@ public final class ConsensusSettings {
           "A tmpfs directory in which a certifier records what it has acknowledged, so that after"
               + " a process restart it can vote without asking the other certifiers.");
 
-  public static final List<Setting<?>> ALL = List.of(ELECTION_TIMEOUT_MS, SHARED_MEMORY_DIRECTORY);
+  public static final Setting<Integer> SCRUB_INTERVAL_MS =
+      Setting.ofInt(
+          "certifier.scrub_interval_ms",
+          10_000,
+          1,
+          "How often a certifier verifies the next file of its Raft log, snapshot and writeset log.");
+  public static final List<Setting<?>> ALL = List.of(ELECTION_TIMEOUT_MS, SCRUB_INTERVAL_MS, SHARED_MEMORY_DIRECTORY);
 
   private ConsensusSettings() {}
 }

@@ -39,6 +39,7 @@ public final class RaftConsensus implements Consensus {
 
   private final String nodeId;
   private final int electionTimeoutMillis;
+  private final Duration scrubInterval;
   private final StorageConfig storageConfig;
   private final Reactor reactor;
   private final PeerNetwork network;
@@ -89,6 +90,7 @@ public final class RaftConsensus implements Consensus {
       NodeContext context, Reactor reactor, StateMachine stateMachine, FileOpener opener) {
     this.nodeId = context.node().id();
     this.electionTimeoutMillis = context.cluster().get(ConsensusSettings.ELECTION_TIMEOUT_MS);
+    this.scrubInterval = Duration.ofMillis(context.cluster().get(ConsensusSettings.SCRUB_INTERVAL_MS));
     this.storageConfig = createStorageConfig(context.cluster(), context.node(), opener);
     this.reactor = reactor;
     List<String> peerIds =
@@ -152,6 +154,20 @@ public final class RaftConsensus implements Consensus {
   }
 
   @Override
+  public boolean hasCaughtUp() {
+    RaftNode current = node;
+    return current != null && current.hasCaughtUp();
+  }
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    RaftNode current = node;
+    if (current != null) {
+      current.reportFailure(cause);
+    }
+  }
+
+  @Override
   public void close() {
     closeRequest.complete(null);
     deliveries.close();
@@ -189,9 +205,7 @@ public final class RaftConsensus implements Consensus {
     try (NodeStorage storage = NodeStorage.open(storageConfig)) {
       RaftContext context =
           new RaftContext(
-              nodeId,
-              electionTimeoutMillis,
-              storageConfig,
+              nodeId, electionTimeoutMillis, scrubInterval, storageConfig,
               storage,
               network,
               workers,

@@ -18,6 +18,12 @@ public interface StateMachine {
   void onLeaderStop();
 
   /**
+   * Whether this node's disk holds everything outside the log and the snapshot that the current
+   * state relies on. A node that has lost data does not vote until then.
+   */
+  boolean isComplete();
+
+  /**
    * Captures the current state before returning, and writes it as regular files directly in {@code
    * directory}, on any thread. Entries continue to arrive meanwhile. The caller fsyncs and
    * checksums those files. Anything outside them that the snapshot relies on must be durable on
@@ -27,7 +33,7 @@ public interface StateMachine {
 
   /**
    * Replaces the state with a snapshot that this node or the leader saved. Nothing else is
-   * delivered until the result completes, so the state machine may first fetch data from its peers.
+   * delivered until the result completes.
    * {@code directory} is valid until then. A failure stops the process.
    */
   CompletableFuture<Void> loadSnapshot(Path directory);

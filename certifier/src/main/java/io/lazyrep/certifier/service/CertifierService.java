@@ -1,5 +1,9 @@
 package io.lazyrep.certifier.service;
 
+import org.jspecify.annotations.Nullable;
+import io.lazyrep.core.backup.BackupInfo;
+import java.util.Objects;
+import java.io.IOException;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.consensus.CommittedEntry;
 import io.lazyrep.certifier.consensus.Consensus;
@@ -51,6 +55,7 @@ public final class CertifierService implements StateMachine {
   private long bytesSinceSnapshot;
   private boolean isSnapshotRequested;
   private boolean isDeliveryPaused;
+  private volatile @Nullable BackupInfo storedBackup;
   private volatile View view = new View(0, 0, StorageState.INITIAL, false);
 
   /** Must be called on {@code reactor}. {@code consensusFactory} calls back in later tasks only. */
@@ -83,6 +88,16 @@ public final class CertifierService implements StateMachine {
 
   public Consensus getConsensus() {
     return consensus;
+  }
+
+  /** Records the logged backup that this node holds, or null if it lacks it. From any thread. */
+  public void setStoredBackup(@Nullable BackupInfo backup) {
+    storedBackup = backup;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return Objects.equals(state.getStorage().backup(), storedBackup) && stream.isComplete();
   }
 
   @Override
@@ -120,6 +135,11 @@ public final class CertifierService implements StateMachine {
       consensus.setDeliveryPaused(isOverLimit);
     }
     if (isOverLimit) {
+      IOException failure = stream.getWriteFailure();
+      if (failure != null) {
+        // A leader that cannot apply entries would stall the cluster.
+        consensus.reportFailure(failure);
+      }
       reactor.schedule(DISK_POLL_INTERVAL, this::limitUnwrittenBytes);
     }
   }
@@ -174,7 +194,8 @@ public final class CertifierService implements StateMachine {
             snapshotDisk.run(
                 () -> snapshot.writeFiles(directory),
                 () -> saved.complete(null),
-                saved::completeExceptionally));
+                saved::completeExceptionally),
+ saved::completeExceptionally);
     return saved;
   }
 

@@ -1,5 +1,9 @@
 package io.lazyrep.certifier.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.lazyrep.certifier.consensus.storage.FileOpener;
+import java.io.UncheckedIOException;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
 import io.lazyrep.core.codec.Codec;
@@ -31,6 +35,7 @@ final class SegmentFile {
   /** A record and the offset of its successor. */
   record Entry(LogRecord record, long endOffset) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
   private static final Pattern NAME = Pattern.compile("([0-9]{19})(?:-([0-9]{19})\\.log|\\.open)");
   private static final Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -57,12 +62,16 @@ final class SegmentFile {
     lastVersion = firstVersion - 1;
   }
 
-  static SegmentFile create(Path directory, long firstVersion) throws IOException {
+  static SegmentFile create(Path directory, long firstVersion, FileOpener opener) throws IOException {
     Path path = directory.resolve(String.format(Locale.ROOT, "%019d.open", firstVersion));
     SegmentFile segment = new SegmentFile(path, firstVersion);
-    segment.writer =
-        FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-    RecordFiles.syncPath(directory);
+    segment.writer = opener.openFile(path);
+    try {
+      RecordFiles.syncPath(directory);
+    } catch (IOException exception) {
+      segment.delete();
+      throw exception;
+    }
     return segment;
   }
 
@@ -78,7 +87,11 @@ final class SegmentFile {
       segment.lastVersion = Long.parseLong(name.group(2));
     } else {
       Entry last = segment.findLastValidEntry();
-      segment.sizeBytes = last == null ? 0 : last.endOffset();
+      long validBytes = last == null ? 0 : last.endOffset();
+      if (validBytes < segment.sizeBytes) {
+        LOG.warn("{} is torn or corrupt at offset {}; the rest will be restored", path, validBytes);
+      }
+      segment.sizeBytes = validBytes;
       segment.lastVersion = last == null ? segment.lastVersion : last.record().lastVersion();
       segment.writer = FileChannel.open(path, StandardOpenOption.WRITE);
       segment.seal();
@@ -119,6 +132,11 @@ final class SegmentFile {
     }
   }
 
+  /** Makes the next append overwrite whatever follows the last complete list. */
+  void discardIncompleteList() {
+    writtenBytes = sizeBytes;
+  }
+
   static void encodeRecord(ByteBuf output, LogRecord record) {
     int start = output.writerIndex();
     output.writeZero(HEADER_BYTES);
@@ -130,10 +148,19 @@ final class SegmentFile {
         RecordFiles.computeChecksum(output.nioBuffer(start + HEADER_BYTES, length)));
   }
 
-  void sync() throws IOException {
+  void sync() {
     if (writer != null) {
-      writer.force(false);
+      forceWrites(writer);
       syncedBytes = writtenBytes;
+    }
+  }
+
+  /** A failure is fatal, because a second fsync would succeed without writing the lost pages. */
+  private void forceWrites(FileChannel channel) {
+    try {
+      channel.force(false);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot sync " + path, exception);
     }
   }
 
@@ -142,11 +169,9 @@ final class SegmentFile {
     if (writer == null) {
       return;
     }
-    try (FileChannel channel = writer) {
-      channel.truncate(sizeBytes);
-      channel.force(true);
-    }
-    writer = null;
+    writer.truncate(sizeBytes);
+    forceWrites(writer);
+    closeWriter();
     if (isEmpty()) {
       delete();
     } else {

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.store;
 
+import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
 import io.lazyrep.core.storage.CorruptFileException;
@@ -44,6 +45,7 @@ public final class WritesetStore implements AutoCloseable {
 
   private final Path directory;
   private final long segmentBytes;
+  private final FileOpener opener;
 
   /** By first version. They never overlap. */
   private final NavigableMap<Long, SegmentFile> segments = new TreeMap<>();
@@ -52,7 +54,8 @@ public final class WritesetStore implements AutoCloseable {
   private final ByteBuf writeBuffer = Unpooled.buffer();
   private long verifiedVersion;
 
-  public WritesetStore(Path directory, long segmentBytes) throws IOException {
+  public WritesetStore(Path directory, long segmentBytes, FileOpener opener) throws IOException {
+    this.opener = opener;
     this.directory = Files.createDirectories(directory);
     this.segmentBytes = segmentBytes;
     RecordFiles.syncPath(directory.resolve(".."));
@@ -64,8 +67,26 @@ public final class WritesetStore implements AutoCloseable {
     }
   }
 
-  /** Stores whole lists of writesets, and skips those that the store holds already. */
+  /**
+   * Stores whole lists of writesets, and skips those that the store holds already. After an
+   * IOException, such as that of a full disk, the call can be repeated.
+   */
   public void appendRecords(List<LogRecord> records) throws IOException {
+    try {
+      writeRecords(records);
+    } catch (IOException exception) {
+      writeBuffer.clear();
+      for (SegmentFile segment : List.copyOf(openSegments)) {
+        segment.discardIncompleteList();
+        if (segment.isEmpty()) {
+          deleteSegment(segment);
+        }
+      }
+      throw exception;
+    }
+  }
+
+  private void writeRecords(List<LogRecord> records) throws IOException {
     SegmentFile target = null;
     LogRecord buffered = null;
     for (LogRecord record : records) {
@@ -103,13 +124,13 @@ public final class WritesetStore implements AutoCloseable {
       previous.seal();
       openSegments.remove(previous);
     }
-    SegmentFile segment = SegmentFile.create(directory, version);
+    SegmentFile segment = SegmentFile.create(directory, version, opener);
     segments.put(version, segment);
     openSegments.add(segment);
     return segment;
   }
 
-  public void sync() throws IOException {
+  public void sync() {
     for (SegmentFile segment : openSegments) {
       segment.sync();
     }
@@ -196,8 +217,13 @@ public final class WritesetStore implements AutoCloseable {
     LOGGER.error("{} is corrupt and will be fetched again from another certifier", segment);
     segments.remove(segment.getFirstVersion());
     openSegments.remove(segment);
-    // Its intact records may be the last copy, so an operator can still read them.
-    segment.moveTo(Files.createDirectories(directory.resolveSibling("corrupt")));
+    try {
+      // Its intact records may be the last copy, so an operator can still read them.
+      segment.moveTo(Files.createDirectories(directory.resolveSibling("corrupt")));
+    } catch (IOException exception) {
+      LOGGER.warn("deleting {}, because it cannot be moved: {}", segment, exception.toString());
+      segment.delete();
+    }
   }
 
   private void deleteSegment(SegmentFile segment) throws IOException {

@@ -1,5 +1,8 @@
 package io.lazyrep.certifier.stream;
 
+import java.io.IOException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
@@ -10,6 +13,9 @@ import java.util.List;
 
 /** Fetches one range of writesets that this node lacks from the other certifiers. */
 final class GapFiller implements RecordStream.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(GapFiller.class);
+  private static final int MAX_IDLE_CHECKS = 20;
+
   private final WritesetLog log;
   private final WritesetStore.Gap gap;
   private final Runnable onEnd;
@@ -20,6 +26,7 @@ final class GapFiller implements RecordStream.Listener {
 
   private int pendingWrites;
   private long fetchedVersion;
+  private int idleChecks;
   private boolean hasEnded;
 
   GapFiller(
@@ -42,13 +49,20 @@ final class GapFiller implements RecordStream.Listener {
 
   /** Ends the fetch if a newer backup has made its next version unnecessary. */
   void checkRetention() {
+    idleChecks++;
     if (fetchedVersion + 1 < log.getRetainedVersion()) {
       end();
     }
   }
 
+  /** Whether no other certifier has supplied the next version for many retention checks. */
+  boolean isStalled() {
+    return idleChecks > MAX_IDLE_CHECKS;
+  }
+
   @Override
   public void onRecords(List<LogRecord> records) {
+    idleChecks = 0;
     List<LogRecord> complete = new ArrayList<>();
     for (LogRecord record : records) {
       incompleteList.add(record);
@@ -62,10 +76,21 @@ final class GapFiller implements RecordStream.Listener {
     stream.setPaused(true);
     log.accessStore(
         store -> {
-          store.appendRecords(complete);
-          return true;
+          try {
+            store.appendRecords(complete);
+            return true;
+          } catch (IOException exception) {
+            LOG.warn("cannot store fetched writesets: {}", exception.toString());
+            return false;
+          }
         },
-        ignored -> stream.setPaused(--pendingWrites > 0));
+        isStored -> {
+          if (isStored) {
+            stream.setPaused(--pendingWrites > 0);
+          } else {
+            end();
+          }
+        });
     if (fetchedVersion >= gap.lastVersion()) {
       end();
     }

@@ -45,9 +45,9 @@ final class RecentRecords {
     return record.isAt(cursor) ? record : null;
   }
 
-  /** All records must be readable from the store. */
-  void evictExcess() {
-    while (sizeBytes > capacityBytes) {
+  /** Keeps the records after {@code writtenVersion}, which the store does not hold yet. */
+  void evictExcess(long writtenVersion) {
+    while (sizeBytes > capacityBytes && lists.firstKey() <= writtenVersion) {
       sizeBytes -= estimateBytes(lists.pollFirstEntry().getValue());
     }
   }

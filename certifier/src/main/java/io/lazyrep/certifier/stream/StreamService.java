@@ -1,5 +1,9 @@
 package io.lazyrep.certifier.stream;
 
+import io.lazyrep.certifier.consensus.ConsensusSettings;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.io.IOException;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.CertifierResponse;
@@ -24,20 +28,30 @@ import org.jspecify.annotations.Nullable;
  * methods may be called from any thread, and take effect in call order.
  */
 public final class StreamService {
+  /** Unless {@code isWritten}, {@code gap} may be one that the node fills from its own memory. */
+  private record Inspection(boolean isWritten, Optional<WritesetStore.Gap> gap) {}
+
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
-  private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(10);
+  
 
   private final Reactor reactor;
   private final List<String> peerIds;
   private final WritesetLog log;
   private final long retentionBytes;
+  private final Duration scrubInterval;
   private final Set<SubscriberSession> sessions = new LinkedHashSet<>();
   private long leaderTerm = CertifierResponse.Leadership.NO_TERM;
+  private long truncationLimit;
   private boolean isDiskLow;
   private boolean isInspecting;
   private @Nullable GapFiller gapFiller;
   private volatile @Nullable String recoveryDetail;
   private volatile long storedBytes;
+  private volatile boolean isFetchStalled;
+  private volatile long snapshotVersion;
+
+  /** The store durably holds every retained version up to this one. It is -1 while there is a gap. */
+  private volatile long completeVersion;
 
   private StreamService(Reactor reactor, ClusterConfig cluster, NodeConfig node, WritesetLog log) {
     this.reactor = reactor;
@@ -47,6 +61,7 @@ public final class StreamService {
             .filter(peer -> !peer.equals(node))
             .map(NodeConfig::id)
             .toList();
+    scrubInterval = Duration.ofMillis(cluster.get(ConsensusSettings.SCRUB_INTERVAL_MS));
     retentionBytes = cluster.get(CertifierSettings.LOG_RETENTION_KB) * 1024L;
   }
 
@@ -75,7 +90,7 @@ public final class StreamService {
         });
     reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::inspectStore);
     reactor.scheduleRepeating(
-        VERIFICATION_INTERVAL,
+        scrubInterval,
         () ->
             log.accessStore(
                 store -> {
@@ -100,20 +115,26 @@ public final class StreamService {
     return log.getUnwrittenBytes();
   }
 
+  /** Returns why appended writesets are held only in memory, or null. */
+  public @Nullable IOException getWriteFailure() {
+    return log.getWriteFailure();
+  }
+
   /** Calls {@code onDurable}, on another thread, once all earlier appends are durable. */
-  public void sync(Runnable onDurable) {
+  public void sync(Runnable onDurable, Consumer<IOException> onFailure) {
     reactor.execute(
         () ->
             log.accessStore(
                 store -> {
                   store.sync();
-                  return true;
-                },
-                ignored -> onDurable.run()));
+                  return Optional.ofNullable(log.getWriteFailure());
+ },
+ failure -> failure.ifPresentOrElse(onFailure, onDurable)));
   }
 
   /** The state machine has loaded a snapshot at {@code version}. */
   public void skipTo(long version) {
+    snapshotVersion = version;
     recoveryDetail = "checking the writeset log";
     reactor.execute(
         () -> {
@@ -131,7 +152,12 @@ public final class StreamService {
         });
   }
 
-  /** Allows truncation before {@code retainedVersion}, and with a low disk of all that it can. */
+  /** Allows truncation before {@code version}, because this node no longer needs an older backup. */
+  public void setTruncationLimit(long version) {
+    reactor.execute(() -> truncationLimit = version);
+  }
+
+  /** Sets the first version that every certifier keeps. A low disk keeps no earlier one. */
   public void setRetention(long retainedVersion, boolean isLow) {
     reactor.execute(
         () -> {
@@ -142,7 +168,18 @@ public final class StreamService {
 
   /** Returns null if the store holds every retained version. */
   public @Nullable String getRecoveryDetail() {
-    return recoveryDetail;
+    IOException failure = log.getWriteFailure();
+    return failure == null ? recoveryDetail : "cannot write the writeset log: " + failure.getMessage();
+  }
+
+  /** Whether the store durably holds the retained versions that the last snapshot omitted. */
+  public boolean isComplete() {
+    return completeVersion >= snapshotVersion;
+  }
+
+  /** Whether the store lacks a retained version that no other certifier supplies. */
+  public boolean isFetchStalled() {
+    return isFetchStalled;
   }
 
   public long getStoredBytes() {
@@ -155,6 +192,7 @@ public final class StreamService {
 
   private void inspectStore() {
     GapFiller filler = gapFiller;
+    isFetchStalled = filler != null && filler.isStalled();
     if (filler != null) {
       recoveryDetail = filler.describeProgress();
       filler.checkRetention();
@@ -167,22 +205,28 @@ public final class StreamService {
     long committedVersion = log.getCommittedVersion();
     long keptBytes = isDiskLow ? 0 : retentionBytes;
     boolean wasFilling = gapFiller != null;
-    boolean hadGap = recoveryDetail != null;
+    boolean hadGap = !isComplete();
+    long firstKeptVersion = isDiskLow ? retainedVersion : Math.min(retainedVersion, truncationLimit);
     log.accessStore(
         store -> {
-          store.truncateBefore(retainedVersion, keptBytes);
+          store.truncateBefore(firstKeptVersion, keptBytes);
           storedBytes = store.getSizeBytes();
           if (hadGap && !wasFilling) {
             store.sync();
           }
-          return store.findGap(retainedVersion, committedVersion);
-        },
-        gap -> {
+          return new Inspection(
+ log.getWriteFailure() == null, store.findGap(retainedVersion, committedVersion));
+ },
+ inspection -> {
           isInspecting = false;
-          if (wasFilling) {
-            return;
-          }
-          gapFiller =
+          if (wasFilling || !inspection.isWritten()) {
+ return;
+ }
+ Optional<WritesetStore.Gap> gap = inspection.gap();
+          if (gap.isPresent() || hadGap) {
+ completeVersion = gap.isPresent() ? -1 : committedVersion;
+ }
+ gapFiller =
               gap.map(range -> new GapFiller(reactor, peerIds, log, range, () -> gapFiller = null))
                   .orElse(null);
           recoveryDetail = gapFiller == null ? null : gapFiller.describeProgress();

@@ -1,5 +1,7 @@
 package io.lazyrep.certifier.stream;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
@@ -14,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed writesets of one node, in memory and on disk. It belongs to the stream's event
- * loop, which never waits for the disk.
+ * loop, which never waits for the disk. Records that a full disk refuses stay in memory, and are
+ * written once there is space.
  */
 final class WritesetLog {
+  private static final Logger LOG = LoggerFactory.getLogger(WritesetLog.class);
+
   private final WritesetStore store;
   private final DiskQueue disk;
   private final RecentRecords recent;
@@ -24,6 +29,10 @@ final class WritesetLog {
   /** Includes the records that are on their way to this loop. */
   private final AtomicLong unwrittenBytes = new AtomicLong();
 
+  /** Confined to the disk thread. */
+  private final List<LogRecord> backlog = new ArrayList<>();
+
+  private volatile @Nullable IOException writeFailure;
   private List<LogRecord> unsubmitted = new ArrayList<>();
   private long committedVersion;
   private long retainedVersion = 1;
@@ -43,6 +52,11 @@ final class WritesetLog {
   /** May be called from any thread. */
   long getUnwrittenBytes() {
     return unwrittenBytes.get();
+  }
+
+  /** Returns why the store lacks appended records, or null. May be called from any thread. */
+  @Nullable IOException getWriteFailure() {
+    return writeFailure;
   }
 
   void appendList(WritesetList list) {
@@ -74,16 +88,35 @@ final class WritesetLog {
     return recent.findRecord(cursor);
   }
 
-  /** Passes the appended records to the disk queue, where every later operation sees them. */
+  /** Passes the appended records to the disk queue, and repeats a write that has failed. */
   void flush() {
-    if (!unsubmitted.isEmpty()) {
+    if (!unsubmitted.isEmpty() || writeFailure != null) {
       List<LogRecord> records = unsubmitted;
       unsubmitted = new ArrayList<>();
-      disk.run(
-          () -> store.appendRecords(records),
-          () -> unwrittenBytes.addAndGet(-RecentRecords.estimateBytes(records)));
-      recent.evictExcess();
+      disk.submit(() -> writeBacklog(records), recent::evictExcess);
     }
+  }
+
+  /** Returns the last version that it wrote, or 0. */
+  private long writeBacklog(List<LogRecord> newRecords) {
+    backlog.addAll(newRecords);
+    try {
+      store.appendRecords(backlog);
+    } catch (IOException exception) {
+      if (writeFailure == null) {
+        LOG.error("cannot write the writeset log, and will retry: {}", exception.toString());
+      }
+      writeFailure = exception;
+      return 0;
+    }
+    if (writeFailure != null) {
+      LOG.info("the writeset log is writable again");
+      writeFailure = null;
+    }
+    long lastVersion = backlog.isEmpty() ? 0 : backlog.get(backlog.size() - 1).lastVersion();
+    unwrittenBytes.addAndGet(-RecentRecords.estimateBytes(backlog));
+    backlog.clear();
+    return lastVersion;
   }
 
   /** A blocking use of the store. */
@@ -92,7 +125,7 @@ final class WritesetLog {
     T apply(WritesetStore store) throws IOException;
   }
 
-  /** Runs {@code operation} on a store that holds every appended record. */
+  /** Runs {@code operation} on a store that holds every appended record, unless there is a {@link #getWriteFailure}. */
   <T> void accessStore(StoreOperation<T> operation, Consumer<T> onResult) {
     flush();
     disk.submit(() -> operation.apply(store), onResult);

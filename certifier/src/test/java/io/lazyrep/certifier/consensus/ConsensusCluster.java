@@ -66,6 +66,7 @@ final class ConsensusCluster implements AutoCloseable {
   private final Map<String, FaultyDisk> disks = new HashMap<>();
   private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
   private final Set<String> blockedRequesters = ConcurrentHashMap.newKeySet();
+  private final Set<String> incompleteIds = ConcurrentHashMap.newKeySet();
   private final List<String> committedValues = new ArrayList<>();
 
   /** Formats and starts the nodes. */
@@ -120,6 +121,11 @@ final class ConsensusCluster implements AutoCloseable {
     return directory.resolve(id);
   }
 
+  /** The nodes whose state machines report that they lack data. The caller may change the set. */
+  Set<String> getIncompleteIds() {
+    return incompleteIds;
+  }
+
   void formatNode(String id) {
     RaftConsensus.format(config, config.getNode(id));
   }
@@ -133,7 +139,7 @@ final class ConsensusCluster implements AutoCloseable {
               (from, to) -> blockedDirections.contains(List.of(from, to)),
               blockedRequesters::contains);
       Reactor reactor = transport.createReactor("state-machine");
-      ListStateMachine state = new ListStateMachine();
+      ListStateMachine state = new ListStateMachine(() -> !incompleteIds.contains(id));
       NodeContext context =
           new NodeContext(config, config.getNode(id), transport, new SimpleMeterRegistry());
       Consensus consensus = RaftConsensus.start(context, reactor, state, disks.get(id));

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +18,11 @@ final class ListStateMachine implements StateMachine {
   private final List<String> values = new ArrayList<>();
   private volatile boolean isLeader;
   private volatile int loadCount;
+  private final BooleanSupplier isComplete;
+
+  ListStateMachine(BooleanSupplier isComplete) {
+ this.isComplete = isComplete;
+ }
 
   synchronized List<String> getValues() {
     return List.copyOf(values);
@@ -24,6 +30,13 @@ final class ListStateMachine implements StateMachine {
 
   boolean isLeader() {
     return isLeader;
+  }
+
+  
+
+  @Override
+  public boolean isComplete() {
+    return isComplete.getAsBoolean();
   }
 
   int getLoadCount() {

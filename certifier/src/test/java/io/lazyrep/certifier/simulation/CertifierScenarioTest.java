@@ -126,6 +126,7 @@ class CertifierScenarioTest {
             LogPosition.START, writeset -> positions.add(writeset.getPosition())));
     commit(40, 20_000);
     BackupInfo backup = new BackupInfo("b", positions.get(30), 1, 1);
+    certifiers.nodeIds.forEach(id -> certifiers.getStream(id).setTruncationLimit(31));
     client.submit(new Command.ReportBackup("certifier-1", backup), result -> {});
     network.runFor(Duration.ofSeconds(1));
     assertThat(certifiers.holdVersions(1, committedVersion)).isTrue();
@@ -158,6 +159,35 @@ class CertifierScenarioTest {
     RecordingSubscriber subscriber = subscribe("replica", LogPosition.START);
     certifiers.waitUntil(() -> subscriber.position.version() == committedVersion, TIMEOUT);
     certifiers.waitUntil(() -> !Files.exists(segment), TIMEOUT);
+    certifiers.waitUntil(() -> certifiers.holdVersions(1, committedVersion), TIMEOUT);
+  }
+
+  @Test
+  void fullDisksLoseNoWritesetAndAreWrittenOnceTheyHaveSpace() {
+    RecordingSubscriber subscriber = subscribe("replica", LogPosition.START);
+    for (int sizeBytes : new int[] {100, 30_000, 1_300_000}) {
+      certifiers.nodeIds.forEach(id -> certifiers.getDisk(id).setFull(true));
+      commit(5, sizeBytes);
+      network.runFor(Duration.ofSeconds(1));
+      assertThat(subscriber.position.version()).isEqualTo(committedVersion);
+      assertThat(certifiers.getStream("certifier-1").getRecoveryDetail()).contains("No space left");
+
+      certifiers.nodeIds.forEach(id -> certifiers.getDisk(id).setFull(false));
+      certifiers.waitUntil(() -> certifiers.holdVersions(1, committedVersion), TIMEOUT);
+    }
+    RecordingSubscriber lateSubscriber = subscribe("late-replica", LogPosition.START);
+    certifiers.waitUntil(() -> lateSubscriber.position.equals(subscriber.position), TIMEOUT);
+    assertThat(certifiers.consensus.getFailedNodeIds()).isEmpty();
+  }
+
+  @Test
+  void nodeWithFullDiskStopsOnceItsBacklogReachesTheLimit() {
+    certifiers.getDisk("certifier-3").setFull(true);
+    commit(140, 500_000);
+    certifiers.waitUntil(() -> !certifiers.consensus.getFailedNodeIds().isEmpty(), TIMEOUT);
+    assertThat(certifiers.consensus.getFailedNodeIds()).containsExactly("certifier-3");
+
+    certifiers.getDisk("certifier-3").setFull(false);
     certifiers.waitUntil(() -> certifiers.holdVersions(1, committedVersion), TIMEOUT);
   }
 

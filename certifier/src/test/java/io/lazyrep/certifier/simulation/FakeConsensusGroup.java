@@ -1,5 +1,7 @@
 package io.lazyrep.certifier.simulation;
 
+import java.util.TreeSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.consensus.CommittedEntry;
@@ -37,6 +39,7 @@ final class FakeConsensusGroup {
   private final Map<String, Member> members = new TreeMap<>();
   private final Map<String, Long> termsByNode = new HashMap<>();
   private final Map<String, Snapshot> snapshotsByNode = new HashMap<>();
+  private final Set<String> failedNodeIds = new TreeSet<>();
   private Member leader;
   private long term;
   private int snapshotCount;
@@ -83,7 +86,11 @@ final class FakeConsensusGroup {
     return leader.reactor.getNodeId();
   }
 
-  int getInstalledSnapshotCount() {
+  Set<String> getFailedNodeIds() {
+ return failedNodeIds;
+ }
+
+ int getInstalledSnapshotCount() {
     return installedSnapshotCount;
   }
 
@@ -211,6 +218,16 @@ final class FakeConsensusGroup {
     @Override
     public String getRecoveryDetail() {
       return null;
+    }
+
+    @Override
+    public boolean hasCaughtUp() {
+      return true;
+    }
+
+    @Override
+    public void reportFailure(Throwable cause) {
+      failedNodeIds.add(reactor.getNodeId());
     }
 
     @Override

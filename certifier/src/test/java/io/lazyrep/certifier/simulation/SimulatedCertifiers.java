@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.simulation;
 
+import io.lazyrep.certifier.consensus.storage.FaultyDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.service.CertifierService;
@@ -36,6 +37,7 @@ final class SimulatedCertifiers {
   final List<String> nodeIds;
 
   private final ClusterConfig cluster;
+  private final Map<String, FaultyDisk> disks = new HashMap<>();
   private final Map<String, Node> nodes = new TreeMap<>();
 
   /** The length of each unsealed segment when a snapshot last relied on it. */
@@ -65,7 +67,7 @@ final class SimulatedCertifiers {
     SimulatedReactor reactor = network.startNode(nodeId);
     NodeConfig node = cluster.getNode(nodeId);
     try {
-      WritesetStore store = new WritesetStore(getStoreDirectory(nodeId), 64 << 10);
+      WritesetStore store = new WritesetStore(getStoreDirectory(nodeId), 64 << 10, getDisk(nodeId));
       StreamService stream = StreamService.start(reactor, cluster, node, store, reactor);
       CertifierService service =
           new CertifierService(
@@ -91,6 +93,14 @@ final class SimulatedCertifiers {
         output.setLength(network.getRandom().nextLong(syncedLength, output.length() + 1));
       }
     }
+  }
+
+  FaultyDisk getDisk(String nodeId) {
+    return disks.computeIfAbsent(nodeId, id -> new FaultyDisk());
+  }
+
+  StreamService getStream(String nodeId) {
+    return nodes.get(nodeId).stream();
   }
 
   void wipeDisk(String nodeId) throws IOException {

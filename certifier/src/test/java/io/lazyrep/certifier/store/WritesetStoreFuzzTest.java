@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.store;
 
+import io.lazyrep.certifier.consensus.storage.FileOpener;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.certification.LogCursor;
@@ -44,7 +45,7 @@ class WritesetStoreFuzzTest {
     Path root = Files.createTempDirectory("lazyrep-fuzz-");
     try {
       Path directory = root.resolve("writesets");
-      try (WritesetStore store = new WritesetStore(directory, SEGMENT_BYTES)) {
+      try (WritesetStore store = new WritesetStore(directory, SEGMENT_BYTES, FileOpener.DEFAULT)) {
         store.appendRecords(
             LongStream.rangeClosed(1, LAST_VERSION)
                 .mapToObj(WritesetStoreFuzzTest::createRecord)
@@ -56,7 +57,7 @@ class WritesetStoreFuzzTest {
         Files.move(
             file, file.resolveSibling(file.getFileName().toString().replaceFirst("-.*", ".open")));
       }
-      try (WritesetStore store = new WritesetStore(directory, SEGMENT_BYTES)) {
+      try (WritesetStore store = new WritesetStore(directory, SEGMENT_BYTES, FileOpener.DEFAULT)) {
         for (long version = 1; version <= LAST_VERSION; version++) {
           List<LogRecord> records =
               store.readRecords(new LogCursor(version, 0), new WritesetStore.Bookmark());

@@ -140,6 +140,15 @@ public final class ImageDirectory {
     return content;
   }
 
+  /** Rewrites the stored manifest from memory if it is corrupt, and returns whether it was. */
+  public boolean repairManifest() throws IOException {
+    boolean isCorrupt = open(directory).isEmpty();
+    if (isCorrupt) {
+      saveProgress(state.progress());
+    }
+    return isCorrupt;
+  }
+
   private static byte[] readRange(Path file, long offset, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       return RecordFiles.readRange(channel, offset, length);

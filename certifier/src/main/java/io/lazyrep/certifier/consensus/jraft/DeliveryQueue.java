@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import java.util.function.Consumer;
 import io.lazyrep.certifier.consensus.CommittedEntry;
 import io.lazyrep.certifier.consensus.Consensus;
 import io.lazyrep.certifier.consensus.StateMachine;
@@ -158,6 +159,11 @@ public final class DeliveryQueue {
                           }));
         });
     CompletableFuture.anyOf(loaded, closed).join();
+  }
+
+  /** Reports {@link StateMachine#isComplete} after the queued events. */
+  void addCompletenessCheck(Consumer<Boolean> callback) {
+    addAction(() -> callback.accept(stateMachine.isComplete()));
   }
 
   /** Runs {@code action} on the reactor after the queued events. */

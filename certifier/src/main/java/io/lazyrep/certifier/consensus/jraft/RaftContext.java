@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import java.time.Duration;
 import io.lazyrep.certifier.consensus.rpc.PeerNetwork;
 import io.lazyrep.certifier.consensus.storage.NodeStorage;
 import io.lazyrep.certifier.consensus.storage.StorageConfig;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 public record RaftContext(
     String nodeId,
     int electionTimeoutMillis,
+    Duration scrubInterval,
     StorageConfig storageConfig,
     NodeStorage storage,
     PeerNetwork network,

@@ -1,5 +1,9 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -51,6 +55,8 @@ public final class RaftNode implements PeerNetwork.Handler {
 
   private boolean isCatchUpQueued;
   private volatile boolean isCaughtUp;
+  private volatile boolean isCheckingRebuild;
+  private volatile boolean isRebuildComplete;
   private volatile long lastLeaderTerm;
   private final CompletableFuture<Void> startCompletion = new CompletableFuture<>();
 
@@ -117,10 +123,20 @@ public final class RaftNode implements PeerNetwork.Handler {
     if (current.leaderMonitor().getLeaderId() == null) {
       return "no certifier leads";
     }
-    return isCaughtUp
-        ? null
-        : "catching up: applied entry %d of %d"
-            .formatted(deliveries.getQueuedIndex(), current.leaderMonitor().getLeaderCommitIndex());
+    if (!isCaughtUp) {
+      return "catching up: applied entry %d of %d"
+          .formatted(deliveries.getQueuedIndex(), current.leaderMonitor().getLeaderCommitIndex());
+    }
+    return context.storage().isRebuilding() ? "not voting until the rebuild is complete" : null;
+  }
+
+  public boolean hasCaughtUp() {
+    return isCaughtUp;
+  }
+
+  /** Ends this incarnation, as an error of its own storage would. */
+  public void reportFailure(Throwable cause) {
+    context.reportFailure(cause);
   }
 
   /** Blocks briefly. {@code onCompletion} runs on any thread. */
@@ -183,7 +199,7 @@ public final class RaftNode implements PeerNetwork.Handler {
       } else {
         context.reportFailure(new IOException("JRaft did not start; its log gives the cause"));
       }
-      context.stopped().join();
+      verifyFilesUntilStopped();
     } finally {
       // Shutting down first ends the leadership, so that no probe is answered as by a follower
       // while entries can still commit.
@@ -196,6 +212,34 @@ public final class RaftNode implements PeerNetwork.Handler {
           .join();
       node.join();
       deliveries.addLeaderStop();
+    }
+  }
+
+  /** Finds corruption while the other nodes can still repair it. */
+  private void verifyFilesUntilStopped() throws InterruptedException {
+    while (!waitForStop(context.scrubInterval())) {
+      try {
+        context.storage().verifyNextFiles();
+      } catch (IOException exception) {
+        if (context.getNodeIds().size() > 1) {
+          context.reportFailure(exception);
+        } else {
+          LOG.error("{}. This certifier cannot restart until later snapshots have replaced that file.",
+              exception.getMessage());
+        }
+      }
+    }
+  }
+
+  /** Returns false after {@code timeout}, and throws the cause of a failure. */
+  private boolean waitForStop(Duration timeout) throws InterruptedException {
+    try {
+      context.stopped().get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException exception) {
+      return false;
+    } catch (ExecutionException exception) {
+      throw new CompletionException(exception.getCause());
     }
   }
 
@@ -220,6 +264,7 @@ public final class RaftNode implements PeerNetwork.Handler {
       if (current != null) {
         current.leaderMonitor().checkLeader();
         checkCatchUp(current);
+        checkRebuild();
       }
     } catch (IOException | IllegalStateException exception) {
       // JRaft throws IllegalStateException once it has failed.
@@ -244,6 +289,23 @@ public final class RaftNode implements PeerNetwork.Handler {
       context.workers().execute(this::deleteQuarantine);
     }
     catchUpIndex = targetIndex > 0 ? targetIndex : Long.MAX_VALUE;
+  }
+
+  private void checkRebuild() throws IOException {
+    if (!isCaughtUp || isCheckingRebuild || !context.storage().isRebuilding()) {
+      return;
+    }
+    if (isRebuildComplete) {
+      LOG.info("The rebuild is complete, and this node votes again.");
+      context.storage().endRebuild();
+    } else {
+      isCheckingRebuild = true;
+      deliveries.addCompletenessCheck(
+          isComplete -> {
+            isRebuildComplete = isComplete;
+            isCheckingRebuild = false;
+          });
+    }
   }
 
   private void deleteQuarantine() {

@@ -1,5 +1,7 @@
 package io.lazyrep.certifier.consensus.jraft;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -87,7 +89,7 @@ final class RequestHandler {
     EntryId lastId = new EntryId(message.getLastLogTerm(), message.getLastLogIndex());
     String candidateId = PeerIds.toNodeId(PeerId.parsePeer(message.getServerId()));
     boolean isAllowed =
-        voter.allowsCandidate(lastId)
+        context.storage().allowsCandidate(lastId)
             && (message.getPreVote()
                 ? arbiter.allowsPreVote(candidateId, lastId)
                 : vote.nonce() == rule.getVoteNonce());
@@ -124,7 +126,20 @@ final class RequestHandler {
         };
     context
         .workers()
-        .execute(() -> callNode(onResponse, done -> node.handleInstallSnapshot(message, done)));
+        .execute(() -> callNode(onResponse, done -> installSnapshot(message, done)));
+  }
+
+  /** Below its floor, the node may once have stored writesets that the snapshot omits. */
+  private @Nullable Message installSnapshot(
+      RpcRequests.InstallSnapshotRequest message, RpcRequestClosure done) {
+    if (!context.storage().hasReachedFloor()) {
+      try {
+        context.storage().beginRebuild();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return node.handleInstallSnapshot(message, done);
   }
 
   /** {@code method} returns its response, or null if it will pass one to its argument. */

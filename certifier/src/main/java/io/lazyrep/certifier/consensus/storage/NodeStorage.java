@@ -31,6 +31,8 @@ public final class NodeStorage implements Closeable {
   private volatile EntryId snapshotId;
   private volatile EntryId lastLogId = EntryId.ZERO;
   private volatile boolean isConfirmed;
+  private volatile boolean isRebuilding;
+  private int verificationCount;
 
   /**
    * Makes this node a member of a new cluster. On a node that is known to have lost data, it
@@ -45,6 +47,7 @@ public final class NodeStorage implements Closeable {
       Files.deleteIfExists(config.sharedMemoryFile());
       VoterState voter = storage.getVoter();
       VoterFile.writeState(config, VoterState.FORMATTED.withVote(voter.term(), voter.votedFor()));
+      storage.endRebuild();
     }
   }
 
@@ -72,6 +75,7 @@ public final class NodeStorage implements Closeable {
       createDirectories(config);
     }
     voter = VoterFile.readState(config);
+    isRebuilding = Files.exists(config.getRebuildMarker());
     for (Path directory : List.of(config.getLogDirectory(), config.getSnapshotDirectory())) {
       if (!Files.isDirectory(directory)) {
         throw new CorruptStorageException(directory, "it is missing");
@@ -88,13 +92,54 @@ public final class NodeStorage implements Closeable {
     }
   }
 
-  /** Whether the node may vote and acknowledge entries. */
+  /** Whether the node may acknowledge entries and, unless it is rebuilding, vote. */
   public boolean isConfirmed() {
     return isConfirmed;
   }
 
   public boolean isDamaged() {
-    return voter.isDamaged(getLastId());
+    return isRebuilding || voter.isDamaged(getLastId());
+  }
+
+  /** Whether the node has lost data, and its state machine has not yet fetched all of it again. */
+  public boolean isRebuilding() {
+    return isRebuilding;
+  }
+
+  /** Whether the node may vote for a log that ends at {@code lastId}, its own included. */
+  public boolean allowsCandidate(EntryId lastId) {
+    return !isRebuilding && voter.allowsCandidate(lastId);
+  }
+
+  /** Suspends voting until {@link #endRebuild}, across restarts too. */
+  public synchronized void beginRebuild() throws IOException {
+    isRebuilding = true;
+    createRebuildMarker(config);
+  }
+
+  public synchronized void endRebuild() throws IOException {
+    Files.deleteIfExists(config.getRebuildMarker());
+    FileOperations.syncPath(config.getRaftDirectory());
+    isRebuilding = false;
+  }
+
+  /**
+   * Verifies the voter state, one log segment and one snapshot file. Successive calls, from one
+   * thread, cycle through all files.
+   */
+  public void verifyNextFiles() throws IOException {
+    repairVoterFile();
+    log.verifySegment(verificationCount);
+    SnapshotManifest.verifyLatestFile(config.getSnapshotDirectory(), verificationCount++);
+  }
+
+  private synchronized void repairVoterFile() throws IOException {
+    try {
+      VoterFile.readState(config);
+    } catch (CorruptStorageException exception) {
+      LOG.error("{}. Rewriting it from memory.", exception.getMessage());
+      VoterFile.writeState(config, voter);
+    }
   }
 
   public boolean hasReachedFloor() {
@@ -185,9 +230,15 @@ public final class NodeStorage implements Closeable {
   private static void createDirectories(StorageConfig config) throws IOException {
     Files.createDirectories(config.getLogDirectory());
     Files.createDirectories(config.getSnapshotDirectory());
+    createRebuildMarker(config);
     VoterFile.writeState(config, VoterState.FORMATTED.withLostData());
     FileOperations.syncPath(config.getRaftDirectory());
     FileOperations.syncPath(config.dataDirectory());
+  }
+
+  private static void createRebuildMarker(StorageConfig config) throws IOException {
+    Files.write(config.getRebuildMarker(), new byte[0]);
+    FileOperations.syncPath(config.getRaftDirectory());
   }
 
   private void checkCompleteness() throws IOException {
@@ -211,6 +262,7 @@ public final class NodeStorage implements Closeable {
       writeRecord();
     } else {
       LOG.warn("The disk ends at {}, but this node acknowledged {}.", getLastId(), acknowledged);
+      beginRebuild();
       updateVoter(VoterState::withLostData);
     }
   }

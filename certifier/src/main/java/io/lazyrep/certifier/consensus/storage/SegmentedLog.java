@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.storage;
 
+import java.util.ArrayList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -69,6 +70,35 @@ final class SegmentedLog implements Closeable {
       return cached != null && cached.id().index() == index
           ? cached
           : segments.floorEntry(index).getValue().readEntry(index);
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** Reads one segment from disk, bypassing the cache. {@code segmentIndex} wraps around. */
+  void verifySegment(int segmentIndex) throws IOException {
+    List<LogSegment> selected = new ArrayList<>();
+    runExclusively(() -> selected.addAll(segments.values()));
+    if (!selected.isEmpty()) {
+      LogSegment segment = selected.get(Math.floorMod(segmentIndex, selected.size()));
+      long index = segment.getFirstIndex();
+      while (verifyEntry(segment, index)) {
+        index++;
+      }
+    }
+  }
+
+  /** Returns false if {@code segment} does not hold {@code index}, or has been deleted. */
+  private boolean verifyEntry(LogSegment segment, long index) throws IOException {
+    lock.readLock().lock();
+    try {
+      boolean isHeld =
+          segments.get(segment.getFirstIndex()) == segment
+              && index <= Math.min(lastIndex, segment.getLastIndex());
+      if (isHeld) {
+        segment.readEntry(index);
+      }
+      return isHeld;
     } finally {
       lock.readLock().unlock();
     }

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.storage;
 
+import java.util.List;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -48,18 +49,14 @@ public final class SnapshotManifest {
    * is rewritten from the manifest, so a flipped bit in it has no effect.
    */
   public static synchronized SnapshotMeta verifyFiles(Path directory) throws IOException {
-    Content content =
-        CODEC.decode(FileOperations.readChecksummedFile(directory.resolve(FILE_NAME)));
+    Content content = readContent(directory);
     RaftOptions options = new RaftOptions();
     options.setSyncMeta(true);
     LocalSnapshotMetaTable table = new LocalSnapshotMetaTable(options);
     table.setMeta(SnapshotMeta.parseFrom(content.snapshotMeta()));
     table.addFile(FILE_NAME, LocalFileMeta.getDefaultInstance());
     for (Map.Entry<String, Long> entry : content.checksumsByFileName().entrySet()) {
-      Path file = directory.resolve(entry.getKey());
-      if (!Files.exists(file) || computeChecksum(file) != entry.getValue()) {
-        throw new CorruptStorageException(file, "it is missing or fails its checksum");
-      }
+      verifyFile(directory, entry);
       table.addFile(entry.getKey(), LocalFileMeta.getDefaultInstance());
     }
     if (!table.saveToFile(directory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE).toString())) {
@@ -70,17 +67,51 @@ public final class SnapshotManifest {
 
   /** Verifies the latest snapshot below {@code root}, and returns the id of its last entry. */
   static EntryId verifyLatest(Path root) throws IOException {
-    String prefix = Snapshot.JRAFT_SNAPSHOT_PREFIX;
-    long index =
-        FileOperations.listSorted(root).stream()
-            .map(directory -> directory.getFileName().toString())
-            .filter(name -> name.startsWith(prefix))
-            .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
-            .max()
-            .orElse(0);
+    long index = findLatestIndex(root);
     return index == 0
         ? EntryId.ZERO
         : new EntryId(verifyFiles(getDirectory(root, index)).getLastIncludedTerm(), index);
+  }
+
+  /** Verifies one file of the latest snapshot, and writes nothing. {@code fileIndex} wraps around. */
+  static void verifyLatestFile(Path root, int fileIndex) throws IOException {
+    long index = findLatestIndex(root);
+    if (index == 0) {
+      return;
+    }
+    Path directory = getDirectory(root, index);
+    try {
+      var entries = List.copyOf(readContent(directory).checksumsByFileName().entrySet());
+      verifyFile(directory, entries.get(Math.floorMod(fileIndex, entries.size())));
+    } catch (IOException exception) {
+      // JRaft deletes a snapshot once a later one is complete.
+      if (findLatestIndex(root) == index) {
+        throw exception;
+      }
+    }
+  }
+
+  private static Content readContent(Path directory) throws IOException {
+    return CODEC.decode(FileOperations.readChecksummedFile(directory.resolve(FILE_NAME)));
+  }
+
+  private static void verifyFile(Path directory, Map.Entry<String, Long> checksumByName)
+      throws IOException {
+    Path file = directory.resolve(checksumByName.getKey());
+    if (!Files.exists(file) || computeChecksum(file) != checksumByName.getValue()) {
+      throw new CorruptStorageException(file, "it is missing or fails its checksum");
+    }
+  }
+
+  /** Returns 0 if there is no snapshot. */
+  private static long findLatestIndex(Path root) throws IOException {
+    String prefix = Snapshot.JRAFT_SNAPSHOT_PREFIX;
+    return FileOperations.listSorted(root).stream()
+        .map(directory -> directory.getFileName().toString())
+        .filter(name -> name.startsWith(prefix))
+        .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
+        .max()
+        .orElse(0);
   }
 
   /** Returns the directory of the snapshot that ends at {@code index}. */

@@ -27,6 +27,10 @@ public record StorageConfig(
     return getRaftDirectory().resolve("voter");
   }
 
+  Path getRebuildMarker() {
+    return getRaftDirectory().resolve("rebuilding");
+  }
+
   public Path getSnapshotDirectory() {
     return getRaftDirectory().resolve("snapshots");
   }
