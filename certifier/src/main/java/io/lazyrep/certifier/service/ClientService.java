@@ -164,10 +164,13 @@ final class ClientService {
 
   private final class ClientSession implements LinkHandler<CertifierRequest, CertifierResponse> {
     private long clientId = LogEntry.NO_CLIENT;
+    private @Nullable RelaySession relay;
 
     @Override
     public void onMessage(Link<CertifierResponse> link, CertifierRequest request) {
-      if (request instanceof CertifierRequest.ReadBarrier barrier) {
+      if (relay != null) {
+ relay.forwardRequest(request);
+ } else if (request instanceof CertifierRequest.ReadBarrier barrier) {
         answerBarrier(link, barrier);
       } else if (request instanceof CertifierRequest.Submit submit) {
         if (leadership != null && leadership.term == submit.term()) {
@@ -175,8 +178,12 @@ final class ClientService {
           leadership.proposals.addRequest(
               new LogEntry.Request(clientId, submit.requestId(), command));
         }
+      } else if (request.equals(CertifierRequest.Heartbeat.PROBE)) {
+        announceLeadership(link);
       } else if (request instanceof CertifierRequest.Heartbeat heartbeat) {
         onHeartbeat(link, heartbeat.clientId());
+      } else if (request instanceof CertifierRequest.Relay target) {
+        relay = new RelaySession(reactor, link, target.nodeId());
       }
     }
 
@@ -198,6 +205,9 @@ final class ClientService {
     @Override
     public void onClose(Link<CertifierResponse> link) {
       linksByClientId.remove(clientId, link);
+ if (relay != null) {
+ relay.close();
+ }
     }
   }
 }

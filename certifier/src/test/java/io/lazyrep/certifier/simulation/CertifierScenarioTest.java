@@ -1,5 +1,7 @@
 package io.lazyrep.certifier.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.backup.BackupInfo;
@@ -75,6 +77,32 @@ class CertifierScenarioTest {
     client.requestBarrier(0, barriers::add);
     network.runFor(Duration.ofSeconds(1));
     assertThat(barriers).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"certifier-1, client", "client, certifier-1"})
+  void clientReachesLeaderThroughFollowerAndKeepsItsLock(String senderId, String receiverId) {
+    assertThat(tryLock(client, SESSION)).isEqualTo(1);
+    network.block(senderId, receiverId);
+    List<Object> answers = new ArrayList<>();
+    client.requestBarrier(0, answers::add);
+    submit(10, List.of(), List.of(), answers::add);
+    certifiers.waitUntil(() -> answers.size() == 2, Duration.ofMillis(700));
+    assertThat(answers).contains(new Verdict.Committed(2));
+
+    network.runFor(Duration.ofSeconds(10));
+    network.getNode("certifier-2").crash();
+    submit(10, List.of(), List.of(LOCK), answers::add);
+    certifiers.waitUntil(() -> answers.size() == 3, Duration.ofMillis(700));
+    assertThat(answers).endsWith(new Verdict.Committed(3));
+
+    // Once the direct route works, the client no longer depends on the relay.
+    network.heal();
+    network.runFor(Duration.ofMillis(100));
+    network.getNode("certifier-3").setPaused(true);
+    submit(10, List.of(), List.of(LOCK), answers::add);
+    certifiers.waitUntil(() -> answers.size() == 4, Duration.ofMillis(30));
+    assertThat(answers).endsWith(new Verdict.Committed(4));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.lazyrep.core.certification;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
@@ -9,12 +11,24 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The connections of one client to all certifiers, and its view of who leads. */
+/** The connections of one client to all certifiers, and its view of who leads.
+ *
+ * <p>A leader that its followers still hear is never replaced. So while the client hears no leader,
+ * it asks a certifier that it does hear to relay its connections to the silent ones.
+ */
 final class CertifierLinks implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CertifierLinks.class);
+
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
   /** Counted in heartbeats, so that a pause of this process does not look like a peer's silence. */
   private static final int MAX_UNANSWERED_HEARTBEATS = 15;
+
+  /** A probe through a relay is harmless, so it starts long before a connection is given up. */
+  private static final int UNANSWERED_HEARTBEATS_BEFORE_RELAY = 2;
+
+  /** How many heartbeat intervals a probe may take before the next relay is tried. */
+  private static final int RELAY_PROBE_HEARTBEATS = 5;
 
   /** Receives the events of all connections. */
   interface Listener {
@@ -31,6 +45,8 @@ final class CertifierLinks implements AutoCloseable {
     private final String nodeId;
     private @Nullable Link<CertifierRequest> link;
     private int unansweredHeartbeats;
+ private @Nullable Relay relay;
+ private int relayCount;
 
     private Peer(String nodeId) {
       this.nodeId = nodeId;
@@ -51,14 +67,33 @@ final class CertifierLinks implements AutoCloseable {
 
     @Override
     public void onOpen(Link<CertifierRequest> openedLink) {
-      link = openedLink;
+      closeRelay();
+      useLink(openedLink);
+    }
+
+    private void useLink(Link<CertifierRequest> newLink) {
+      dropLink();
+      link = newLink;
       unansweredHeartbeats = 0;
-      openedLink.send(heartbeat);
+      newLink.send(heartbeat);
+    }
+
+    private void dropLink() {
+      if (link != null) {
+        link.close();
+        link = null;
+      }
+      if (leader == this) {
+        setLeader(null);
+      }
     }
 
     @Override
     public void onMessage(Link<CertifierRequest> source, CertifierResponse response) {
-      unansweredHeartbeats = 0;
+ if (source != link) {
+ return;
+ }
+ unansweredHeartbeats = 0;
       if (!(response instanceof CertifierResponse.Leadership leadership)) {
         listener.onResponse(this, response);
       } else if (leadership.term() > leaderTerm
@@ -77,18 +112,97 @@ final class CertifierLinks implements AutoCloseable {
 
     @Override
     public void onClose(Link<CertifierRequest> source) {
-      link = null;
-      if (leader == this) {
-        setLeader(null);
+      if (source == link) {
+        dropLink();
       }
     }
 
     private void sendHeartbeat() {
-      if (link != null && ++unansweredHeartbeats > MAX_UNANSWERED_HEARTBEATS) {
-        link.close();
+      if (++unansweredHeartbeats > MAX_UNANSWERED_HEARTBEATS && link != null) {
+ closeRelay();
+ dropLink();
       } else {
         send(heartbeat);
       }
+    }
+
+    private boolean isSilent() {
+      return unansweredHeartbeats > UNANSWERED_HEARTBEATS_BEFORE_RELAY;
+    }
+
+    private boolean isRelayed() {
+      return relay != null && link != null && link == relay.relayLink;
+    }
+
+    private void updateRelay() {
+      if (isRelayed()) {
+ return;
+ }
+      boolean needsRelay = isSilent() && (leader == null || leader.isSilent());
+      if (relay != null && ++relay.heartbeatCount > RELAY_PROBE_HEARTBEATS) {
+        closeRelay();
+      }
+      List<Peer> carriers =
+          peers.stream()
+              .filter(peer -> peer.link != null && !peer.isSilent() && !peer.isRelayed())
+              .toList();
+      if (needsRelay && relay == null && !carriers.isEmpty()) {
+        relay = new Relay(this, carriers.get(Math.floorMod(relayCount++, carriers.size())));
+      }
+    }
+
+    private void closeRelay() {
+      if (isRelayed()) {
+        dropLink();
+      }
+      if (relay != null) {
+        relay.connection.cancel();
+        relay = null;
+      }
+    }
+  }
+
+  /**
+   * A connection to {@code target} through another certifier. It replaces the direct one if it
+   * answers first, and lasts until that has completed a new handshake.
+   */
+  private final class Relay implements LinkHandler<CertifierResponse, CertifierRequest> {
+    private final Peer target;
+    private final Cancellable connection;
+    private @Nullable Link<CertifierRequest> relayLink;
+    private int heartbeatCount;
+
+    Relay(Peer target, Peer carrier) {
+      this.target = target;
+      connection = reactor.connect(CertifierRequest.PROTOCOL, carrier.nodeId, this);
+    }
+
+    @Override
+    public void onOpen(Link<CertifierRequest> openedLink) {
+      relayLink = openedLink;
+      openedLink.send(new CertifierRequest.Relay(target.nodeId));
+    }
+
+    @Override
+    public void onMessage(Link<CertifierRequest> source, CertifierResponse response) {
+      if (target.isRelayed()) {
+        target.onMessage(source, response);
+      } else if (target.isSilent()) {
+        LOG.warn("{} does not answer directly; using {} as a relay", target.nodeId, source.getPeerId());
+        target.useLink(source);
+      } else {
+        target.closeRelay();
+      }
+    }
+
+    @Override
+    public void onWritable(Link<CertifierRequest> source) {
+      listener.onWritable();
+    }
+
+    @Override
+    public void onClose(Link<CertifierRequest> source) {
+      target.closeRelay();
     }
   }
 
@@ -113,7 +227,10 @@ final class CertifierLinks implements AutoCloseable {
       resources.add(reactor.connect(CertifierRequest.PROTOCOL, peer.nodeId, peer));
     }
     resources.add(
-        reactor.scheduleRepeating(HEARTBEAT_INTERVAL, () -> peers.forEach(Peer::sendHeartbeat)));
+        reactor.scheduleRepeating(HEARTBEAT_INTERVAL, () -> {
+ peers.forEach(Peer::sendHeartbeat);
+ peers.forEach(Peer::updateRelay);
+ }));
   }
 
   List<Peer> getPeers() {
@@ -137,5 +254,10 @@ final class CertifierLinks implements AutoCloseable {
   @Override
   public void close() {
     resources.forEach(Cancellable::cancel);
+ for (Peer peer : peers) {
+ if (peer.relay != null) {
+ peer.relay.connection.cancel();
+ }
+ }
   }
 }

@@ -11,7 +11,16 @@ public sealed interface CertifierRequest {
    * The first message of a connection, which is then repeated. It renews the client's locks and is
    * answered with a {@link CertifierResponse.Leadership}.
    */
-  record Heartbeat(long clientId) implements CertifierRequest {}
+  record Heartbeat(long clientId) implements CertifierRequest {
+    /** Asks only for the answer, and leaves the connection without a client. */
+    public static final Heartbeat PROBE = new Heartbeat(0);
+  }
+
+  /**
+   * Instead of the first heartbeat: the receiver connects to the certifier {@code nodeId}, sends it
+   * a {@link Heartbeat#PROBE}, and from then on forwards all messages in both directions.
+   */
+  record Relay(String nodeId) implements CertifierRequest {}
 
   /**
    * Ignored unless the receiver leads in {@code term}, which keeps a client's commands in order.
