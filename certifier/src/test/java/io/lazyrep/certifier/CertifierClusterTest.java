@@ -1,5 +1,9 @@
 package io.lazyrep.certifier;
 
+import java.util.NoSuchElementException;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystems;
 import java.nio.file.PathMatcher;
 import java.io.UncheckedIOException;
@@ -68,6 +72,8 @@ class CertifierClusterTest {
       transport.close();
     }
   }
+
+  private record Corruption(Path file, byte[] prefix) {}
 
   private static final LogPosition SEED_POSITION = new LogPosition(1, 42);
   private static final byte[] SEED_CONTENT = new byte[1000];
@@ -172,7 +178,7 @@ class CertifierClusterTest {
   @Test
   void repairsFlippedBitInEveryKindOfFileWhileRunningAndAtStart() throws Exception {
     NodeConfig node = cluster.getNode("certifier-1");
-    for (int sizeBytes : new int[] {100_000, 5 << 20, 100_000}) {
+    for (int sizeBytes : new int[] {100_000, 100_000}) {
       commitWriteset(sizeBytes);
     }
     for (String pattern :
@@ -187,22 +193,18 @@ class CertifierClusterTest {
             "raft/snapshots/snapshot_*/{state,generation-0}",
             "raft/snapshots/snapshot_*/__manifest")) {
       for (boolean isRunning : new boolean[] {true, false}) {
-        commitWriteset(100);
-        waitUntilCaughtUp();
-        waitUntil(() -> findFile(node, pattern).isPresent());
-        Path file = findFile(node, pattern).orElseThrow();
-        if (!isRunning) {
-          nodes.remove(node).stop();
-          // A clean stop seals the open segment.
-          file = findFile(node, pattern).orElse(findFile(node, "writesets/*").orElseThrow());
-        }
-        Path corruptFile = file;
-        FaultyDisk.flipBit(corruptFile, 3);
-        byte[] corruptPrefix = readPrefix(corruptFile);
-        if (!isRunning) {
+        commitWriteset(pattern.contains("snapshot") ? 5 << 20 : 100);
+waitUntilCaughtUp();
+waitUntil(() -> findFile(node, pattern).isPresent());
+if (!isRunning) {
+  nodes.remove(node).stop();
+  unsealLastSegment(node);
+}
+Corruption corruption = flipBit(node, pattern);
+if (!isRunning) {
           startNode(node);
         }
-        waitUntil(() -> !Arrays.equals(readPrefix(corruptFile), corruptPrefix));
+        waitUntil(() -> !Arrays.equals(readPrefix(corruption.file()), corruption.prefix()));
         waitUntil(() -> Arrays.equals(readPrefix(getSeedFile(node)), new byte[4]));
       }
     }
@@ -212,6 +214,29 @@ class CertifierClusterTest {
     waitUntilCaughtUp();
     cluster.nodes().subList(1, 3).forEach(other -> nodes.remove(other).stop());
     assertThat(readHashes()).isEqualTo(expectedHashes);
+  }
+
+  /** Undoes what a clean stop does and a crash does not. */
+  private static void unsealLastSegment(NodeConfig node) throws IOException {
+    Path sealed = findFile(node, "writesets/*").orElseThrow();
+    Files.move(sealed, sealed.resolveSibling(sealed.getFileName().toString().replaceAll("-.*", ".open")));
+  }
+
+  /** Tries again if the running node replaces the file first. */
+  private static Corruption flipBit(NodeConfig node, String pattern) throws InterruptedException {
+    while (true) {
+      try {
+        Path file = findFile(node, pattern).orElseThrow();
+        byte[] prefix = readPrefix(file);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          prefix[3] ^= 4;
+          channel.write(ByteBuffer.wrap(prefix, 3, 1), 3);
+        }
+        return new Corruption(file, prefix);
+      } catch (IOException | NoSuchElementException deletion) {
+        Thread.sleep(20);
+      }
+    }
   }
 
   private static void storeSeed(NodeConfig node) throws IOException {
