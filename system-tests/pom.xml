@@ -15,6 +15,20 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.lazyrep</groupId>
+      <artifactId>lazyrep-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lazyrep</groupId>
+      <artifactId>lazyrep-certifier</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

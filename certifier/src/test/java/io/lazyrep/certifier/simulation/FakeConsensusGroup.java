@@ -29,7 +29,7 @@ import java.util.function.LongConsumer;
  * told, its proposals are lost or committed at random, followers may apply before the leader, and a
  * lagging node gets another node's snapshot.
  */
-final class FakeConsensusGroup {
+public final class FakeConsensusGroup {
   private record Snapshot(int index, Path directory) {}
 
   private final SimulatedNetwork network;
@@ -63,7 +63,7 @@ final class FakeConsensusGroup {
   }
 
   /** Only the nodes in {@code voterIds}, a majority that includes the winner, learn the term. */
-  void elect(String winnerId, Collection<String> voterIds) {
+  public void elect(String winnerId, Collection<String> voterIds) {
     for (int count = network.getRandom().nextInt(uncommitted.size() + 1); count > 0; count--) {
       log.add(uncommitted.remove());
     }
@@ -74,7 +74,7 @@ final class FakeConsensusGroup {
   }
 
   /** Tells every node the current term, as the leader's heartbeats would. */
-  void spreadTerm() {
+  public void spreadTerm() {
     members.keySet().forEach(nodeId -> termsByNode.put(nodeId, term));
   }
 
@@ -82,7 +82,7 @@ final class FakeConsensusGroup {
     snapshotsByNode.remove(nodeId);
   }
 
-  String getLeaderId() {
+  public String getLeaderId() {
     return leader.reactor.getNodeId();
   }
 
@@ -196,12 +196,13 @@ final class FakeConsensusGroup {
       Path directory = snapshotRoot.resolve("snapshot-" + snapshotCount++);
       assertThat(directory.toFile().mkdirs()).isTrue();
       Snapshot snapshot = new Snapshot(appliedIndex, directory);
-      runAfter(
-          machine.saveSnapshot(directory),
-          () -> {
+      machine.saveSnapshot(directory).whenComplete(
+          (result, failure) -> {
+            if (failure == null) {
             snapshotsByNode.put(reactor.getNodeId(), snapshot);
             onSnapshotSaved.run();
-            onCompletion.accept(true);
+            }
+            onCompletion.accept(failure == null);
           });
     }
 

@@ -29,12 +29,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** The production certifier classes on a simulated network, with real files. */
-final class SimulatedCertifiers {
+public final class SimulatedCertifiers {
   private record Node(CertifierService service, StreamService stream, WritesetStore store) {}
 
-  final SimulatedNetwork network;
-  final FakeConsensusGroup consensus;
-  final List<String> nodeIds;
+  public final SimulatedNetwork network;
+  public final FakeConsensusGroup consensus;
+  public final List<String> nodeIds;
 
   private final ClusterConfig cluster;
   private final Map<String, FaultyDisk> disks = new HashMap<>();
@@ -43,7 +43,7 @@ final class SimulatedCertifiers {
   /** The length of each unsealed segment when a snapshot last relied on it. */
   private final Map<Path, Long> syncedLengths = new HashMap<>();
 
-  SimulatedCertifiers(long seed, int nodeCount, Path directory, Map<String, String> settings) {
+  public SimulatedCertifiers(long seed, int nodeCount, Path directory, Map<String, String> settings) {
     network = new SimulatedNetwork(seed);
     consensus = new FakeConsensusGroup(network, directory);
     nodeIds =
@@ -58,12 +58,12 @@ final class SimulatedCertifiers {
     consensus.elect(nodeIds.get(0), nodeIds);
   }
 
-  RemoteCertifierClient createClient(String clientName) {
+  public RemoteCertifierClient createClient(String clientName) {
     return new RemoteCertifierClient(
         network.startNode(clientName), nodeIds, network.getRandom().nextLong());
   }
 
-  void startNode(String nodeId) {
+  public void startNode(String nodeId) {
     SimulatedReactor reactor = network.startNode(nodeId);
     NodeConfig node = cluster.getNode(nodeId);
     try {
@@ -85,7 +85,7 @@ final class SimulatedCertifiers {
   }
 
   /** Crashes a node, and drops a random part of what it wrote after its last snapshot. */
-  void cutPower(String nodeId) throws IOException {
+  public void cutPower(String nodeId) throws IOException {
     network.getNode(nodeId).crash();
     for (Path file : listSegments(nodeId, ".open")) {
       long syncedLength = Math.min(Files.size(file), syncedLengths.getOrDefault(file, 0L));
@@ -129,7 +129,7 @@ final class SimulatedCertifiers {
                     && node.store().findGap(firstVersion, lastVersion).isEmpty());
   }
 
-  void waitUntil(BooleanSupplier condition, Duration timeout) {
+  public void waitUntil(BooleanSupplier condition, Duration timeout) {
     assertThat(network.runUntil(condition, timeout)).as("condition within %s", timeout).isTrue();
   }
 

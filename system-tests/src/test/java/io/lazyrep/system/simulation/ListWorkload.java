@@ -1,0 +1,207 @@
+package io.lazyrep.system.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Appends to and reads the lists of {@link ListEngine}, and checks every result. An element with
+ * the prefix {@code p} is appended to the same key of both tables in one transaction.
+ */
+final class ListWorkload {
+  private static final List<String> TABLES = List.of("a", "b");
+  private static final int KEY_COUNT = 8;
+  private static final String UNKNOWN_OUTCOME = "08007";
+
+  /** What clients know of one list. */
+  private static final class Row {
+    /** The elements that were acknowledged or read, in the order in which that happened. */
+    final List<String> observedElements = new ArrayList<>();
+
+    final Set<String> observedSet = new HashSet<>();
+    String longestRead = "";
+
+    void observeElement(String element) {
+      if (observedSet.add(element)) {
+        observedElements.add(element);
+      }
+    }
+  }
+
+  private final Random random;
+  private final Map<String, Row> rows = new TreeMap<>();
+  private final Set<String> abortedElements = new HashSet<>();
+  private int elementCount;
+  private int commitCount;
+  private int readCount;
+  private boolean isStopped;
+
+  ListWorkload(Random random) {
+    this.random = random;
+  }
+
+  int getCommitCount() {
+    return commitCount;
+  }
+
+  int getReadCount() {
+    return readCount;
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Runs transactions until {@link #stop}. */
+  void runSession(Scheduler scheduler, SimulatedClient client) {
+    if (isStopped) {
+      return;
+    }
+    Runnable next =
+        () -> scheduler.schedule(Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client));
+    int key = random.nextInt(KEY_COUNT);
+    List<String> pair = TABLES.stream().map(table -> table + " " + key).toList();
+    List<String> single = List.of(pair.get(random.nextInt(pair.size())));
+    switch (random.nextInt(6)) {
+      case 0 -> appendElement(client, single, "s" + ++elementCount, next);
+      case 1 -> appendElement(client, pair, "p" + ++elementCount, next);
+      case 2 -> readLists(client, pair, next);
+      default -> readLists(client, single, next);
+    }
+  }
+
+  /** Checks that {@code lists} hold every acknowledged element once, and no aborted one. */
+  void checkFinalLists(Map<String, String> lists) {
+    rows.forEach(
+        (name, row) -> {
+          String list = lists.getOrDefault(name, "");
+          assertThat(list).as("the final list %s", name).startsWith(row.longestRead);
+          assertThat(splitList(list))
+              .as("the final list %s", name)
+              .doesNotHaveDuplicates()
+              .containsAll(row.observedElements)
+              .noneMatch(abortedElements::contains);
+        });
+  }
+
+  private void appendElement(SimulatedClient client, List<String> names, String element, Runnable next) {
+    runTransaction(
+        client,
+        names.stream().map(name -> "UPDATE " + name + " " + element).toList(),
+        values -> {
+          commitCount++;
+          names.forEach(name -> getRow(name).observeElement(element));
+        },
+        sqlState -> {
+          if (!sqlState.equals(UNKNOWN_OUTCOME)) {
+            abortedElements.add(element);
+          }
+        },
+        next);
+  }
+
+  private void readLists(SimulatedClient client, List<String> names, Runnable next) {
+    List<Integer> observedCounts = names.stream().map(name -> getRow(name).observedElements.size()).toList();
+    runTransaction(
+        client,
+        names.stream().map(name -> "SELECT " + name).toList(),
+        values -> {
+          readCount++;
+          for (int index = 0; index < names.size(); index++) {
+            checkRead(names.get(index), values.get(index), observedCounts.get(index));
+          }
+          assertThat(values.stream().map(ListWorkload::listPairedElements).distinct())
+              .as("the paired elements of one snapshot")
+              .hasSize(1);
+        },
+        sqlState -> assertThat(sqlState).isNotEqualTo(UNKNOWN_OUTCOME),
+        next);
+  }
+
+  /** {@code observedCount} elements were known to some client when the transaction began. */
+  private void checkRead(String name, String list, int observedCount) {
+    Row row = getRow(name);
+    List<String> elements = splitList(list);
+    assertThat(Set.copyOf(elements).containsAll(row.observedElements.subList(0, observedCount)))
+        .as("the read of %s is fresh", name)
+        .isTrue();
+    assertThat(list.startsWith(row.longestRead) || row.longestRead.startsWith(list))
+        .as("all reads of %s agree on one order", name)
+        .isTrue();
+    row.longestRead = list.length() > row.longestRead.length() ? list : row.longestRead;
+    elements.forEach(row::observeElement);
+  }
+
+  /** Several statements form an interactive transaction. */
+  private static void runTransaction(
+      SimulatedClient client,
+      List<String> statements,
+      Consumer<List<String>> onCommit,
+      Consumer<String> onError,
+      Runnable next) {
+    List<String> queries = new ArrayList<>(statements);
+    if (statements.size() > 1) {
+      queries.add(0, "BEGIN");
+      queries.add("COMMIT");
+    }
+    sendQueries(
+        client,
+        queries,
+        new ArrayList<>(),
+        values -> {
+          onCommit.accept(values);
+          next.run();
+        },
+        sqlState -> {
+          assertThat(sqlState).isIn("40001", "57P03", UNKNOWN_OUTCOME);
+          onError.accept(sqlState);
+          client.sendQuery("ROLLBACK", result -> next.run());
+        });
+  }
+
+  private static void sendQueries(
+      SimulatedClient client,
+      List<String> queries,
+      List<String> values,
+      Consumer<List<String>> onSuccess,
+      Consumer<String> onError) {
+    if (queries.isEmpty()) {
+      onSuccess.accept(values);
+      return;
+    }
+    client.sendQuery(
+        queries.get(0),
+        result -> {
+          if (!result.sqlState().isEmpty()) {
+            onError.accept(result.sqlState());
+            return;
+          }
+          if (queries.get(0).startsWith("SELECT")) {
+            values.add(result.value());
+          }
+          sendQueries(client, queries.subList(1, queries.size()), values, onSuccess, onError);
+        });
+  }
+
+  private Row getRow(String name) {
+    return rows.computeIfAbsent(name, absent -> new Row());
+  }
+
+  private static List<String> splitList(String list) {
+    List<String> parts = List.of(list.split(",", -1));
+    return parts.subList(0, parts.size() - 1);
+  }
+
+  private static List<String> listPairedElements(String list) {
+    return splitList(list).stream().filter(element -> element.startsWith("p")).toList();
+  }
+}

@@ -1,0 +1,131 @@
+package io.lazyrep.system.simulation;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.session.ClientConnection;
+import io.lazyrep.dispatcher.session.ClientSocket;
+import io.lazyrep.dispatcher.session.SqlServer;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.pgwire.FrontendMessages;
+import io.lazyrep.pgwire.Scram;
+import io.lazyrep.pgwire.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A PostgreSQL client on the event loop of its dispatcher. It has one query in flight. */
+final class SimulatedClient implements ClientSocket {
+  /** The value of the last row, and the SQLSTATE of an error. Each is empty if there was none. */
+  record Result(String value, String sqlState) {}
+
+  static final String USER = "lazyrep";
+  private static final String PASSWORD = "secret";
+  static final String VERIFIER = Scram.createVerifier(PASSWORD);
+
+  private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  private static final String CLIENT_FIRST = "n=,r=nonce";
+  private static final int AUTHENTICATION_SASL = 10;
+  private static final int AUTHENTICATION_SASL_CONTINUE = 11;
+
+  private final Scheduler scheduler;
+  private final ClientConnection connection;
+  private final Runnable onClose;
+  private Consumer<Result> callback;
+  private String value = "";
+  private String sqlState = "";
+
+  SimulatedClient(Scheduler scheduler, SqlServer server, Consumer<SimulatedClient> onLogin, Runnable onClose) {
+    this.scheduler = scheduler;
+    this.onClose = onClose;
+    callback = result -> onLogin.accept(this);
+    connection = server.accept(this);
+    write(output -> FrontendMessages.writeStartup(output, Map.of("user", USER)));
+  }
+
+  void sendQuery(String text, Consumer<Result> onResult) {
+    callback = onResult;
+    value = "";
+    sqlState = "";
+    write(output -> FrontendMessages.writeQuery(output, text));
+  }
+
+  @Override
+  public void send(ByteBuf bytes) {
+    while (bytes.isReadable()) {
+      char type = (char) bytes.readByte();
+      ByteBuf body = bytes.readSlice(bytes.readInt() - Integer.BYTES);
+      switch (type) {
+        case 'R' -> authenticate(body.readInt(), body.toString(StandardCharsets.US_ASCII));
+        case 'D' -> value = new String(WireFormat.readValues(body).get(0), StandardCharsets.US_ASCII);
+        case 'E' -> sqlState = ErrorFields.read(body).getSqlState();
+        case 'Z' -> scheduler.execute(() -> callback.accept(new Result(value, sqlState)));
+        default -> {}
+      }
+    }
+  }
+
+  private void authenticate(int requestCode, String serverFirst) {
+    if (requestCode == AUTHENTICATION_SASL) {
+      writePasswordMessage(
+          output -> {
+            WireFormat.writeString(output, Scram.MECHANISM);
+            output.writeInt(CLIENT_FIRST.length() + 3);
+          },
+          "n,," + CLIENT_FIRST);
+    } else if (requestCode == AUTHENTICATION_SASL_CONTINUE) {
+      writePasswordMessage(output -> {}, createClientFinal(serverFirst));
+    }
+  }
+
+  private static String createClientFinal(String serverFirst) {
+    String[] fields = serverFirst.split(",", -1);
+    byte[] salt = Base64.getDecoder().decode(fields[1].substring(2));
+    int iterationCount = Integer.parseInt(fields[2].substring(2));
+    byte[] saltedPassword =
+        ScramFunctions.saltedPassword(
+            MECHANISM, StringPreparation.NO_PREPARATION, PASSWORD.toCharArray(), salt, iterationCount);
+    byte[] key = ScramFunctions.clientKey(MECHANISM, saltedPassword);
+    String prefix = "c=biws," + fields[0];
+    String transcript = String.join(",", CLIENT_FIRST, serverFirst, prefix);
+    byte[] signature =
+        ScramFunctions.clientSignature(MECHANISM, ScramFunctions.storedKey(MECHANISM, key), transcript);
+    return prefix + ",p=" + Base64.getEncoder().encodeToString(ScramFunctions.clientProof(key, signature));
+  }
+
+  private void writePasswordMessage(Consumer<ByteBuf> headerWriter, String text) {
+    write(
+        output -> {
+          int lengthIndex = WireFormat.beginMessage(output, 'p');
+          headerWriter.accept(output);
+          output.writeCharSequence(text, StandardCharsets.US_ASCII);
+          WireFormat.endMessage(output, lengthIndex);
+        });
+  }
+
+  private void write(Consumer<ByteBuf> writer) {
+    scheduler.execute(() -> connection.onBytes(Unpooled.wrappedBuffer(WireFormat.toBytes(writer))));
+  }
+
+  @Override
+  public ByteBuf allocateBuffer() {
+    return Unpooled.buffer();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void setReading(boolean isReading) {}
+
+  @Override
+  public void close() {
+    scheduler.execute(onClose);
+  }
+}
