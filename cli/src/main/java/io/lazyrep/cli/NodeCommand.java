@@ -1,5 +1,6 @@
 package io.lazyrep.cli;
 
+import io.lazyrep.cli.node.HeapLimiter;
 import io.lazyrep.cli.node.NodeServer;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -12,6 +13,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    HeapLimiter.start();
     new NodeServer(options.configFile, options.nodeId).run();
     return 0;
   }

@@ -68,6 +68,7 @@ public final class TestCluster implements AutoCloseable {
     private final Map<String, String> settings = new TreeMap<>();
     private final List<String> javaOptions = new ArrayList<>();
     private final List<String> faults = new ArrayList<>();
+ private Map<String, String> environment = Map.of();
 
     private Builder(EngineKind engine) {
       options.put("--engine", engine.name());
@@ -105,6 +106,12 @@ public final class TestCluster implements AutoCloseable {
       return this;
     }
 
+    /** Sets variables for the nodes that {@link #start} starts. */
+    public Builder setEnvironment(Map<String, String> variables) {
+      environment = variables;
+      return this;
+    }
+
     public Builder injectFault(InjectedFault fault) {
       faults.add(fault.name());
       return this;
@@ -122,7 +129,7 @@ public final class TestCluster implements AutoCloseable {
                   + String.join(",", faults));
       arguments.add("--port=" + cluster.ports.getBasePort());
       try {
-        cluster.runOnDirectory(arguments.toArray(String[]::new)).requireSuccess();
+        cluster.startNodes(environment, arguments);
         return cluster;
       } catch (RuntimeException | AssertionError failure) {
         System.err.println(cluster.describeLogs());
@@ -249,7 +256,18 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns once the process runs; it may still be recovering. */
   public void startNode(String nodeId) {
-    runOnDirectory("cluster", "start-node", nodeId).requireSuccess();
+    startNode(nodeId, Map.of());
+  }
+
+  public void startNode(String nodeId, Map<String, String> environment) {
+    startNodes(environment, List.of("cluster", "start-node", nodeId));
+  }
+
+  private void startNodes(Map<String, String> environment, List<String> arguments) {
+    ProcessBuilder command = addEnvironment(Programs.createLazyrepCommand(arguments.toArray(String[]::new)));
+    command.command().add("--dir=" + directory);
+    command.environment().putAll(environment);
+    Programs.run(command).requireSuccess();
   }
 
   /** Kills the node, and deletes what a certifier keeps in shared memory across restarts. */

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 final class ListWorkload {
   private static final List<String> TABLES = List.of("a", "b");
   private static final int KEY_COUNT = 8;
+ private static final int COMMITS_PER_KEY = 25;
   private static final String UNKNOWN_OUTCOME = "08007";
 
   /** What clients know of one list. */
@@ -68,7 +69,8 @@ final class ListWorkload {
     }
     Runnable next =
         () -> scheduler.schedule(Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client));
-    int key = random.nextInt(KEY_COUNT);
+    // The keys in use advance, which keeps the lists short.
+ int key = commitCount / COMMITS_PER_KEY + random.nextInt(KEY_COUNT);
     List<String> pair = TABLES.stream().map(table -> table + " " + key).toList();
     List<String> single = List.of(pair.get(random.nextInt(pair.size())));
     switch (random.nextInt(6)) {
