@@ -50,6 +50,24 @@ the copy is complete, unless the disk cannot hold both. Data with another histor
 refused once no majority has room. Refusing for a single low disk was rejected, because one bad disk
 would then stop all commits.
 
+**A rebuilt certifier votes only when it is complete.** It used to vote once its Raft log had caught
+up, while the writesets below the snapshot and the backup could be on one other disk only.
+
+| option | result |
+|---|---|
+| Delay the load of the Raft snapshot until both are fetched | Not built. The node would accept no entry for the 17 minutes of a 300 GB copy, and JRaft stores the snapshot before the load, so a restart would skip the wait. |
+| Vote only for complete candidates | Not built. It helps only after a second failure, and needs a second kind of floor. |
+| A marker file `raft/rebuilding`; the node acknowledges entries, but neither votes nor stands | Chosen. Acknowledgements are truthful, because the node does hold those entries. |
+
+The marker is set when a disk is found empty, old or corrupt, and when a node below its floor installs
+a snapshot. Setting it for every node below its floor would deadlock after a power loss of all
+machines, when two of three logs are usually shorter than the longest.
+
+The vote was not the worst hole. A reports a new backup and loses its disk, and B's report then makes
+a quorum of one real copy. Every node deleted its old backup and truncated its log at that point,
+whether or not it held the new one, so losing B lost the base. A node now does both only once it holds
+the new backup itself, or lacks the space for two.
+
 ## Measurements
 
 PostgreSQL 15, 3 replicas and 1 certifier on one shared disk, with a load average of 20 to 60 on 32
@@ -73,5 +91,4 @@ isolated.
 - A backup starts with an immediate checkpoint on its source. Its cost at peak load is not measured.
 - A backup that its leader did not finish starts again from the beginning. Rebuilds and fetches
   between certifiers resume.
-- A rebuilt certifier votes once its Raft log has caught up, and shows `recovering` until it also has
-  the backup and the writesets. It counts as a failed disk until then.
+

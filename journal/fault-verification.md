@@ -61,11 +61,36 @@ resumed after the next write, so no test had noticed. A restore point now preced
 - Most of my flipped bits were not reported. I did not check whether they hit preallocated space or
   files that were truncated before anyone read them, so only two of the nine count as evidence.
 
-## Left as it is
+## The gaps that those runs left
 
-- A certifier exits when the writeset log gets ENOSPC, and a replica when it cannot record a rebuild.
-  Retrying in place would keep a leader that cannot apply, whereas an exit elects another at once.
-- A leader that only the dispatchers cannot reach stays the leader. A partition of 2 s stopped commits
-  for 3.1 s. Followers would have to forward requests.
-- A replica whose disk is full fails four times within two seconds and then starts a rebuild. For
-  300 GB, waiting for space would often be faster.
+**Unreported flipped bits.** The disks of those runs are gone, so I went through the files instead.
+A flip was silent in four places: preallocated space (harmless), the unsealed writeset segment (cut
+and refilled without a message), a backup's manifest (deleted and fetched at the next start), and any
+Raft file of a running node. The last is the dangerous one, since an idle cluster keeps those files for
+ever and two latent flips would meet at the next restart of all nodes. They are now read in the
+background. Repairing a Raft file from memory, by taking two snapshots, was not built: a corrupt entry
+can stay in the active segment. A corrupt PostgreSQL page gave XX001 to clients for as long as the
+replica ran; it now causes a rebuild.
+
+**A full disk.** A certifier exited when its writeset log got ENOSPC. The argument was that a leader
+that cannot apply is worse than an exit. But on one shared disk all certifiers exit, and reads stop.
+The records now stay in memory, which gives the report of the low disk time to commit in the Raft log's
+preallocated space. At 64 MB of backlog the node falls silent. A failed fsync still ends the process,
+because a second fsync would succeed without the lost pages. A replica exited when it could not
+record a rebuild, and started one after four failures although only space was missing. It now waits.
+
+**A leader that only its clients cannot reach.** A partition of 2 s had stopped commits for 3.1 s.
+
+| option | result |
+|---|---|
+| The leader steps down when it hears no dispatcher | Not built: it does not help if one dispatcher is cut off, and an idle cluster looks the same. |
+| Dispatchers ask the followers for an election | Not built: two dispatchers on different sides would move the leader back and forth. |
+| Followers forward each request | Not built: every message type would need routing and its own failure cases. |
+| A follower relays the whole connection | Chosen. To the leader it is a reconnection, which the protocol already handles. |
+
+The relay replaces the direct connection only if a probe through it is answered first, so a leader
+that is merely slow keeps its connections.
+
+**One simulation for all roles.** `ClusterSimulation` found no violation. Without the barrier, and
+without conflict keys, each of 5 seeds failed. Its first version appended to 16 fixed lists, and spent
+its time copying them; the keys in use now advance.

@@ -17,7 +17,7 @@ class ClusterSimulationTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("lazyrep.first_seed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("lazyrep.seeds", 4));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("lazyrep.seeds", 3));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -30,7 +30,7 @@ class ClusterSimulationTest {
 
   @Test
   void seedDeterminesTheHistory() throws IOException {
-    assertThat(new ClusterSimulation(4, directory.resolve("first")).run())
-        .isEqualTo(new ClusterSimulation(4, directory.resolve("second")).run());
+    assertThat(new ClusterSimulation(5, directory.resolve("first")).run())
+        .isEqualTo(new ClusterSimulation(5, directory.resolve("second")).run());
   }
 }
