@@ -1,5 +1,6 @@
 package io.lazyrep.system.simulation;
 
+import io.lazyrep.dispatcher.cluster.ResultCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.simulation.SimulatedCertifiers;
@@ -200,7 +201,7 @@ final class ClusterSimulation {
     SqlServer server =
         new SqlServer(
             config,
-            ClusterAccess.create(config, reactor, certifier, metrics, random.nextLong()),
+            ClusterAccess.create(config, reactor, certifier, metrics, new ResultCache(1), random.nextLong()),
             new SessionRegistry(SESSIONS_PER_DISPATCHER),
             view -> CompletableFuture.completedFuture(List.of()));
     for (int count = 0; count < SESSIONS_PER_DISPATCHER; count++) {

@@ -1,5 +1,8 @@
 package io.lazyrep.system.simulation;
 
+import io.lazyrep.core.scope.ScopeType;
+import io.lazyrep.core.scope.ScopeKey;
+import java.math.BigInteger;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.codec.Codec;
@@ -36,8 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A database of lists at snapshot isolation, whose steps take random time. {@code SELECT table key}
- * returns a list, and {@code UPDATE table key element} appends to it. A writeset holds whole lists,
+ * A database of lists at snapshot isolation, whose steps take random time. It runs each {@link ListStatement}. A writeset holds whole lists,
  * so a missed conflict loses an element.
  */
 final class ListEngine implements Engine {
@@ -88,9 +90,11 @@ final class ListEngine implements Engine {
 
   @Override
   public CompletableFuture<Analysis> analyze(SessionState state, Statement statement) {
-    String[] words = statement.text().split(" ", -1);
+    ListStatement parsed = ListStatement.parse(statement.text());
+ String table = getTable(parsed.row());
+ boolean isRead = parsed.element() == null;
     return CompletableFuture.completedFuture(
-        new Analysis(List.of(qualifyTable(words[1])), words[0].equals("SELECT")));
+        new Analysis(List.of(table), isRead, isRead, List.of(createScopeKey(table))));
   }
 
   @Override
@@ -143,8 +147,18 @@ final class ListEngine implements Engine {
     return scheduler.schedule(Duration.ofNanos(1000L * random.nextInt(maxDelayMicros)), step);
   }
 
-  private static String qualifyTable(String table) {
-    return "public." + table;
+  private static String getTable(String row) {
+    return "public." + row.substring(0, row.indexOf(' '));
+  }
+
+  private static ScopeKey createScopeKey(String table) {
+    return ScopeKey.listPrefixes(table, List.of(List.of(new ScopeKey.Column("id", 0, ScopeType.INTEGER)))).get(0);
+  }
+
+  /** It serves as the conflict key too, since a scope holds one row. */
+  private static long hashScope(String row) {
+    byte[] key = new BigInteger(row.substring(row.indexOf(' ') + 1)).toByteArray();
+    return ScopeType.INTEGER.hashBinary(createScopeKey(getTable(row)).seed(), key, 0, key.length);
   }
 
   private final class Transaction implements EngineTransaction {
@@ -166,7 +180,7 @@ final class ListEngine implements Engine {
                 ByteBuf output = Unpooled.buffer();
                 for (Operation operation : operations) {
                   if (operation instanceof Operation.Query query) {
-                    executeStatement(query.statement().text().split(" ", -1), output);
+                    executeStatement(ListStatement.parse(query.statement().text()), output);
                   } else if (operation instanceof Operation.Echo echo) {
                     output.writeBytes(echo.messages());
                   } else if (!(operation instanceof Operation.ReportParameters)) {
@@ -179,30 +193,30 @@ final class ListEngine implements Engine {
               });
     }
 
-    private void executeStatement(String[] words, ByteBuf output) {
-      String row = words[1] + " " + words[2];
+    private void executeStatement(ListStatement statement, ByteBuf output) {
+ String row = statement.row();
       String list = writtenLists.getOrDefault(row, snapshot.lists().getOrDefault(row, ""));
-      if (words[0].equals("UPDATE")) {
-        writtenLists.put(row, list + words[3] + ",");
+      if (statement.element() != null) {
+        writtenLists.put(row, list + statement.element() + ",");
       } else {
         BackendMessages.writeDataRow(output, List.of(list.getBytes(StandardCharsets.US_ASCII)));
       }
-      BackendMessages.writeCommandComplete(output, words[0] + " 1");
+      BackendMessages.writeCommandComplete(output, statement.element() == null ? "SELECT 1" : "UPDATE 1");
     }
 
     private Outcome createOutcome() {
       Map<String, List<Long>> keysByTable = new TreeMap<>();
       for (String row : writtenLists.keySet()) {
         keysByTable
-            .computeIfAbsent(qualifyTable(row.split(" ", -1)[0]), table -> new ArrayList<>())
-            .add(Hashing.hash(0, row));
+            .computeIfAbsent(getTable(row), table -> new ArrayList<>())
+            .add(hashScope(row));
       }
       List<TableAccess> tables = new ArrayList<>();
       keysByTable.forEach(
-          (table, keys) ->
-              tables.add(
-                  new TableAccess(
-                      table, TableAccess.Mode.WRITE, 0, keys.stream().mapToLong(key -> key).toArray(), new long[0])));
+          (table, keyList) -> {
+ long[] keys = keyList.stream().mapToLong(key -> key).toArray();
+ tables.add(new TableAccess(table, TableAccess.Mode.WRITE, 0, keys, new long[0], keys));
+});
       byte[] changes = CODEC.encode(new Rows(writtenLists));
       Writeset writeset = new Writeset(snapshot.position().version(), false, tables, List.of(), changes);
       return new Outcome.Finished(tables.isEmpty() ? null : writeset, null, false, false);

@@ -98,7 +98,7 @@ final class ListWorkload {
   private void appendElement(SimulatedClient client, List<String> names, String element, Runnable next) {
     runTransaction(
         client,
-        names.stream().map(name -> "UPDATE " + name + " " + element).toList(),
+        names.stream().map(name -> ListStatement.formatAppend(name, element)).toList(),
         values -> {
           commitCount++;
           names.forEach(name -> getRow(name).observeElement(element));
@@ -115,7 +115,7 @@ final class ListWorkload {
     List<Integer> observedCounts = names.stream().map(name -> getRow(name).observedElements.size()).toList();
     runTransaction(
         client,
-        names.stream().map(name -> "SELECT " + name).toList(),
+        names.stream().map(ListStatement::formatRead).toList(),
         values -> {
           readCount++;
           for (int index = 0; index < names.size(); index++) {
