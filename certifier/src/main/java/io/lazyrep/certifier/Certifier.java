@@ -1,9 +1,9 @@
 package io.lazyrep.certifier;
 
-import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.certifier.backup.BackupManager;
 import io.lazyrep.certifier.backup.BackupStore;
 import io.lazyrep.certifier.consensus.RaftConsensus;
+import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.certifier.stream.StreamService;
@@ -40,7 +40,8 @@ public final class Certifier implements RunningNode {
     store =
         new WritesetStore(
             node.dataDirectory().resolve("writesets"),
-            cluster.get(CertifierSettings.SEGMENT_KB) * 1024L, FileOpener.DEFAULT);
+            cluster.get(CertifierSettings.SEGMENT_KB) * 1024L,
+            FileOpener.DEFAULT);
     Reactor streamReactor = context.transport().createReactor("certifier-stream");
     stream = StreamService.start(streamReactor, cluster, node, store, storeWorker);
     Reactor reactor = context.transport().createReactor("certifier");
@@ -71,7 +72,9 @@ public final class Certifier implements RunningNode {
                         backupReactor,
                         node.id(),
                         () -> cluster,
-                        service, stream, backupStore,
+                        service,
+                        stream,
+                        backupStore,
                         context.metrics()),
                 backupReactor)
             .join();

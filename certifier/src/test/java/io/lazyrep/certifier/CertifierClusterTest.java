@@ -1,34 +1,18 @@
 package io.lazyrep.certifier;
 
-import java.util.NoSuchElementException;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.nio.file.FileSystems;
-import java.nio.file.PathMatcher;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
-import java.util.stream.Stream;
-import java.util.function.BooleanSupplier;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.Arrays;
-import java.util.UUID;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.lazyrep.certifier.consensus.storage.FaultyDisk;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.backup.ImageResponse;
-import io.lazyrep.core.backup.ImageFile;
-import io.lazyrep.core.backup.ImageDirectory;
-import io.lazyrep.core.backup.ImageManifest;
-import io.lazyrep.core.backup.BackupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.backup.ImageDirectory;
+import io.lazyrep.core.backup.ImageFile;
+import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.RemoteCertifierClient;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.certification.Verdict;
@@ -46,17 +30,32 @@ import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import io.lazyrep.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,7 +77,8 @@ class CertifierClusterTest {
   private static final LogPosition SEED_POSITION = new LogPosition(1, 42);
   private static final byte[] SEED_CONTENT = new byte[1000];
   private static final BackupInfo SEED =
-      new BackupInfo(ImageManifest.SEED_PREFIX + new UUID(1, 1), SEED_POSITION, SEED_CONTENT.length, 0);
+      new BackupInfo(
+          ImageManifest.SEED_PREFIX + new UUID(1, 1), SEED_POSITION, SEED_CONTENT.length, 0);
 
   @TempDir Path directory;
 
@@ -111,7 +111,14 @@ class CertifierClusterTest {
         Map.of(
             "certifier.snapshot_interval_kb",
             "4096",
- "certifier.segment_kb", "64", "certifier.log_retention_kb", "0", "certifier.stream_memory_kb", "0", "certifier.scrub_interval_ms", "50",
+            "certifier.segment_kb",
+            "64",
+            "certifier.log_retention_kb",
+            "0",
+            "certifier.stream_memory_kb",
+            "0",
+            "certifier.scrub_interval_ms",
+            "50",
             "certifier.min_free_disk_mb",
             "0",
             "certifier.shared_memory_directory",
@@ -121,7 +128,7 @@ class CertifierClusterTest {
     for (NodeConfig node : configs) {
       Files.createDirectories(node.dataDirectory());
       Certifier.format(cluster, node);
- storeSeed(node);
+      storeSeed(node);
       startNode(node);
     }
     clientTransport = NettyTransport.createClient(cluster);
@@ -129,10 +136,10 @@ class CertifierClusterTest {
     client =
         CompletableFuture.supplyAsync(() -> new RemoteCertifierClient(reactor, cluster), reactor)
             .join();
- assertThat(submitCommand(new Command.Seed(SEED))).isEqualTo(new CommandResult.Value(1));
- }
+    assertThat(submitCommand(new Command.Seed(SEED))).isEqualTo(new CommandResult.Value(1));
+  }
 
- @AfterEach
+  @AfterEach
   void stopCluster() {
     clientTransport.close();
     nodes.values().forEach(Node::stop);
@@ -149,7 +156,7 @@ class CertifierClusterTest {
       RecordFiles.deleteTree(node.dataDirectory());
       startNode(node);
       waitUntilCaughtUp();
- assertThat(getSeedFile(node)).hasBinaryContent(SEED_CONTENT);
+      assertThat(getSeedFile(node)).hasBinaryContent(SEED_CONTENT);
     }
     assertThat(readHashes()).isEqualTo(expectedHashes);
     CompletableFuture<Barrier> barrier = new CompletableFuture<>();
@@ -163,7 +170,8 @@ class CertifierClusterTest {
     for (int count = 0; count < 5; count++) {
       commitWriteset(100_000);
     }
-    var lost = new BackupInfo(new UUID(2, 2).toString(), new LogPosition(committedVersion, 7), 1, 1);
+    var lost =
+        new BackupInfo(new UUID(2, 2).toString(), new LogPosition(committedVersion, 7), 1, 1);
     submitCommand(new Command.ReportBackup("certifier-1", lost));
     submitCommand(new Command.ReportBackup("certifier-2", lost));
     for (Node node : nodes.values()) {
@@ -194,14 +202,14 @@ class CertifierClusterTest {
             "raft/snapshots/snapshot_*/__manifest")) {
       for (boolean isRunning : new boolean[] {true, false}) {
         commitWriteset(pattern.contains("snapshot") ? 5 << 20 : 100);
-waitUntilCaughtUp();
-waitUntil(() -> findFile(node, pattern).isPresent());
-if (!isRunning) {
-  nodes.remove(node).stop();
-  unsealLastSegment(node);
-}
-Corruption corruption = flipBit(node, pattern);
-if (!isRunning) {
+        waitUntilCaughtUp();
+        waitUntil(() -> findFile(node, pattern).isPresent());
+        if (!isRunning) {
+          nodes.remove(node).stop();
+          unsealLastSegment(node);
+        }
+        Corruption corruption = flipBit(node, pattern);
+        if (!isRunning) {
           startNode(node);
         }
         waitUntil(() -> !Arrays.equals(readPrefix(corruption.file()), corruption.prefix()));
@@ -209,7 +217,6 @@ if (!isRunning) {
       }
     }
 
-    
     commitWriteset(100);
     waitUntilCaughtUp();
     cluster.nodes().subList(1, 3).forEach(other -> nodes.remove(other).stop());
@@ -219,7 +226,8 @@ if (!isRunning) {
   /** Undoes what a clean stop does and a crash does not. */
   private static void unsealLastSegment(NodeConfig node) throws IOException {
     Path sealed = findFile(node, "writesets/*").orElseThrow();
-    Files.move(sealed, sealed.resolveSibling(sealed.getFileName().toString().replaceAll("-.*", ".open")));
+    Files.move(
+        sealed, sealed.resolveSibling(sealed.getFileName().toString().replaceAll("-.*", ".open")));
   }
 
   /** Tries again if the running node replaces the file first. */

@@ -1,12 +1,12 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.core.storage.CorruptFileException;
-import java.nio.file.NoSuchFileException;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.slf4j.Logger;

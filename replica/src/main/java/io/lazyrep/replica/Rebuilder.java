@@ -85,7 +85,8 @@ public final class Rebuilder {
     ImageClient.collectOffers(reactor, listSourceIds())
         .thenCombine(
             disk.supply(files::isDiskFull).exceptionally(failure -> false),
-            (offers, isDiskFull) -> !isDiskFull && offers.values().stream().anyMatch(Offer::canOpen))
+            (offers, isDiskFull) ->
+                !isDiskFull && offers.values().stream().anyMatch(Offer::canOpen))
         .thenAccept(isHelpful -> reactor.execute(isHelpful ? onHelpful : onUseless));
   }
 
@@ -97,7 +98,8 @@ public final class Rebuilder {
 
   private void runAttempt(RebuildCause cause, Engine engine, Runnable onCompletion) {
     CompletableFuture<Void> attempt =
-        disk.perform(() -> files.writeCause(cause)).thenCompose(ignored -> engine.stop())
+        disk.perform(() -> files.writeCause(cause))
+            .thenCompose(ignored -> engine.stop())
             .thenCompose(ignored -> disk.supply(files::openImage))
             .thenCompose(
                 image ->

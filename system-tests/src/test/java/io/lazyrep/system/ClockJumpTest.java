@@ -20,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Moves the nodes' wall clocks with libfaketime, which reads each clock's offset from a file. */
 class ClockJumpTest {
-  private static final List<String> SKEWED_NODE_IDS = List.of("certifier-1", "replica-1", "dispatcher-1");
+  private static final List<String> SKEWED_NODE_IDS =
+      List.of("certifier-1", "replica-1", "dispatcher-1");
 
   @TempDir Path directory;
 
@@ -31,7 +32,9 @@ class ClockJumpTest {
     setOffset(commonClock, 0);
     setOffset(skewedClock, 0);
     try (TestCluster cluster =
-        TestCluster.builder(EngineKind.EMBEDDED).setEnvironment(createEnvironment(commonClock)).start()) {
+        TestCluster.builder(EngineKind.EMBEDDED)
+            .setEnvironment(createEnvironment(commonClock))
+            .start()) {
       SKEWED_NODE_IDS.forEach(cluster::kill);
       SKEWED_NODE_IDS.forEach(nodeId -> cluster.startNode(nodeId, createEnvironment(skewedClock)));
       cluster.waitUntilUp();
@@ -41,7 +44,8 @@ class ClockJumpTest {
             for (int days : new int[] {400, -400}) {
               setOffset(commonClock, days);
               setOffset(skewedClock, -days);
-              cluster.waitUntil("a replica's clock has jumped", () -> readSkew(cluster).toDays() > 398);
+              cluster.waitUntil(
+                  "a replica's clock has jumped", () -> readSkew(cluster).toDays() > 398);
               cluster.waitForCommits(300);
               // The election's timers run on clocks that have jumped.
               String leaderId = cluster.getLeaderId();

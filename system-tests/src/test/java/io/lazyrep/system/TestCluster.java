@@ -68,7 +68,7 @@ public final class TestCluster implements AutoCloseable {
     private final Map<String, String> settings = new TreeMap<>();
     private final List<String> javaOptions = new ArrayList<>();
     private final List<String> faults = new ArrayList<>();
- private Map<String, String> environment = Map.of();
+    private Map<String, String> environment = Map.of();
 
     private Builder(EngineKind engine) {
       options.put("--engine", engine.name());
@@ -264,7 +264,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private void startNodes(Map<String, String> environment, List<String> arguments) {
-    ProcessBuilder command = addEnvironment(Programs.createLazyrepCommand(arguments.toArray(String[]::new)));
+    ProcessBuilder command =
+        addEnvironment(Programs.createLazyrepCommand(arguments.toArray(String[]::new)));
     command.command().add("--dir=" + directory);
     command.environment().putAll(environment);
     Programs.run(command).requireSuccess();

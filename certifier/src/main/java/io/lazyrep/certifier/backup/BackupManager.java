@@ -1,9 +1,9 @@
 package io.lazyrep.certifier.backup;
 
-import io.lazyrep.certifier.stream.StreamService;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.state.StorageState;
+import io.lazyrep.certifier.stream.StreamService;
 import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageConnection;
@@ -81,7 +81,9 @@ public final class BackupManager {
       Reactor reactor,
       String nodeId,
       Supplier<ClusterConfig> cluster,
-      CertifierService service, StreamService stream, BackupStore store,
+      CertifierService service,
+      StreamService stream,
+      BackupStore store,
       MeterRegistry metrics) {
     this.reactor = reactor;
     this.nodeId = nodeId;
@@ -173,7 +175,7 @@ public final class BackupManager {
         .whenComplete(
             (usableBytes, failure) -> {
               spareBytes = failure != null ? -1 : usableBytes - minimumBytes;
- boolean isLow = spareBytes < 0;
+              boolean isLow = spareBytes < 0;
               if (isLow == storage.lowDiskNodes().contains(nodeId)) {
                 isInspecting = false;
               } else {
@@ -202,7 +204,7 @@ public final class BackupManager {
         }
       } else if (backup == null || !backup.id().equals(manifest.id())) {
         boolean isNeeded = image.isComplete() && backup != null && needsOlderBackup(backup);
- if (manifest.isSeed()) {
+        if (manifest.isSeed()) {
           // Only Command.Seed logs such an image, and only while the cluster is empty.
           if (view.committedVersion() > 0 && !isNeeded) {
             store.deleteImage(manifest.id());
@@ -213,8 +215,8 @@ public final class BackupManager {
           reportBackup(
               new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), view.logBytes()));
         } else if (!isNeeded) {
- store.deleteImage(manifest.id());
- }
+          store.deleteImage(manifest.id());
+        }
       }
     }
   }
@@ -238,7 +240,9 @@ public final class BackupManager {
     // Truncation is the only remedy for a low disk, and a new backup for a backup or a
     // writeset that no node offers.
     boolean isUrgent =
-        view.storage().isRefusingUpdates() || stream.isFetchStalled() || (latest != null && !store.holdsBackup(latest));
+        view.storage().isRefusingUpdates()
+            || stream.isFetchStalled()
+            || (latest != null && !store.holdsBackup(latest));
     return grownBytes >= (isUrgent ? 1 : intervalBytes);
   }
 

@@ -56,12 +56,15 @@ public interface Consensus extends AutoCloseable {
   @Nullable String getLeaderId();
 
   /**
-   * Returns why this node is not a voter that has caught up with a leader, or null if it is. From any
-   * thread; does not block.
+   * Returns why this node is not a voter that has caught up with a leader, or null if it is. From
+   * any thread; does not block.
    */
   @Nullable String getRecoveryDetail();
 
-  /** Whether the state machine has reached a leader's commit index since the log was opened. From any thread. */
+  /**
+   * Whether the state machine has reached a leader's commit index since the log was opened. From
+   * any thread.
+   */
   boolean hasCaughtUp();
 
   /** Makes the node fall silent, and stop leading, until it has reopened its log. */

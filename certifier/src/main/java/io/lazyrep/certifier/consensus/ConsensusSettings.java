@@ -26,7 +26,8 @@ public final class ConsensusSettings {
           10_000,
           1,
           "How often a certifier verifies the next file of its Raft log, snapshot and writeset log.");
-  public static final List<Setting<?>> ALL = List.of(ELECTION_TIMEOUT_MS, SCRUB_INTERVAL_MS, SHARED_MEMORY_DIRECTORY);
+  public static final List<Setting<?>> ALL =
+      List.of(ELECTION_TIMEOUT_MS, SCRUB_INTERVAL_MS, SHARED_MEMORY_DIRECTORY);
 
   private ConsensusSettings() {}
 }

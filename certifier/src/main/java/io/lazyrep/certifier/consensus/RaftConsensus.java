@@ -90,7 +90,8 @@ public final class RaftConsensus implements Consensus {
       NodeContext context, Reactor reactor, StateMachine stateMachine, FileOpener opener) {
     this.nodeId = context.node().id();
     this.electionTimeoutMillis = context.cluster().get(ConsensusSettings.ELECTION_TIMEOUT_MS);
-    this.scrubInterval = Duration.ofMillis(context.cluster().get(ConsensusSettings.SCRUB_INTERVAL_MS));
+    this.scrubInterval =
+        Duration.ofMillis(context.cluster().get(ConsensusSettings.SCRUB_INTERVAL_MS));
     this.storageConfig = createStorageConfig(context.cluster(), context.node(), opener);
     this.reactor = reactor;
     List<String> peerIds =
@@ -205,7 +206,10 @@ public final class RaftConsensus implements Consensus {
     try (NodeStorage storage = NodeStorage.open(storageConfig)) {
       RaftContext context =
           new RaftContext(
-              nodeId, electionTimeoutMillis, scrubInterval, storageConfig,
+              nodeId,
+              electionTimeoutMillis,
+              scrubInterval,
+              storageConfig,
               storage,
               network,
               workers,

@@ -33,8 +33,8 @@ public interface StateMachine {
 
   /**
    * Replaces the state with a snapshot that this node or the leader saved. Nothing else is
-   * delivered until the result completes.
-   * {@code directory} is valid until then. A failure stops the process.
+   * delivered until the result completes. {@code directory} is valid until then. A failure stops
+   * the process.
    */
   CompletableFuture<Void> loadSnapshot(Path directory);
 }

@@ -1,9 +1,5 @@
 package io.lazyrep.certifier.service;
 
-import org.jspecify.annotations.Nullable;
-import io.lazyrep.core.backup.BackupInfo;
-import java.util.Objects;
-import java.io.IOException;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.consensus.CommittedEntry;
 import io.lazyrep.certifier.consensus.Consensus;
@@ -12,6 +8,7 @@ import io.lazyrep.certifier.state.CertifierState;
 import io.lazyrep.certifier.state.StateSnapshot;
 import io.lazyrep.certifier.state.StorageState;
 import io.lazyrep.certifier.stream.StreamService;
+import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.CertifierResponse;
 import io.lazyrep.core.certification.WritesetList;
 import io.lazyrep.core.config.ClusterConfig;
@@ -22,13 +19,16 @@ import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.Writeset;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the replicated log to the {@link CertifierState}, and passes the results to the clients
@@ -195,7 +195,7 @@ public final class CertifierService implements StateMachine {
                 () -> snapshot.writeFiles(directory),
                 () -> saved.complete(null),
                 saved::completeExceptionally),
- saved::completeExceptionally);
+        saved::completeExceptionally);
     return saved;
   }
 

@@ -169,8 +169,8 @@ final class ClientService {
     @Override
     public void onMessage(Link<CertifierResponse> link, CertifierRequest request) {
       if (relay != null) {
- relay.forwardRequest(request);
- } else if (request instanceof CertifierRequest.ReadBarrier barrier) {
+        relay.forwardRequest(request);
+      } else if (request instanceof CertifierRequest.ReadBarrier barrier) {
         answerBarrier(link, barrier);
       } else if (request instanceof CertifierRequest.Submit submit) {
         if (leadership != null && leadership.term == submit.term()) {
@@ -205,9 +205,9 @@ final class ClientService {
     @Override
     public void onClose(Link<CertifierResponse> link) {
       linksByClientId.remove(clientId, link);
- if (relay != null) {
- relay.close();
- }
+      if (relay != null) {
+        relay.close();
+      }
     }
   }
 }

@@ -1,9 +1,6 @@
 package io.lazyrep.certifier.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.lazyrep.certifier.consensus.storage.FileOpener;
-import java.io.UncheckedIOException;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
 import io.lazyrep.core.codec.Codec;
@@ -12,6 +9,7 @@ import io.lazyrep.core.storage.RecordFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,6 +22,8 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of consecutive records, each preceded by its length and CRC32C.
@@ -62,7 +62,8 @@ final class SegmentFile {
     lastVersion = firstVersion - 1;
   }
 
-  static SegmentFile create(Path directory, long firstVersion, FileOpener opener) throws IOException {
+  static SegmentFile create(Path directory, long firstVersion, FileOpener opener)
+      throws IOException {
     Path path = directory.resolve(String.format(Locale.ROOT, "%019d.open", firstVersion));
     SegmentFile segment = new SegmentFile(path, firstVersion);
     segment.writer = opener.openFile(path);

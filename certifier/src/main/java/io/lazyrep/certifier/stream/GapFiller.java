@@ -1,15 +1,15 @@
 package io.lazyrep.certifier.stream;
 
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
 import io.lazyrep.core.certification.RecordStream;
 import io.lazyrep.core.runtime.Reactor;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Fetches one range of writesets that this node lacks from the other certifiers. */
 final class GapFiller implements RecordStream.Listener {

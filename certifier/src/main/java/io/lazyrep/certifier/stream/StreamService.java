@@ -1,10 +1,7 @@
 package io.lazyrep.certifier.stream;
 
-import io.lazyrep.certifier.consensus.ConsensusSettings;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.io.IOException;
 import io.lazyrep.certifier.CertifierSettings;
+import io.lazyrep.certifier.consensus.ConsensusSettings;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.CertifierResponse;
 import io.lazyrep.core.certification.StreamRequest;
@@ -15,11 +12,14 @@ import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,6 @@ public final class StreamService {
   private record Inspection(boolean isWritten, Optional<WritesetStore.Gap> gap) {}
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
-  
 
   private final Reactor reactor;
   private final List<String> peerIds;
@@ -50,7 +49,9 @@ public final class StreamService {
   private volatile boolean isFetchStalled;
   private volatile long snapshotVersion;
 
-  /** The store durably holds every retained version up to this one. It is -1 while there is a gap. */
+  /**
+   * The store durably holds every retained version up to this one. It is -1 while there is a gap.
+   */
   private volatile long completeVersion;
 
   private StreamService(Reactor reactor, ClusterConfig cluster, NodeConfig node, WritesetLog log) {
@@ -128,8 +129,8 @@ public final class StreamService {
                 store -> {
                   store.sync();
                   return Optional.ofNullable(log.getWriteFailure());
- },
- failure -> failure.ifPresentOrElse(onFailure, onDurable)));
+                },
+                failure -> failure.ifPresentOrElse(onFailure, onDurable)));
   }
 
   /** The state machine has loaded a snapshot at {@code version}. */
@@ -152,7 +153,9 @@ public final class StreamService {
         });
   }
 
-  /** Allows truncation before {@code version}, because this node no longer needs an older backup. */
+  /**
+   * Allows truncation before {@code version}, because this node no longer needs an older backup.
+   */
   public void setTruncationLimit(long version) {
     reactor.execute(() -> truncationLimit = version);
   }
@@ -169,7 +172,9 @@ public final class StreamService {
   /** Returns null if the store holds every retained version. */
   public @Nullable String getRecoveryDetail() {
     IOException failure = log.getWriteFailure();
-    return failure == null ? recoveryDetail : "cannot write the writeset log: " + failure.getMessage();
+    return failure == null
+        ? recoveryDetail
+        : "cannot write the writeset log: " + failure.getMessage();
   }
 
   /** Whether the store durably holds the retained versions that the last snapshot omitted. */
@@ -206,7 +211,8 @@ public final class StreamService {
     long keptBytes = isDiskLow ? 0 : retentionBytes;
     boolean wasFilling = gapFiller != null;
     boolean hadGap = !isComplete();
-    long firstKeptVersion = isDiskLow ? retainedVersion : Math.min(retainedVersion, truncationLimit);
+    long firstKeptVersion =
+        isDiskLow ? retainedVersion : Math.min(retainedVersion, truncationLimit);
     log.accessStore(
         store -> {
           store.truncateBefore(firstKeptVersion, keptBytes);
@@ -215,18 +221,18 @@ public final class StreamService {
             store.sync();
           }
           return new Inspection(
- log.getWriteFailure() == null, store.findGap(retainedVersion, committedVersion));
- },
- inspection -> {
+              log.getWriteFailure() == null, store.findGap(retainedVersion, committedVersion));
+        },
+        inspection -> {
           isInspecting = false;
           if (wasFilling || !inspection.isWritten()) {
- return;
- }
- Optional<WritesetStore.Gap> gap = inspection.gap();
+            return;
+          }
+          Optional<WritesetStore.Gap> gap = inspection.gap();
           if (gap.isPresent() || hadGap) {
- completeVersion = gap.isPresent() ? -1 : committedVersion;
- }
- gapFiller =
+            completeVersion = gap.isPresent() ? -1 : committedVersion;
+          }
+          gapFiller =
               gap.map(range -> new GapFiller(reactor, peerIds, log, range, () -> gapFiller = null))
                   .orElse(null);
           recoveryDetail = gapFiller == null ? null : gapFiller.describeProgress();

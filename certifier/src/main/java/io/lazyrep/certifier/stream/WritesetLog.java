@@ -1,7 +1,5 @@
 package io.lazyrep.certifier.stream;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The committed writesets of one node, in memory and on disk. It belongs to the stream's event
@@ -125,7 +125,10 @@ final class WritesetLog {
     T apply(WritesetStore store) throws IOException;
   }
 
-  /** Runs {@code operation} on a store that holds every appended record, unless there is a {@link #getWriteFailure}. */
+  /**
+   * Runs {@code operation} on a store that holds every appended record, unless there is a {@link
+   * #getWriteFailure}.
+   */
   <T> void accessStore(StoreOperation<T> operation, Consumer<T> onResult) {
     flush();
     disk.submit(() -> operation.apply(store), onResult);

@@ -89,7 +89,7 @@ public class DiskFaultTest {
       cluster.saveDisk(rebuiltId);
       cluster.startNodes(List.of(rebuiltId));
       truncateLogs(cluster);
- cluster.cutPower(rebuiltId);
+      cluster.cutPower(rebuiltId);
       if (isDiskEmpty) {
         cluster.wipeDisk(rebuiltId);
       } else {

@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Keeps the list of applied values. Tests read it from any thread. */
 final class ListStateMachine implements StateMachine {
@@ -21,8 +21,8 @@ final class ListStateMachine implements StateMachine {
   private final BooleanSupplier isComplete;
 
   ListStateMachine(BooleanSupplier isComplete) {
- this.isComplete = isComplete;
- }
+    this.isComplete = isComplete;
+  }
 
   synchronized List<String> getValues() {
     return List.copyOf(values);
@@ -31,8 +31,6 @@ final class ListStateMachine implements StateMachine {
   boolean isLeader() {
     return isLeader;
   }
-
-  
 
   @Override
   public boolean isComplete() {

@@ -1,7 +1,5 @@
 package io.lazyrep.certifier.simulation;
 
-import java.util.TreeSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.consensus.CommittedEntry;
@@ -19,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -87,10 +87,10 @@ public final class FakeConsensusGroup {
   }
 
   Set<String> getFailedNodeIds() {
- return failedNodeIds;
- }
+    return failedNodeIds;
+  }
 
- int getInstalledSnapshotCount() {
+  int getInstalledSnapshotCount() {
     return installedSnapshotCount;
   }
 
@@ -196,14 +196,16 @@ public final class FakeConsensusGroup {
       Path directory = snapshotRoot.resolve("snapshot-" + snapshotCount++);
       assertThat(directory.toFile().mkdirs()).isTrue();
       Snapshot snapshot = new Snapshot(appliedIndex, directory);
-      machine.saveSnapshot(directory).whenComplete(
-          (result, failure) -> {
-            if (failure == null) {
-            snapshotsByNode.put(reactor.getNodeId(), snapshot);
-            onSnapshotSaved.run();
-            }
-            onCompletion.accept(failure == null);
-          });
+      machine
+          .saveSnapshot(directory)
+          .whenComplete(
+              (result, failure) -> {
+                if (failure == null) {
+                  snapshotsByNode.put(reactor.getNodeId(), snapshot);
+                  onSnapshotSaved.run();
+                }
+                onCompletion.accept(failure == null);
+              });
     }
 
     @Override

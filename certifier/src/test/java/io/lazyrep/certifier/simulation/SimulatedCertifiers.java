@@ -1,8 +1,8 @@
 package io.lazyrep.certifier.simulation;
 
-import io.lazyrep.certifier.consensus.storage.FaultyDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.certifier.consensus.storage.FaultyDisk;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.certifier.stream.StreamService;
@@ -43,7 +43,8 @@ public final class SimulatedCertifiers {
   /** The length of each unsealed segment when a snapshot last relied on it. */
   private final Map<Path, Long> syncedLengths = new HashMap<>();
 
-  public SimulatedCertifiers(long seed, int nodeCount, Path directory, Map<String, String> settings) {
+  public SimulatedCertifiers(
+      long seed, int nodeCount, Path directory, Map<String, String> settings) {
     network = new SimulatedNetwork(seed);
     consensus = new FakeConsensusGroup(network, directory);
     nodeIds =

@@ -1,8 +1,8 @@
 package io.lazyrep.certifier.store;
 
-import io.lazyrep.certifier.consensus.storage.FileOpener;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.core.certification.LogCursor;
 import io.lazyrep.core.certification.LogRecord;
 import io.lazyrep.core.fuzz.Mutator;

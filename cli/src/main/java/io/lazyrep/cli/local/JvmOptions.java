@@ -39,7 +39,7 @@ final class JvmOptions {
           "-XX:MaxNewSize=64m",
           "-XX:G1HeapRegionSize=4m",
           "-XX:GCTimeRatio=3",
- "-XX:+ExplicitGCInvokesConcurrent",
+          "-XX:+ExplicitGCInvokesConcurrent",
           "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT),
           "-XX:MaxGCPauseMillis=10");
 

@@ -8,8 +8,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Starts a concurrent collection whenever G1's old generation has doubled. G1 itself starts one at
- * a fraction of the committed heap, which it enlarges after slow pauses, so garbage would fill up to
- * {@code -Xmx}. See {@code journal/certifier-memory.md}.
+ * a fraction of the committed heap, which it enlarges after slow pauses, so garbage would fill up
+ * to {@code -Xmx}. See {@code journal/certifier-memory.md}.
  */
 public final class HeapLimiter {
   private static final long MIN_TRIGGER_BYTES = 128 << 20;
@@ -21,7 +21,8 @@ public final class HeapLimiter {
   /** Does nothing with another collector, or if the collection would stop the process. */
   public static void start() {
     HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    if (vm == null || !Boolean.parseBoolean(vm.getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
+    if (vm == null
+        || !Boolean.parseBoolean(vm.getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
       return;
     }
     ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -29,7 +30,8 @@ public final class HeapLimiter {
         .forEach(
             pool -> {
               HeapLimiter limiter = new HeapLimiter();
-              Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("heap-limiter", true))
+              Executors.newSingleThreadScheduledExecutor(
+                      new DefaultThreadFactory("heap-limiter", true))
                   .scheduleWithFixedDelay(
                       () -> {
                         if (limiter.isCollectionDue(pool.getUsage().getUsed())) {

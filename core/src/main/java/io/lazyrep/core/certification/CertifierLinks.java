@@ -1,7 +1,5 @@
 package io.lazyrep.core.certification;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
@@ -10,8 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The connections of one client to all certifiers, and its view of who leads.
+/**
+ * The connections of one client to all certifiers, and its view of who leads.
  *
  * <p>A leader that its followers still hear is never replaced. So while the client hears no leader,
  * it asks a certifier that it does hear to relay its connections to the silent ones.
@@ -45,8 +46,8 @@ final class CertifierLinks implements AutoCloseable {
     private final String nodeId;
     private @Nullable Link<CertifierRequest> link;
     private int unansweredHeartbeats;
- private @Nullable Relay relay;
- private int relayCount;
+    private @Nullable Relay relay;
+    private int relayCount;
 
     private Peer(String nodeId) {
       this.nodeId = nodeId;
@@ -90,10 +91,10 @@ final class CertifierLinks implements AutoCloseable {
 
     @Override
     public void onMessage(Link<CertifierRequest> source, CertifierResponse response) {
- if (source != link) {
- return;
- }
- unansweredHeartbeats = 0;
+      if (source != link) {
+        return;
+      }
+      unansweredHeartbeats = 0;
       if (!(response instanceof CertifierResponse.Leadership leadership)) {
         listener.onResponse(this, response);
       } else if (leadership.term() > leaderTerm
@@ -119,8 +120,8 @@ final class CertifierLinks implements AutoCloseable {
 
     private void sendHeartbeat() {
       if (++unansweredHeartbeats > MAX_UNANSWERED_HEARTBEATS && link != null) {
- closeRelay();
- dropLink();
+        closeRelay();
+        dropLink();
       } else {
         send(heartbeat);
       }
@@ -136,8 +137,8 @@ final class CertifierLinks implements AutoCloseable {
 
     private void updateRelay() {
       if (isRelayed()) {
- return;
- }
+        return;
+      }
       boolean needsRelay = isSilent() && (leader == null || leader.isSilent());
       if (relay != null && ++relay.heartbeatCount > RELAY_PROBE_HEARTBEATS) {
         closeRelay();
@@ -188,7 +189,8 @@ final class CertifierLinks implements AutoCloseable {
       if (target.isRelayed()) {
         target.onMessage(source, response);
       } else if (target.isSilent()) {
-        LOG.warn("{} does not answer directly; using {} as a relay", target.nodeId, source.getPeerId());
+        LOG.warn(
+            "{} does not answer directly; using {} as a relay", target.nodeId, source.getPeerId());
         target.useLink(source);
       } else {
         target.closeRelay();
@@ -227,10 +229,12 @@ final class CertifierLinks implements AutoCloseable {
       resources.add(reactor.connect(CertifierRequest.PROTOCOL, peer.nodeId, peer));
     }
     resources.add(
-        reactor.scheduleRepeating(HEARTBEAT_INTERVAL, () -> {
- peers.forEach(Peer::sendHeartbeat);
- peers.forEach(Peer::updateRelay);
- }));
+        reactor.scheduleRepeating(
+            HEARTBEAT_INTERVAL,
+            () -> {
+              peers.forEach(Peer::sendHeartbeat);
+              peers.forEach(Peer::updateRelay);
+            }));
   }
 
   List<Peer> getPeers() {
@@ -254,10 +258,10 @@ final class CertifierLinks implements AutoCloseable {
   @Override
   public void close() {
     resources.forEach(Cancellable::cancel);
- for (Peer peer : peers) {
- if (peer.relay != null) {
- peer.relay.connection.cancel();
- }
- }
+    for (Peer peer : peers) {
+      if (peer.relay != null) {
+        peer.relay.connection.cancel();
+      }
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.lazyrep.system.simulation;
 
-import io.lazyrep.dispatcher.cluster.ResultCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.simulation.SimulatedCertifiers;
@@ -13,6 +12,7 @@ import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.replica.Rebuilder;
@@ -32,8 +32,8 @@ import java.util.stream.Stream;
 
 /**
  * The production classes of all three roles in one thread and in virtual time. Only Raft and the
- * engine are models. Messages are delayed, lost when a link breaks, and duplicated by the repetitions
- * that follow.
+ * engine are models. Messages are delayed, lost when a link breaks, and duplicated by the
+ * repetitions that follow.
  */
 final class ClusterSimulation {
   private static final List<String> REPLICA_IDS = List.of("replica-1", "replica-2", "replica-3");
@@ -71,8 +71,16 @@ final class ClusterSimulation {
     String user = SimulatedClient.USER;
     config =
         new ClusterConfig(
-            "test", "secret", EngineKind.EMBEDDED, user, user, SimulatedClient.VERIFIER, replicas, Map.of());
-    nodeIds = Stream.of(certifiers.nodeIds, REPLICA_IDS, DISPATCHER_IDS).flatMap(List::stream).toList();
+            "test",
+            "secret",
+            EngineKind.EMBEDDED,
+            user,
+            user,
+            SimulatedClient.VERIFIER,
+            replicas,
+            Map.of());
+    nodeIds =
+        Stream.of(certifiers.nodeIds, REPLICA_IDS, DISPATCHER_IDS).flatMap(List::stream).toList();
     REPLICA_IDS.forEach(this::startNode);
     DISPATCHER_IDS.forEach(this::startNode);
   }
@@ -201,7 +209,8 @@ final class ClusterSimulation {
     SqlServer server =
         new SqlServer(
             config,
-            ClusterAccess.create(config, reactor, certifier, metrics, new ResultCache(1), random.nextLong()),
+            ClusterAccess.create(
+                config, reactor, certifier, metrics, new ResultCache(1), random.nextLong()),
             new SessionRegistry(SESSIONS_PER_DISPATCHER),
             view -> CompletableFuture.completedFuture(List.of()));
     for (int count = 0; count < SESSIONS_PER_DISPATCHER; count++) {

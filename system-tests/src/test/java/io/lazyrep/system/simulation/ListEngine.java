@@ -1,9 +1,5 @@
 package io.lazyrep.system.simulation;
 
-import io.lazyrep.core.scope.ScopeType;
-import io.lazyrep.core.scope.ScopeKey;
-import java.math.BigInteger;
-import io.lazyrep.core.Hashing;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.execution.Analysis;
@@ -15,6 +11,8 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.core.scope.ScopeType;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;
@@ -28,6 +26,7 @@ import io.lazyrep.replica.engine.TransactionListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,8 +38,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A database of lists at snapshot isolation, whose steps take random time. It runs each {@link ListStatement}. A writeset holds whole lists,
- * so a missed conflict loses an element.
+ * A database of lists at snapshot isolation, whose steps take random time. It runs each {@link
+ * ListStatement}. A writeset holds whole lists, so a missed conflict loses an element.
  */
 final class ListEngine implements Engine {
   /** The lists by {@code "table key"}, each element followed by a comma. */
@@ -50,7 +49,8 @@ final class ListEngine implements Engine {
 
   /** Every state that the engine has held. It outlives the process. */
   static final class Disk {
-    private final List<State> states = new ArrayList<>(List.of(new State(LogPosition.START, Map.of())));
+    private final List<State> states =
+        new ArrayList<>(List.of(new State(LogPosition.START, Map.of())));
 
     State getLastState() {
       return states.get(states.size() - 1);
@@ -91,8 +91,8 @@ final class ListEngine implements Engine {
   @Override
   public CompletableFuture<Analysis> analyze(SessionState state, Statement statement) {
     ListStatement parsed = ListStatement.parse(statement.text());
- String table = getTable(parsed.row());
- boolean isRead = parsed.element() == null;
+    String table = getTable(parsed.row());
+    boolean isRead = parsed.element() == null;
     return CompletableFuture.completedFuture(
         new Analysis(List.of(table), isRead, isRead, List.of(createScopeKey(table))));
   }
@@ -152,7 +152,9 @@ final class ListEngine implements Engine {
   }
 
   private static ScopeKey createScopeKey(String table) {
-    return ScopeKey.listPrefixes(table, List.of(List.of(new ScopeKey.Column("id", 0, ScopeType.INTEGER)))).get(0);
+    return ScopeKey.listPrefixes(
+            table, List.of(List.of(new ScopeKey.Column("id", 0, ScopeType.INTEGER))))
+        .get(0);
   }
 
   /** It serves as the conflict key too, since a scope holds one row. */
@@ -187,38 +189,40 @@ final class ListEngine implements Engine {
                     throw new AssertionError("unexpected operation " + operation);
                   }
                 }
-                Outcome outcome = finish ? createOutcome() : new Outcome.Open(!writtenLists.isEmpty());
+                Outcome outcome =
+                    finish ? createOutcome() : new Outcome.Open(!writtenLists.isEmpty());
                 listener.onComplete(
-                    ByteBufUtil.getBytes(output), Completion.of(outcome, snapshot.position().version()));
+                    ByteBufUtil.getBytes(output),
+                    Completion.of(outcome, snapshot.position().version()));
               });
     }
 
     private void executeStatement(ListStatement statement, ByteBuf output) {
- String row = statement.row();
+      String row = statement.row();
       String list = writtenLists.getOrDefault(row, snapshot.lists().getOrDefault(row, ""));
       if (statement.element() != null) {
         writtenLists.put(row, list + statement.element() + ",");
       } else {
         BackendMessages.writeDataRow(output, List.of(list.getBytes(StandardCharsets.US_ASCII)));
       }
-      BackendMessages.writeCommandComplete(output, statement.element() == null ? "SELECT 1" : "UPDATE 1");
+      BackendMessages.writeCommandComplete(
+          output, statement.element() == null ? "SELECT 1" : "UPDATE 1");
     }
 
     private Outcome createOutcome() {
       Map<String, List<Long>> keysByTable = new TreeMap<>();
       for (String row : writtenLists.keySet()) {
-        keysByTable
-            .computeIfAbsent(getTable(row), table -> new ArrayList<>())
-            .add(hashScope(row));
+        keysByTable.computeIfAbsent(getTable(row), table -> new ArrayList<>()).add(hashScope(row));
       }
       List<TableAccess> tables = new ArrayList<>();
       keysByTable.forEach(
           (table, keyList) -> {
- long[] keys = keyList.stream().mapToLong(key -> key).toArray();
- tables.add(new TableAccess(table, TableAccess.Mode.WRITE, 0, keys, new long[0], keys));
-});
+            long[] keys = keyList.stream().mapToLong(key -> key).toArray();
+            tables.add(new TableAccess(table, TableAccess.Mode.WRITE, 0, keys, new long[0], keys));
+          });
       byte[] changes = CODEC.encode(new Rows(writtenLists));
-      Writeset writeset = new Writeset(snapshot.position().version(), false, tables, List.of(), changes);
+      Writeset writeset =
+          new Writeset(snapshot.position().version(), false, tables, List.of(), changes);
       return new Outcome.Finished(tables.isEmpty() ? null : writeset, null, false, false);
     }
 

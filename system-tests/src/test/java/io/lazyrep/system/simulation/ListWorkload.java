@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 final class ListWorkload {
   private static final List<String> TABLES = List.of("a", "b");
   private static final int KEY_COUNT = 8;
- private static final int COMMITS_PER_KEY = 25;
+  private static final int COMMITS_PER_KEY = 25;
   private static final String UNKNOWN_OUTCOME = "08007";
 
   /** What clients know of one list. */
@@ -68,9 +68,11 @@ final class ListWorkload {
       return;
     }
     Runnable next =
-        () -> scheduler.schedule(Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client));
+        () ->
+            scheduler.schedule(
+                Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client));
     // The keys in use advance, which keeps the lists short.
- int key = commitCount / COMMITS_PER_KEY + random.nextInt(KEY_COUNT);
+    int key = commitCount / COMMITS_PER_KEY + random.nextInt(KEY_COUNT);
     List<String> pair = TABLES.stream().map(table -> table + " " + key).toList();
     List<String> single = List.of(pair.get(random.nextInt(pair.size())));
     switch (random.nextInt(6)) {
@@ -95,7 +97,8 @@ final class ListWorkload {
         });
   }
 
-  private void appendElement(SimulatedClient client, List<String> names, String element, Runnable next) {
+  private void appendElement(
+      SimulatedClient client, List<String> names, String element, Runnable next) {
     runTransaction(
         client,
         names.stream().map(name -> ListStatement.formatAppend(name, element)).toList(),
@@ -112,7 +115,8 @@ final class ListWorkload {
   }
 
   private void readLists(SimulatedClient client, List<String> names, Runnable next) {
-    List<Integer> observedCounts = names.stream().map(name -> getRow(name).observedElements.size()).toList();
+    List<Integer> observedCounts =
+        names.stream().map(name -> getRow(name).observedElements.size()).toList();
     runTransaction(
         client,
         names.stream().map(ListStatement::formatRead).toList(),

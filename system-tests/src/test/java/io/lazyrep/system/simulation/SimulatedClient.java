@@ -39,7 +39,8 @@ final class SimulatedClient implements ClientSocket {
   private String value = "";
   private String sqlState = "";
 
-  SimulatedClient(Scheduler scheduler, SqlServer server, Consumer<SimulatedClient> onLogin, Runnable onClose) {
+  SimulatedClient(
+      Scheduler scheduler, SqlServer server, Consumer<SimulatedClient> onLogin, Runnable onClose) {
     this.scheduler = scheduler;
     this.onClose = onClose;
     callback = result -> onLogin.accept(this);
@@ -61,7 +62,8 @@ final class SimulatedClient implements ClientSocket {
       ByteBuf body = bytes.readSlice(bytes.readInt() - Integer.BYTES);
       switch (type) {
         case 'R' -> authenticate(body.readInt(), body.toString(StandardCharsets.US_ASCII));
-        case 'D' -> value = new String(WireFormat.readValues(body).get(0), StandardCharsets.US_ASCII);
+        case 'D' ->
+            value = new String(WireFormat.readValues(body).get(0), StandardCharsets.US_ASCII);
         case 'E' -> sqlState = ErrorFields.read(body).getSqlState();
         case 'Z' -> scheduler.execute(() -> callback.accept(new Result(value, sqlState)));
         default -> {}
@@ -88,13 +90,20 @@ final class SimulatedClient implements ClientSocket {
     int iterationCount = Integer.parseInt(fields[2].substring(2));
     byte[] saltedPassword =
         ScramFunctions.saltedPassword(
-            MECHANISM, StringPreparation.NO_PREPARATION, PASSWORD.toCharArray(), salt, iterationCount);
+            MECHANISM,
+            StringPreparation.NO_PREPARATION,
+            PASSWORD.toCharArray(),
+            salt,
+            iterationCount);
     byte[] key = ScramFunctions.clientKey(MECHANISM, saltedPassword);
     String prefix = "c=biws," + fields[0];
     String transcript = String.join(",", CLIENT_FIRST, serverFirst, prefix);
     byte[] signature =
-        ScramFunctions.clientSignature(MECHANISM, ScramFunctions.storedKey(MECHANISM, key), transcript);
-    return prefix + ",p=" + Base64.getEncoder().encodeToString(ScramFunctions.clientProof(key, signature));
+        ScramFunctions.clientSignature(
+            MECHANISM, ScramFunctions.storedKey(MECHANISM, key), transcript);
+    return prefix
+        + ",p="
+        + Base64.getEncoder().encodeToString(ScramFunctions.clientProof(key, signature));
   }
 
   private void writePasswordMessage(Consumer<ByteBuf> headerWriter, String text) {

@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import java.util.function.Consumer;
 import io.lazyrep.certifier.consensus.CommittedEntry;
 import io.lazyrep.certifier.consensus.Consensus;
 import io.lazyrep.certifier.consensus.StateMachine;
@@ -11,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

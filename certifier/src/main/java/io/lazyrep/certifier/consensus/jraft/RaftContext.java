@@ -1,9 +1,9 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import java.time.Duration;
 import io.lazyrep.certifier.consensus.rpc.PeerNetwork;
 import io.lazyrep.certifier.consensus.storage.NodeStorage;
 import io.lazyrep.certifier.consensus.storage.StorageConfig;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

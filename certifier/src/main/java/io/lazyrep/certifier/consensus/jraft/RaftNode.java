@@ -1,9 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -23,6 +19,10 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,7 +224,8 @@ public final class RaftNode implements PeerNetwork.Handler {
         if (context.getNodeIds().size() > 1) {
           context.reportFailure(exception);
         } else {
-          LOG.error("{}. This certifier cannot restart until later snapshots have replaced that file.",
+          LOG.error(
+              "{}. This certifier cannot restart until later snapshots have replaced that file.",
               exception.getMessage());
         }
       }

@@ -1,7 +1,5 @@
 package io.lazyrep.certifier.consensus.jraft;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -13,6 +11,8 @@ import io.lazyrep.certifier.consensus.restart.RestartRule;
 import io.lazyrep.certifier.consensus.restart.VoterState;
 import io.lazyrep.certifier.consensus.rpc.PeerRequest;
 import io.lazyrep.certifier.consensus.rpc.PeerResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -124,9 +124,7 @@ final class RequestHandler {
           isInstallingSnapshot.set(false);
           responder.accept(response);
         };
-    context
-        .workers()
-        .execute(() -> callNode(onResponse, done -> installSnapshot(message, done)));
+    context.workers().execute(() -> callNode(onResponse, done -> installSnapshot(message, done)));
   }
 
   /** Below its floor, the node may once have stored writesets that the snapshot omits. */

@@ -1,9 +1,9 @@
 package io.lazyrep.certifier.consensus.storage;
 
-import java.util.ArrayList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus.storage;
 
-import java.util.List;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -14,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -73,7 +73,9 @@ public final class SnapshotManifest {
         : new EntryId(verifyFiles(getDirectory(root, index)).getLastIncludedTerm(), index);
   }
 
-  /** Verifies one file of the latest snapshot, and writes nothing. {@code fileIndex} wraps around. */
+  /**
+   * Verifies one file of the latest snapshot, and writes nothing. {@code fileIndex} wraps around.
+   */
   static void verifyLatestFile(Path root, int fileIndex) throws IOException {
     long index = findLatestIndex(root);
     if (index == 0) {
