@@ -1,4 +1,5 @@
 package io.lazyrep.replica;
+import io.lazyrep.core.certification.StreamResponse;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Scheduler;
@@ -28,12 +29,12 @@ final class ApplyPacing {
     lastTransactionNanos = scheduler.getNanoTime();
   }
 
-  long getIntervalNanos() {
-    return intervalNanos + getIdleDelayNanos();
-  }
+  boolean isIdle() { return scheduler.getNanoTime() - lastTransactionNanos > IDLE_AFTER_NANOS; }
 
-  /** The part of the interval that is due to having no transactions. */
+long getIntervalNanos() { return isIdle() ? intervalNanos + extraIdleNanos : intervalNanos; }
+
+/** The part of the lag that is due to having no transactions, which also defers the stream. */
   long getIdleDelayNanos() {
-    return scheduler.getNanoTime() - lastTransactionNanos > IDLE_AFTER_NANOS ? extraIdleNanos : 0;
+    return isIdle() ? extraIdleNanos + StreamResponse.PROGRESS_INTERVAL.toNanos() : 0;
   }
 }

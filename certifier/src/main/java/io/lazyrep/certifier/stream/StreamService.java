@@ -106,8 +106,7 @@ public final class StreamService {
     lists.forEach(log::reserveBytes);
     reactor.execute(
         () -> {
-          lists.forEach(log::appendList);
-          sessions.forEach(SubscriberSession::sendRecords);
+          lists.forEach(log::appendList); sessions.forEach(SubscriberSession::onAppend);
         });
   }
 

@@ -30,8 +30,10 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
     LogCursor reportedCursor;
     long unacknowledgedBytes;
     boolean isReading;
+boolean isDeferred;
+boolean hasSentInInterval;
 
-    Subscription(StreamRequest.Subscribe request) {
+Subscription(StreamRequest.Subscribe request) {
       this.request = request;
       cursor = request.cursor();
       reportedCursor = cursor;
@@ -68,7 +70,7 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
       subscription = new Subscription(subscribe);
     } else if (request instanceof StreamRequest.Unsubscribe) {
       subscription = null;
-    } else if (request instanceof StreamRequest.Acknowledge acknowledgement
+    } else if (request instanceof StreamRequest.Defer defer && subscription != null) { subscription.isDeferred = defer.isDeferred(); } else if (request instanceof StreamRequest.Acknowledge acknowledgement
         && subscription != null) {
       subscription.unacknowledgedBytes -= acknowledgement.byteCount();
     }
@@ -93,7 +95,8 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
       return;
     }
     Subscription current = subscription;
-    if (current != null && !current.cursor.equals(current.reportedCursor)) {
+if (current != null && current.isDeferred) { current.hasSentInInterval = false; sendRecords(); }
+if (current != null && !current.cursor.equals(current.reportedCursor)) {
       sendMessage(current, List.of());
     }
     StreamResponse.Progress progress = progressSupplier.get();
@@ -105,7 +108,12 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
     }
   }
 
-  void sendRecords() {
+  /** A deferred subscription gets records at once only if it had none in this interval. */
+void onAppend() {
+ if (subscription != null && !(subscription.isDeferred && subscription.hasSentInInterval)) { sendRecords(); }
+}
+
+void sendRecords() {
     Subscription current = subscription;
     while (current != null && canSend(current)) {
       List<LogRecord> records = new ArrayList<>();
@@ -168,7 +176,8 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
     for (LogRecord record : records) {
       current.unacknowledgedBytes += record.payload().length;
     }
-    current.reportedCursor = current.cursor;
+    current.hasSentInInterval = true;
+current.reportedCursor = current.cursor;
     Objects.requireNonNull(link)
         .send(
             new StreamResponse.Records(current.request.subscriptionId(), records, current.cursor));

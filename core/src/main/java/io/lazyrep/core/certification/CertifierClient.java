@@ -36,6 +36,9 @@ public interface CertifierClient extends AutoCloseable {
   interface Subscription extends Cancellable {
     /** While paused, a bounded number of bytes is still delivered. */
     void setPaused(boolean paused);
+
+/** While deferred, writesets may arrive one progress interval later, in fewer messages. */
+void setDeferred(boolean deferred);
   }
 
   /** Receives committed writesets in version order. */

@@ -99,6 +99,7 @@ public final class RecordStream implements CertifierClient.Subscription {
   private long tick;
   private int stalledTicks;
   private boolean isPaused;
+private boolean isDeferred;
 
   public RecordStream(
       Reactor reactor,
@@ -201,7 +202,14 @@ public final class RecordStream implements CertifierClient.Subscription {
     stalledTicks = 0;
     unacknowledgedBytes = 0;
     node.send(new StreamRequest.Subscribe(++subscriptionId, cursor, notificationsOnly));
-  }
+if (isDeferred) { node.send(new StreamRequest.Defer(true)); }
+}
+
+@Override public void setDeferred(boolean deferred) {
+ if (deferred != isDeferred && source != null) { source.send(new StreamRequest.Defer(deferred)); }
+ isDeferred = deferred;
+}
+
 
   @Override
   public void setPaused(boolean paused) {

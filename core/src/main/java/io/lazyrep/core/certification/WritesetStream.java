@@ -105,7 +105,9 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
     records.setPaused(paused);
   }
 
-  @Override
+  @Override public void setDeferred(boolean deferred) { records.setDeferred(deferred); }
+
+@Override
   public void cancel() {
     isCancelled = true;
     barrierRequest.cancel();
