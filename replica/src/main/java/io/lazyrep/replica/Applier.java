@@ -174,8 +174,10 @@ final class Applier implements CertifierClient.StreamListener {
         applyWhenDue();
       }
     }
-    if (subscription != null) { subscription.setDeferred(pacing.isIdle() && !appliedVersion.hasWaiterUpTo(Long.MAX_VALUE)); }
-if (subscription != null && isStreamPaused != queuedBytes > MAX_QUEUED_BYTES) {
+    if (subscription != null) {
+      subscription.setDeferred(pacing.isIdle() && !appliedVersion.hasWaiterUpTo(Long.MAX_VALUE));
+    }
+    if (subscription != null && isStreamPaused != queuedBytes > MAX_QUEUED_BYTES) {
       isStreamPaused = !isStreamPaused;
       subscription.setPaused(isStreamPaused);
     }

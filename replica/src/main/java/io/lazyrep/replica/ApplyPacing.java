@@ -1,6 +1,6 @@
 package io.lazyrep.replica;
-import io.lazyrep.core.certification.StreamResponse;
 
+import io.lazyrep.core.certification.StreamResponse;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
@@ -29,11 +29,15 @@ final class ApplyPacing {
     lastTransactionNanos = scheduler.getNanoTime();
   }
 
-  boolean isIdle() { return scheduler.getNanoTime() - lastTransactionNanos > IDLE_AFTER_NANOS; }
+  boolean isIdle() {
+    return scheduler.getNanoTime() - lastTransactionNanos > IDLE_AFTER_NANOS;
+  }
 
-long getIntervalNanos() { return isIdle() ? intervalNanos + extraIdleNanos : intervalNanos; }
+  long getIntervalNanos() {
+    return isIdle() ? intervalNanos + extraIdleNanos : intervalNanos;
+  }
 
-/** The part of the lag that is due to having no transactions, which also defers the stream. */
+  /** The part of the lag that is due to having no transactions, which also defers the stream. */
   long getIdleDelayNanos() {
     return isIdle() ? extraIdleNanos + StreamResponse.PROGRESS_INTERVAL.toNanos() : 0;
   }

@@ -53,7 +53,8 @@ final class FakeCertifier implements CertifierClient {
     scheduler.execute(() -> newListener.onCommittedVersion(log.size()));
     scheduler.execute(this::deliver);
     return new Subscription() {
-@Override public void setDeferred(boolean deferred) {}
+      @Override
+      public void setDeferred(boolean deferred) {}
 
       @Override
       public void setPaused(boolean paused) {}

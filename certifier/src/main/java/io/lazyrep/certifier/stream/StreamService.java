@@ -106,7 +106,8 @@ public final class StreamService {
     lists.forEach(log::reserveBytes);
     reactor.execute(
         () -> {
-          lists.forEach(log::appendList); sessions.forEach(SubscriberSession::onAppend);
+          lists.forEach(log::appendList);
+          sessions.forEach(SubscriberSession::onAppend);
         });
   }
 

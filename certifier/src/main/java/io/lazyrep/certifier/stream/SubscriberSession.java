@@ -30,10 +30,10 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
     LogCursor reportedCursor;
     long unacknowledgedBytes;
     boolean isReading;
-boolean isDeferred;
-boolean hasSentInInterval;
+    boolean isDeferred;
+    boolean hasSentInInterval;
 
-Subscription(StreamRequest.Subscribe request) {
+    Subscription(StreamRequest.Subscribe request) {
       this.request = request;
       cursor = request.cursor();
       reportedCursor = cursor;
@@ -70,7 +70,9 @@ Subscription(StreamRequest.Subscribe request) {
       subscription = new Subscription(subscribe);
     } else if (request instanceof StreamRequest.Unsubscribe) {
       subscription = null;
-    } else if (request instanceof StreamRequest.Defer defer && subscription != null) { subscription.isDeferred = defer.isDeferred(); } else if (request instanceof StreamRequest.Acknowledge acknowledgement
+    } else if (request instanceof StreamRequest.Defer defer && subscription != null) {
+      subscription.isDeferred = defer.isDeferred();
+    } else if (request instanceof StreamRequest.Acknowledge acknowledgement
         && subscription != null) {
       subscription.unacknowledgedBytes -= acknowledgement.byteCount();
     }
@@ -95,8 +97,11 @@ Subscription(StreamRequest.Subscribe request) {
       return;
     }
     Subscription current = subscription;
-if (current != null && current.isDeferred) { current.hasSentInInterval = false; sendRecords(); }
-if (current != null && !current.cursor.equals(current.reportedCursor)) {
+    if (current != null && current.isDeferred) {
+      current.hasSentInInterval = false;
+      sendRecords();
+    }
+    if (current != null && !current.cursor.equals(current.reportedCursor)) {
       sendMessage(current, List.of());
     }
     StreamResponse.Progress progress = progressSupplier.get();
@@ -109,11 +114,13 @@ if (current != null && !current.cursor.equals(current.reportedCursor)) {
   }
 
   /** A deferred subscription gets records at once only if it had none in this interval. */
-void onAppend() {
- if (subscription != null && !(subscription.isDeferred && subscription.hasSentInInterval)) { sendRecords(); }
-}
+  void onAppend() {
+    if (subscription != null && !(subscription.isDeferred && subscription.hasSentInInterval)) {
+      sendRecords();
+    }
+  }
 
-void sendRecords() {
+  void sendRecords() {
     Subscription current = subscription;
     while (current != null && canSend(current)) {
       List<LogRecord> records = new ArrayList<>();
@@ -177,7 +184,7 @@ void sendRecords() {
       current.unacknowledgedBytes += record.payload().length;
     }
     current.hasSentInInterval = true;
-current.reportedCursor = current.cursor;
+    current.reportedCursor = current.cursor;
     Objects.requireNonNull(link)
         .send(
             new StreamResponse.Records(current.request.subscriptionId(), records, current.cursor));

@@ -37,8 +37,8 @@ public interface CertifierClient extends AutoCloseable {
     /** While paused, a bounded number of bytes is still delivered. */
     void setPaused(boolean paused);
 
-/** While deferred, writesets may arrive one progress interval later, in fewer messages. */
-void setDeferred(boolean deferred);
+    /** While deferred, writesets may arrive one progress interval later, in fewer messages. */
+    void setDeferred(boolean deferred);
   }
 
   /** Receives committed writesets in version order. */

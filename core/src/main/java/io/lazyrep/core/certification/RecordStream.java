@@ -99,7 +99,7 @@ public final class RecordStream implements CertifierClient.Subscription {
   private long tick;
   private int stalledTicks;
   private boolean isPaused;
-private boolean isDeferred;
+  private boolean isDeferred;
 
   public RecordStream(
       Reactor reactor,
@@ -202,14 +202,18 @@ private boolean isDeferred;
     stalledTicks = 0;
     unacknowledgedBytes = 0;
     node.send(new StreamRequest.Subscribe(++subscriptionId, cursor, notificationsOnly));
-if (isDeferred) { node.send(new StreamRequest.Defer(true)); }
-}
+    if (isDeferred) {
+      node.send(new StreamRequest.Defer(true));
+    }
+  }
 
-@Override public void setDeferred(boolean deferred) {
- if (deferred != isDeferred && source != null) { source.send(new StreamRequest.Defer(deferred)); }
- isDeferred = deferred;
-}
-
+  @Override
+  public void setDeferred(boolean deferred) {
+    if (deferred != isDeferred && source != null) {
+      source.send(new StreamRequest.Defer(deferred));
+    }
+    isDeferred = deferred;
+  }
 
   @Override
   public void setPaused(boolean paused) {

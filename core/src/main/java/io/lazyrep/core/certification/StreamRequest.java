@@ -14,10 +14,12 @@ public sealed interface StreamRequest {
   record Subscribe(long subscriptionId, LogCursor cursor, boolean notificationsOnly)
       implements StreamRequest {}
 
-  /** While deferred, a subscription gets its records at each progress interval, in fewer messages. */
-record Defer(boolean isDeferred) implements StreamRequest {}
+  /**
+   * While deferred, a subscription gets its records at each progress interval, in fewer messages.
+   */
+  record Defer(boolean isDeferred) implements StreamRequest {}
 
-record Unsubscribe() implements StreamRequest {}
+  record Unsubscribe() implements StreamRequest {}
 
   /** The subscriber has consumed {@code byteCount} more payload bytes. */
   record Acknowledge(int byteCount) implements StreamRequest {}

@@ -105,9 +105,12 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
     records.setPaused(paused);
   }
 
-  @Override public void setDeferred(boolean deferred) { records.setDeferred(deferred); }
+  @Override
+  public void setDeferred(boolean deferred) {
+    records.setDeferred(deferred);
+  }
 
-@Override
+  @Override
   public void cancel() {
     isCancelled = true;
     barrierRequest.cancel();

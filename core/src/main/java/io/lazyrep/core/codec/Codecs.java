@@ -77,7 +77,7 @@ final class Codecs {
           (output, constant) -> output.writeByte(Arrays.asList(constants).indexOf(constant)),
           input -> constants[input.readUnsignedByte()]);
     } else if (type.isRecord()) {
-      RecordCodec codec = new RecordCodec(type);
+      RecordCodec codec = RecordCodec.create(type);
       return type.isAnnotationPresent(Recurring.class) ? new MemoizingCodec(codec) : codec;
     } else if (type.isSealed()) {
       return new SealedCodec(type);
