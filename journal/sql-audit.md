@@ -86,3 +86,30 @@ any statement, but it is an optional extension and reads only flushed WAL. It wa
 It was stored under the sequence's name, so a rename lost it, and a new sequence of that name showed the
 old value. The counter's name changes at each `setval`, and OIDs differ between replicas. A sequence
 now has a key that its creating replica derives and the log carries.
+
+## Sessions that have read a catalog
+
+Every statement of such a session waited 1 s for its stalled replica, and many drivers read a catalog
+once after connecting. Now only a statement that uses object ids waits that long, and the others move
+after 50 ms. Moving one statement and then returning was rejected: drivers look up the table ids of a
+result right after it.
+
+## Limits, tried on a running cluster
+
+PostgreSQL 15 with two replicas, at a load average above 100 on 20 cores, so the times are upper bounds.
+
+| input | result |
+|---|---|
+| An insert of 500 MB | Committed in 37 s. The next read waited 20 s for its apply. |
+| An insert of 540 MB; of 1,500 MB | `54000` after 17 s; after 45 s. |
+| An insert of 250 MB beside 20 reads and writes per second | The other clients ended with `57P03`: a writer for lack of a fresh replica, and readers because the only certifier did not answer for 5 s. The cause of the latter was not isolated. |
+| A statement of 65 MB | libpq saw a reset and no error, because the dispatcher closed the socket with unread input. The simulated client could not show that. It now discards the input first. |
+
+## Time in the number of tables
+
+With 750 tables, the query for the catalog's relations was the largest part of a `CREATE TABLE`. It
+tested each column's type in PL/pgSQL. Testing each distinct type once took it from 81–115 ms to 17–23 ms
+(four alternating runs on the same busy machine), and the origin runs it twice. The applier also scanned
+`pg_class` twice for each statement to find new tables, and now reads the range of OIDs that the
+statement used; that gain was not measured alone. The reload is still linear in the number of tables,
+and a transaction's DDL still walks its locks for each statement. An incremental reload was not built.

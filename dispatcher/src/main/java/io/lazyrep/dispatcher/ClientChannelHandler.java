@@ -7,13 +7,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a client's Netty channel to its {@link ClientConnection}. */
 final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements ClientSocket {
   private static final Logger LOG = LoggerFactory.getLogger(ClientChannelHandler.class);
+
+  private static final int MAX_DRAIN_SECONDS = 30;
 
   private final Channel channel;
   private final ClientConnection connection;
@@ -74,5 +78,13 @@ final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements
   @Override
   public void close() {
     channel.close();
+  }
+
+  /** Closing with unread input would reset the connection, and the client would lose the error. */
+  @Override
+  public void closeAfterInput() {
+    ((DuplexChannel) channel).shutdownOutput();
+    channel.config().setAutoRead(true);
+    channel.eventLoop().schedule(this::close, MAX_DRAIN_SECONDS, TimeUnit.SECONDS);
   }
 }

@@ -45,6 +45,7 @@ class ImportTest {
       CREATE TRIGGER double_cents BEFORE INSERT ON sales.orders FOR EACH ROW EXECUTE FUNCTION sales.double_cents();
       RESET ROLE;
       CREATE UNLOGGED TABLE scratch (id int);
+      CREATE RULE announce AS ON INSERT TO scratch DO NOTIFY changes;
       CREATE TABLE expiring (expires timestamptz CONSTRAINT in_future CHECK (expires > now()));
       SELECT lo_create(0);
       """;
@@ -62,6 +63,7 @@ class ImportTest {
           .contains(
               "unlogged relation public.scratch",
               "check constraint in_future",
+              "Call pg_notify(channel, payload). In: CREATE RULE announce",
               "1 large objects",
               "extension pg_stat_statements is left out",
               "role auditor loses the attribute BYPASSRLS",

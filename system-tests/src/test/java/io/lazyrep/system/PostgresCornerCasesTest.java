@@ -5,6 +5,7 @@ import static io.lazyrep.system.Sql.execute;
 import static io.lazyrep.system.Sql.queryColumn;
 import static io.lazyrep.system.Sql.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.config.EngineKind;
 import java.sql.Connection;
@@ -132,6 +133,14 @@ class PostgresCornerCasesTest {
       assertFails(first, "COMMIT", "40001");
     }
     assertOnBothReplicas("SELECT total FROM stock", "3");
+  }
+
+  @Test
+  void deliversTheErrorOfAStatementThatIsStillBeingSent() {
+    assertThatThrownBy(() -> execute(first, "SELECT '" + "x".repeat(65 << 20) + "'"))
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            exception -> assertThat(exception.getSQLState()).isEqualTo("54000"));
   }
 
   @Test

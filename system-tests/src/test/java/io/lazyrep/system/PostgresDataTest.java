@@ -3,6 +3,8 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.PostgresInstallation;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -147,9 +149,11 @@ class PostgresDataTest {
   }
 
   /** Omits the lines with psql's random restriction key. */
-  private String dumpDatabase() {
+  private String dumpDatabase() throws IOException {
+    Path server =
+        PostgresInstallation.locate(cluster.getConfig()).binDirectory().resolve("postgres");
     return cluster
-        .runProgram("pg_dump")
+        .runProgram(server.toRealPath().resolveSibling("pg_dump").toString())
         .requireSuccess()
         .replaceAll("(?m)^\\\\(un)?restrict .*$", "");
   }

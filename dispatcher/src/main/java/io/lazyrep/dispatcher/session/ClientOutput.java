@@ -64,6 +64,10 @@ final class ClientOutput {
       BackendMessages.writeFatal(getBuffer(), error);
     }
     flush();
-    socket.close();
+    if (error != null && error.sqlState().equals(SqlError.PROGRAM_LIMIT_EXCEEDED)) {
+      socket.closeAfterInput();
+    } else {
+      socket.close();
+    }
   }
 }

@@ -15,4 +15,9 @@ public interface ClientSocket {
   void setReading(boolean isReading);
 
   void close();
+
+  /** Like {@link #close}, for a client that reads nothing until it has sent a large message. */
+  default void closeAfterInput() {
+    close();
+  }
 }

@@ -34,8 +34,14 @@ record CatalogRows(
       boolean hasColumnPrivileges) {
     private static final String QUERY =
         """
+        WITH columns AS (
+          SELECT attrelid, atttypid FROM pg_attribute
+          WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped),
+        text_types AS MATERIALIZED (
+          SELECT * FROM (SELECT DISTINCT atttypid FROM columns OFFSET 0) types
+          WHERE NOT lazyrep_internal.has_portable_binary_form(atttypid))
         SELECT c.oid::int8, nspname, relname, relkind, relfilenode::int8, is_user_table,
-          is_user_table AND NOT lazyrep_internal.has_binary_images(c.oid),
+          is_user_table AND c.oid IN (SELECT attrelid FROM columns WHERE atttypid IN (TABLE text_types)),
           c.oid IN (
             SELECT table_id FROM lazyrep_internal.row_expressions
             WHERE expression::text ~ '\\{COERCE(TODOMAIN|VIAIO) ' OR EXISTS (

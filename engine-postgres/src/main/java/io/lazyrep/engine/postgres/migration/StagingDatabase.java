@@ -1,9 +1,11 @@
 package io.lazyrep.engine.postgres.migration;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
@@ -31,6 +33,13 @@ public final class StagingDatabase {
 
   private static final Pattern RESTORE_ERROR =
       Pattern.compile("could not execute query: ERROR: +(.*)(?s:.*?)Command was: (.*)");
+
+  private static final String CODE_DEFINITIONS =
+      """
+      SELECT pg_get_functiondef(oid) FROM lazyrep_internal.user_functions JOIN pg_proc USING (oid)
+      WHERE prokind <> 'a'
+      UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1'
+      """;
 
   private final ClusterConfig cluster;
   private final ClientPrograms programs;
@@ -89,6 +98,17 @@ public final class StagingDatabase {
       session.executeScript(PsqlSession.readScript("collect-refusals.sql"));
       refusals.addAll(
           session.queryColumn("SELECT DISTINCT message FROM pg_temp.refusals ORDER BY 1"));
+      for (String definition : session.queryColumn(CODE_DEFINITIONS)) {
+        SqlError refusal = RoutineRefusals.findRefusal(definition);
+        if (refusal != null) {
+          refusals.add(
+              "%s. %s In: %s"
+                  .formatted(
+                      refusal.message(),
+                      refusal.hint(),
+                      definition.lines().findFirst().orElseThrow()));
+        }
+      }
     }
     return refusals;
   }

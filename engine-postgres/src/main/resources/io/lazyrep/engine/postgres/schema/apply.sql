@@ -216,17 +216,19 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.apply_ddl(settings jsonb, statement text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    old_tables oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r');
+    first_id oid := lazyrep_internal.take_oid();
+    last_id oid;
     fillfactor integer := current_setting('lazyrep_internal.fillfactor');
     table_id regclass;
 BEGIN
     LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS EXCLUSIVE MODE;
     PERFORM lazyrep_internal.run_as(quote_ident(settings ->> 'role')::regrole,
         settings || '{"enable_seqscan": "on"}', statement, 0, false);
+    last_id := lazyrep_internal.take_oid();
     FOR table_id IN
-        SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'
+        SELECT oid FROM pg_class WHERE oid BETWEEN first_id AND last_id AND relkind = 'r'
+            AND relpersistence = 'p' AND lazyrep_internal.is_own_row(xmin)
             AND coalesce(reloptions::text, '') !~ 'fillfactor=' AND fillfactor < 100
-        EXCEPT SELECT unnest(old_tables)
     LOOP
         EXECUTE format('ALTER TABLE %s SET (fillfactor = %s)', table_id, fillfactor);
     END LOOP;

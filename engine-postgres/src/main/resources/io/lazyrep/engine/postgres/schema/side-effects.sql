@@ -46,7 +46,7 @@ CREATE OR REPLACE VIEW lazyrep_internal.user_functions AS
 
 -- The user functions that replicas call directly: for rows, or when they repeat the DDL statement.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_repeated_functions(statement text) RETURNS oid[]
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     -- The context of a nested statement also names its callers.
     code text := lower(split_part(statement, E'"\nPL/pgSQL function ', 1));
