@@ -47,7 +47,7 @@ statements; µs per statement.
 | only reading the array | 101 | 66 | 150 |
 
 The differences are within the noise, at most about 10%. The heap update is the cost. The ctid form
-was chosen for its plan. A join lets the planner scan the whole index as the outer side when the
+was chosen for its plan, and most tables now use `MERGE` (see `postgres-replay-cost.md`). A join lets the planner scan the whole index as the outer side when the
 table has at most one row in its statistics, and a table whose rows were all rolled back has exactly
 such statistics. With sequential scans off, the ctid form has one possible join order. `COALESCE` on
 the lookup raises an error for a missing row, so the commit shares the round trip. `ON CONFLICT` has

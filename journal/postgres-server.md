@@ -47,12 +47,13 @@ they reach `max_wal_size` and the autovacuum thresholds together, and routing ha
 prefer. Each server now draws these thresholds at random when it starts. Offsets by replica index
 were rejected without a measurement: replicas with different periods coincide by chance either way.
 
-The CPU figures are from `scripts/measure-apply`, as described in `postgres-capture-and-apply.md`.
+The CPU figures are from `scripts/measure-apply`, as described in `postgres-replay-cost.md`.
 
 | option | result | verdict |
 |---|---|---|
 | Autovacuum off, to find its cost | The other server processes fell from 5 to 11 µs per writeset to 1.5, in batches of 300. A naptime of 5 s lets it analyze twelve times as often as stock PostgreSQL. | The analyze scale factor is now 0.25 to 0.5. |
-| `wal_compression = lz4` | WAL bytes per writeset in three phases after a checkpoint: 760, 611 and 483 instead of 1,524, 960 and 649. Applier CPU: +5%, +1% and −1%. | Chosen where the build has it. |
+| The middle of the new autovacuum ranges | Other processes in batches of 300: 2.1, 2.2, 2.1 and 1.7 µs instead of 6.0, 6.2, 5.2 and 1.9. A phase holds at most one analysis of `seats`, which takes about 0.3 s, so the long-run gain is smaller. | Chosen. |
+| `wal_compression = lz4` | WAL bytes per writeset in three phases after a checkpoint: 760, 611 and 483 instead of 1,524, 960 and 649. Applier CPU: +5%, +1% and −1%, and in a repeat +3%, 0% and −2%. | Chosen where the build has it. |
 | `wal_buffers` 64 MB, `wal_init_zero` off, `wal_writer_flush_after` 8 MB, together | No change in CPU. The longest batches took as long. | Rejected. |
 | No data checksums | 2 to 9% less applier CPU, in one run. | Rejected: corruption would go unnoticed. |
 | `GLIBC_TUNABLES` for huge pages in `malloc`, or against trimming | 5% less in one run, and nothing in the repeat. | Rejected. |

@@ -192,6 +192,43 @@ class RowReplicationTest {
   }
 
   @Test
+  void updatesRowsWithEveryKindOfKey() {
+    PAIR.commit("CREATE TYPE mood AS ENUM ('sad', 'glad')");
+    Map<String, List<String>> valuesByType =
+        Map.of(
+            "int[]", List.of("{1}", "{1,2}"),
+            "int2vector", List.of("1", "1 2"),
+            "oidvector", List.of("1", "1 2"),
+            "varchar(9) COLLATE \"POSIX\"", List.of("a", "b"),
+            "char(4)", List.of("a", "b"),
+            "name", List.of("a", "b"),
+            "cidr", List.of("10/8", "11/8"),
+            "jsonb", List.of("[1]", "1"),
+            "int4range", List.of("empty", "[1,2)"),
+            "mood", List.of("sad", "glad"));
+    valuesByType.forEach(
+        (type, values) -> {
+          PAIR.commit(
+              "DROP TABLE IF EXISTS t",
+              "CREATE TABLE t (id %s PRIMARY KEY, total int)".formatted(type),
+              "INSERT INTO t VALUES ('%s', 1), ('%s', 2)".formatted(values.get(0), values.get(1)));
+          PAIR.commit("UPDATE t SET total = 3 WHERE total = 1");
+          assertThat(PAIR.queryRows("SELECT total FROM t ORDER BY 1"))
+              .as(type)
+              .containsExactly("2", "3");
+        });
+  }
+
+  @Test
+  void updatesTableThatHasRule() {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY, total int)", "INSERT INTO t VALUES (1, 0)");
+    PAIR.commit("UPDATE t SET total = 1");
+    PAIR.commit("CREATE RULE keep AS ON DELETE TO t DO INSTEAD NOTHING");
+    PAIR.commit("UPDATE t SET total = total + 1");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1|2");
+  }
+
+  @Test
   void appliesWritesetOfSeveralChunks() {
     PAIR.commit("CREATE TABLE t (id int PRIMARY KEY, body text)");
     PAIR.commit("INSERT INTO t SELECT i, repeat('x', 200) FROM generate_series(1, 20000) i");

@@ -20,6 +20,11 @@ final class RowCoalescer {
     byte @Nullable [] inserted;
   }
 
+  /**
+   * Updates in key order visit fewer cold pages. Below this count, the sort costs what it gains.
+   */
+  private static final int MIN_SORTED_ROWS = 1000;
+
   private final Table table;
   private final List<Step.Rows> steps = new ArrayList<>();
 
@@ -77,9 +82,13 @@ final class RowCoalescer {
     }
     for (RowState state : states.values()) {
       addIfPresent(merged.deleted(), state.deleted);
-      addIfPresent(merged.updated(), state.updated);
       addIfPresent(merged.inserted(), state.inserted);
     }
+    List<Map.Entry<ByteString, RowState>> entries = new ArrayList<>(states.entrySet());
+    if (entries.size() >= MIN_SORTED_ROWS) {
+      entries.sort(Map.Entry.comparingByKey());
+    }
+    entries.forEach(entry -> addIfPresent(merged.updated(), entry.getValue().updated));
   }
 
   private RowState getState(Map<ByteString, RowState> states, byte[] image) {

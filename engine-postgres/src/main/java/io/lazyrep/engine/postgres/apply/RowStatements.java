@@ -3,7 +3,9 @@ package io.lazyrep.engine.postgres.apply;
 import io.lazyrep.engine.postgres.catalog.SqlText;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The set-based statements that change the rows of one table.
  *
- * <p>An update or deletion looks each row up in a subquery and then goes to its ctid. With
- * sequential scans off, that is the only possible plan, so a plan that was made for an empty table
- * stays good. A missing row raises an error, so the commit needs no second round trip.
+ * <p>With sequential scans off, an update or deletion can only be planned as one index lookup for
+ * each row, even if the table was empty then. A missing row raises an error, so the commit needs no
+ * second round trip. An update uses MERGE if the table supports it. Other statements look each row
+ * up in a subquery and then go to its ctid.
  *
  * @param update null if no column can be updated in place
  */
@@ -50,6 +53,9 @@ record RowStatements(String delete, @Nullable String update, String insert) {
     if (fields.length == 0 || table.identity().isEmpty()) {
       return null;
     }
+    if (table.supportsMerge()) {
+      return buildMerge(table, fields);
+    }
     return "UPDATE ONLY %s t SET %s FROM (SELECT %s, %s AS row_id FROM %s OFFSET 0) s WHERE t.ctid = s.row_id"
         .formatted(
             table.name().toSql(),
@@ -57,6 +63,28 @@ record RowStatements(String delete, @Nullable String update, String insert) {
             joinFields(fields, field -> "c" + field),
             buildLookup(table),
             buildSource(table));
+  }
+
+  /**
+   * The INSERT never runs, because its condition raises an error, but it makes the join an outer
+   * one, whose order is fixed. ANY on the first key column leaves the planner no reason to consider
+   * a scan of the whole index, which a hash join or a merge join would need.
+   */
+  private static String buildMerge(Table table, int[] updatedFields) {
+    int[] storedFields = streamStoredFields(table).toArray();
+    return """
+        MERGE INTO ONLY %s t USING %s ON %s
+        WHEN MATCHED THEN UPDATE SET %s
+        WHEN NOT MATCHED AND %s IS NULL THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)
+        """
+        .formatted(
+            table.name().toSql(),
+            buildSource(table),
+            buildKeyCondition(table, "t", true),
+            joinFields(updatedFields, field -> quoteColumn(table, field) + " = u.c" + field),
+            buildMissingRowCall(table),
+            joinFields(storedFields, field -> quoteColumn(table, field)),
+            joinFields(storedFields, field -> "u.c" + field));
   }
 
   private static String buildDelete(Table table) {
@@ -84,18 +112,24 @@ record RowStatements(String delete, @Nullable String update, String insert) {
   }
 
   private static String buildLookup(Table table) {
-    String condition =
-        table.identity().stream()
-            .map(
-                column ->
-                    "k.%s %s u.c%d"
-                        .formatted(
-                            quoteColumn(table, column.field()),
-                            column.comparison(),
-                            column.field()))
-            .collect(Collectors.joining(" AND "));
     return "coalesce((SELECT k.ctid FROM ONLY %s k WHERE %s), %s)"
-        .formatted(table.name().toSql(), condition, buildMissingRowCall(table));
+        .formatted(
+            table.name().toSql(), buildKeyCondition(table, "k", false), buildMissingRowCall(table));
+  }
+
+  private static String buildKeyCondition(Table table, String alias, boolean startsWithAny) {
+    List<String> terms = new ArrayList<>();
+    for (Table.IdentityColumn column : table.identity()) {
+      String value = "u.c" + column.field();
+      terms.add(
+          "%s.%s %s %s"
+              .formatted(
+                  alias,
+                  quoteColumn(table, column.field()),
+                  column.comparison(),
+                  startsWithAny && terms.isEmpty() ? "ANY (ARRAY[" + value + "])" : value));
+    }
+    return String.join(" AND ", terms);
   }
 
   private static String buildMissingRowCall(Table table) {

@@ -21,6 +21,7 @@ record CatalogRows(
 
   /**
    * @param kind the relkind
+   * @param leadingNumbers the first attribute of each index, unique or not
    */
   record Relation(
       long oid,
@@ -31,7 +32,9 @@ record CatalogRows(
       boolean hasTextImages,
       boolean hasUserExpressions,
       boolean hasUserTriggers,
-      boolean hasColumnPrivileges) {
+      boolean hasColumnPrivileges,
+      boolean hasRules,
+      List<Long> leadingNumbers) {
     private static final String QUERY =
         """
         WITH columns AS (
@@ -50,7 +53,10 @@ record CatalogRows(
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')),
           c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_type <> '1'),
-          c.oid IN (SELECT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND attacl IS NOT NULL)
+          c.oid IN (SELECT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND attacl IS NOT NULL),
+          relhasrules,
+          array_to_string(ARRAY(
+            SELECT indkey[0] FROM pg_index WHERE is_user_table AND indrelid = c.oid), ' ')
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
           LATERAL (SELECT relkind IN ('r', 'p', 'm')
             AND n.oid IN (SELECT oid FROM lazyrep_internal.user_schemas)) flag (is_user_table)
@@ -67,7 +73,9 @@ record CatalogRows(
           row.getBoolean(6),
           row.getBoolean(7),
           row.getBoolean(8),
-          row.getBoolean(9));
+          row.getBoolean(9),
+          row.getBoolean(10),
+          parseNumbers(row.getString(11)));
     }
   }
 

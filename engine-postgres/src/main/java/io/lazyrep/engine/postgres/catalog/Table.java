@@ -10,6 +10,7 @@ import java.util.List;
  * @param fileNode changes when the table is rewritten
  * @param needsOwnerRights whether reading or storing a row image can run a client's code
  * @param hasOnlyBuiltInTypes whether no column has a type that a client has defined
+ * @param supportsMerge whether {@code RowStatements} can update it with MERGE
  * @param identity the columns that identify a row; empty if only the whole image does
  * @param fixedFields the fields that an in-place update must not change, because they are part of a
  *     unique or exclusion constraint or are an identity column
@@ -22,6 +23,7 @@ public record Table(
     boolean hasTextImages,
     boolean needsOwnerRights,
     boolean hasOnlyBuiltInTypes,
+    boolean supportsMerge,
     List<Column> columns,
     List<IdentityColumn> identity,
     int[] identityFields,

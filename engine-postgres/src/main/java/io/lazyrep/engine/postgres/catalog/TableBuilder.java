@@ -28,6 +28,9 @@ final class TableBuilder {
 
   private static final long FIRST_USER_OID = 16_384;
 
+  /** The operand types anyarray and oidvector. {@code ARRAY[key]} would add a dimension. */
+  private static final Set<Long> ARRAY_OPERAND_OIDS = Set.of(2277L, 30L);
+
   private final KeyTypes keyTypes;
   private final Relation relation;
   private final String rootName;
@@ -70,14 +73,16 @@ final class TableBuilder {
       identity.add(
           new Table.IdentityColumn(getField(column.number()), collation + column.operator()));
     }
+    boolean needsOwnerRights = relation.hasTextImages() || relation.hasUserExpressions();
     return new Table(
         relation.oid(),
         relation.name(),
         rootName,
         relation.fileNode(),
         relation.hasTextImages(),
-        relation.hasTextImages() || relation.hasUserExpressions(),
+        needsOwnerRights,
         attributes.stream().allMatch(attribute -> attribute.typeOid() < FIRST_USER_OID),
+        !needsOwnerRights && supportsMerge(identityIndex),
         attributes.stream()
             .map(attribute -> new Table.Column(attribute.name(), attribute.isGenerated()))
             .toList(),
@@ -85,6 +90,16 @@ final class TableBuilder {
         identity.stream().mapToInt(Table.IdentityColumn::field).toArray(),
         listFixedFields(),
         keys);
+  }
+
+  /** A merge join could scan the whole of an index that starts with a later key column. */
+  private boolean supportsMerge(List<IndexColumn> identityIndex) {
+    return !relation.hasRules()
+        && !identityIndex.isEmpty()
+        && !ARRAY_OPERAND_OIDS.contains(identityIndex.get(0).operandTypeOid())
+        && identityIndex.stream()
+            .skip(1)
+            .noneMatch(column -> relation.leadingNumbers().contains((long) column.number()));
   }
 
   private boolean identifiesRows(List<IndexColumn> columns) {
