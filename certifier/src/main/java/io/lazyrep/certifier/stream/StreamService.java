@@ -36,6 +36,7 @@ public final class StreamService {
   private final Reactor reactor;
   private final List<String> peerIds;
   private final WritesetLog log;
+  private final StreamCompressor compressor;
   private final long retentionBytes;
   private final Duration scrubInterval;
   private final Set<SubscriberSession> sessions = new LinkedHashSet<>();
@@ -63,6 +64,11 @@ public final class StreamService {
             .map(NodeConfig::id)
             .toList();
     scrubInterval = Duration.ofMillis(cluster.get(ConsensusSettings.SCRUB_INTERVAL_MS));
+    // Within one host, a copy costs less than compression.
+    compressor =
+        new StreamCompressor(
+            cluster.getNodes(Role.REPLICA).stream()
+                .anyMatch(replica -> !replica.host().equals(node.host())));
     retentionBytes = cluster.get(CertifierSettings.LOG_RETENTION_KB) * 1024L;
   }
 
@@ -82,7 +88,7 @@ public final class StreamService {
 
   private void startServing() {
     reactor.serve(
-        StreamRequest.PROTOCOL, () -> new SubscriberSession(log, sessions, this::getProgress));
+        StreamRequest.PROTOCOL, () -> new SubscriberSession(log, compressor, sessions, this::getProgress));
     reactor.scheduleRepeating(
         StreamResponse.PROGRESS_INTERVAL,
         () -> {

@@ -41,6 +41,7 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
   }
 
   private final WritesetLog log;
+  private final StreamCompressor compressor;
   private final Set<SubscriberSession> sessions;
   private final Supplier<StreamResponse.Progress> progressSupplier;
   private @Nullable Link<StreamResponse> link;
@@ -50,9 +51,11 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
 
   SubscriberSession(
       WritesetLog log,
+      StreamCompressor compressor,
       Set<SubscriberSession> sessions,
       Supplier<StreamResponse.Progress> progressSupplier) {
     this.log = log;
+    this.compressor = compressor;
     this.sessions = sessions;
     this.progressSupplier = progressSupplier;
   }
@@ -187,6 +190,6 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
     current.reportedCursor = current.cursor;
     Objects.requireNonNull(link)
         .send(
-            new StreamResponse.Records(current.request.subscriptionId(), records, current.cursor));
+            compressor.createMessage(current.request.subscriptionId(), records, current.cursor, log.getCommittedVersion()));
   }
 }

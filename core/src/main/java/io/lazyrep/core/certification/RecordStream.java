@@ -65,6 +65,8 @@ public final class RecordStream implements CertifierClient.Subscription {
         if (records.subscriptionId() == subscriptionId) {
           onRecords(records);
         }
+      } else if (response instanceof StreamResponse.Compressed compressed) {
+        onMessage(origin, compressed.decompress());
       } else if (response instanceof StreamResponse.Missing missing
           && missing.subscriptionId() == subscriptionId) {
         source = null;

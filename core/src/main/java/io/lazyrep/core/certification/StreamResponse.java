@@ -25,6 +25,14 @@ public sealed interface StreamResponse {
   record Records(long subscriptionId, List<LogRecord> records, LogCursor nextCursor)
       implements StreamResponse {}
 
+  /** Stands for the {@link Records} that {@link #decompress} returns. */
+  record Compressed(long subscriptionId, CompressedRecords records, LogCursor nextCursor)
+      implements StreamResponse {
+    public Records decompress() {
+      return new Records(subscriptionId, records.decompress(), nextCursor);
+    }
+  }
+
   /**
    * Ends a subscription, because this source lacks the next record.
    *
