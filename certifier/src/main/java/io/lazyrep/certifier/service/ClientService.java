@@ -143,28 +143,12 @@ final class ClientService {
     return command;
   }
 
-  private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {
-    if (leadership == null) {
-      long term = consensus.getConfirmedTerm();
-      if (term != Consensus.NO_TERM) {
-        link.send(new CertifierResponse.FollowerTerm(request.round(), term));
-      }
-      return;
-    }
-    metrics.recordBarrier();
-    consensus.awaitCommitIndex(
-        term -> {
-          // This answer counts toward the quorum, so the node must not have voted in a later term.
-          if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
-            Barrier barrier = state.get().createBarrier(request.knownVersion());
-            link.send(new CertifierResponse.LeaderBarrier(request.round(), term, barrier));
-          }
-        });
-  }
-
   private final class ClientSession implements LinkHandler<CertifierRequest, CertifierResponse> {
     private long clientId = LogEntry.NO_CLIENT;
     private @Nullable RelaySession relay;
+
+    /** Overlapping barrier requests name the same known version, and would get the same scopes. */
+    private long sentVersion;
 
     @Override
     public void onMessage(Link<CertifierResponse> link, CertifierRequest request) {
@@ -186,6 +170,26 @@ final class ClientService {
         relay = new RelaySession(reactor, link, target.nodeId());
       }
     }
+
+  private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {
+    if (leadership == null) {
+      long term = consensus.getConfirmedTerm();
+      if (term != Consensus.NO_TERM) {
+        link.send(new CertifierResponse.FollowerTerm(request.round(), term));
+      }
+      return;
+    }
+    metrics.recordBarrier();
+    consensus.awaitCommitIndex(
+        term -> {
+          // This answer counts toward the quorum, so the node must not have voted in a later term.
+          if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
+            Barrier barrier = state.get().createBarrier(request.knownVersion(), sentVersion);
+sentVersion = barrier.committedVersion();
+            link.send(new CertifierResponse.LeaderBarrier(request.round(), term, barrier));
+          }
+        });
+  }
 
     private void onHeartbeat(Link<CertifierResponse> link, long senderId) {
       if (clientId == LogEntry.NO_CLIENT) {

@@ -251,8 +251,13 @@ public final class CertifierState {
   }
 
   public Barrier createBarrier(long knownVersion) {
+    return createBarrier(knownVersion, knownVersion);
+  }
+
+  /** Also omits the scopes up to {@code sentVersion}. */
+  public Barrier createBarrier(long knownVersion, long sentVersion) {
     return conflicts.createBarrier(
-        knownVersion, position.version(), scopes.listChanges(knownVersion, position.version()));
+        knownVersion, position.version(), scopes.listChanges(Math.max(knownVersion, sentVersion), position.version()));
   }
 
   public LogPosition getPosition() {

@@ -70,6 +70,18 @@ class CertifierScenarioTest {
   }
 
   @Test
+  void barriersWithOneKnownVersionGetEachScopeChangeOnce() {
+    List<Barrier> barriers = new ArrayList<>();
+    for (int count = 1; count <= 2; count++) {
+      int expectedCount = count;
+      client.requestBarrier(0, barriers::add);
+      certifiers.waitUntil(() -> barriers.size() == expectedCount, Duration.ofMillis(20));
+    }
+    assertThat(barriers).extracting(barrier -> barrier.scopes().sinceVersion()).containsExactly(0L, 1L);
+    assertThat(barriers.get(1).tableVersions()).isEqualTo(barriers.get(0).tableVersions());
+  }
+
+  @Test
   void deposedLeaderCannotAnswerBarrierAlone() {
     network.block("certifier-2", "client");
     certifiers.consensus.elect("certifier-2", List.of("certifier-2", "certifier-3"));

@@ -45,6 +45,7 @@ final class BarrierReader implements AutoCloseable {
   private final Scheduler scheduler;
   private final CertifierLinks links;
   private final Map<Long, Round> openRounds = new LinkedHashMap<>();
+  private final ScopeAssembler scopes = new ScopeAssembler();
 
   /** The nodes that answered the last round first, which are the ones to ask next. */
   private Set<Peer> lastQuorum = Set.of();
@@ -123,6 +124,7 @@ final class BarrierReader implements AutoCloseable {
   }
 
   void onLeaderBarrier(Peer peer, CertifierResponse.LeaderBarrier answer) {
+    scopes.addAnswer(answer.barrier());
     Round round = openRounds.get(answer.round());
     if (round != null && (round.answer == null || round.answer.term() < answer.term())) {
       round.answer = answer;
@@ -152,12 +154,13 @@ final class BarrierReader implements AutoCloseable {
       openRounds.remove(roundId);
       trimQuorum(quorum, quorumSize);
       lastQuorum = quorum;
+      Barrier barrier = scopes.completeAnswer(answer.barrier());
       // A callback may cancel other waiters of this round.
       while (!round.waiters.isEmpty()) {
         Iterator<Waiter> iterator = round.waiters.values().iterator();
         Waiter waiter = iterator.next();
         iterator.remove();
-        waiter.callback().accept(answer.barrier());
+        waiter.callback().accept(barrier);
       }
     }
   }
