@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Dispatcher implements RunningNode {
   private static final int CORES_PER_LOOP = 16;
+  private static final int MAX_DEDICATED_CORES = 4;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final WriteBufferWaterMark CLIENT_WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -140,7 +141,9 @@ public final class Dispatcher implements RunningNode {
     int coreCount = Runtime.getRuntime().availableProcessors();
     return configured > 0
         ? configured
-        : Math.max(coreCount >= 4 ? 2 : 1, coreCount / CORES_PER_LOOP);
+        : coreCount <= MAX_DEDICATED_CORES
+            ? Math.max(1, coreCount - 1)
+            : Math.max(2, coreCount / CORES_PER_LOOP);
   }
 
   private static Channel listen(NodeConfig node, NettyReactor acceptor, Acceptor handler) {

@@ -54,7 +54,7 @@ public final class DispatcherSettings {
       Setting.ofMillis(
           "dispatcher.target_lag_ms",
           8,
-          "The apply lag of the serving replicas above which updates are delayed.");
+          "The apply lag of the serving replicas above which updates are delayed. Three round trips to the certifiers are added to it.");
   public static final Setting<Duration> ADMISSION_TIMEOUT =
       Setting.ofMillis(
           "dispatcher.admission_timeout_ms",

@@ -171,25 +171,26 @@ final class ClientService {
       }
     }
 
-  private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {
-    if (leadership == null) {
-      long term = consensus.getConfirmedTerm();
-      if (term != Consensus.NO_TERM) {
-        link.send(new CertifierResponse.FollowerTerm(request.round(), term));
+    private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {
+      if (leadership == null) {
+        long term = consensus.getConfirmedTerm();
+        if (term != Consensus.NO_TERM) {
+          link.send(new CertifierResponse.FollowerTerm(request.round(), term));
+        }
+        return;
       }
-      return;
+      metrics.recordBarrier();
+      consensus.awaitCommitIndex(
+          term -> {
+            // This answer counts toward the quorum, so the node must not have voted in a later
+            // term.
+            if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
+              Barrier barrier = state.get().createBarrier(request.knownVersion(), sentVersion);
+              sentVersion = barrier.committedVersion();
+              link.send(new CertifierResponse.LeaderBarrier(request.round(), term, barrier));
+            }
+          });
     }
-    metrics.recordBarrier();
-    consensus.awaitCommitIndex(
-        term -> {
-          // This answer counts toward the quorum, so the node must not have voted in a later term.
-          if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
-            Barrier barrier = state.get().createBarrier(request.knownVersion(), sentVersion);
-sentVersion = barrier.committedVersion();
-            link.send(new CertifierResponse.LeaderBarrier(request.round(), term, barrier));
-          }
-        });
-  }
 
     private void onHeartbeat(Link<CertifierResponse> link, long senderId) {
       if (clientId == LogEntry.NO_CLIENT) {

@@ -257,7 +257,9 @@ public final class CertifierState {
   /** Also omits the scopes up to {@code sentVersion}. */
   public Barrier createBarrier(long knownVersion, long sentVersion) {
     return conflicts.createBarrier(
-        knownVersion, position.version(), scopes.listChanges(Math.max(knownVersion, sentVersion), position.version()));
+        knownVersion,
+        position.version(),
+        scopes.listChanges(Math.max(knownVersion, sentVersion), position.version()));
   }
 
   public LogPosition getPosition() {

@@ -88,7 +88,8 @@ public final class StreamService {
 
   private void startServing() {
     reactor.serve(
-        StreamRequest.PROTOCOL, () -> new SubscriberSession(log, compressor, sessions, this::getProgress));
+        StreamRequest.PROTOCOL,
+        () -> new SubscriberSession(log, compressor, sessions, this::getProgress));
     reactor.scheduleRepeating(
         StreamResponse.PROGRESS_INTERVAL,
         () -> {

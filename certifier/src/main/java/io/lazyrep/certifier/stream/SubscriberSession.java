@@ -190,6 +190,10 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
     current.reportedCursor = current.cursor;
     Objects.requireNonNull(link)
         .send(
-            compressor.createMessage(current.request.subscriptionId(), records, current.cursor, log.getCommittedVersion()));
+            compressor.createMessage(
+                current.request.subscriptionId(),
+                records,
+                current.cursor,
+                log.getCommittedVersion()));
   }
 }

@@ -77,7 +77,9 @@ class CertifierScenarioTest {
       client.requestBarrier(0, barriers::add);
       certifiers.waitUntil(() -> barriers.size() == expectedCount, Duration.ofMillis(20));
     }
-    assertThat(barriers).extracting(barrier -> barrier.scopes().sinceVersion()).containsExactly(0L, 1L);
+    assertThat(barriers)
+        .extracting(barrier -> barrier.scopes().sinceVersion())
+        .containsExactly(0L, 1L);
     assertThat(barriers.get(1).tableVersions()).isEqualTo(barriers.get(0).tableVersions());
   }
 

@@ -50,6 +50,7 @@ class StreamCompressorTest {
 
   private static List<LogRecord> createRecords(String text, int repeatCount) {
     return List.of(
-        new LogRecord(5, 7, 0, 1, false, text.repeat(repeatCount).getBytes(StandardCharsets.UTF_8)));
+        new LogRecord(
+            5, 7, 0, 1, false, text.repeat(repeatCount).getBytes(StandardCharsets.UTF_8)));
   }
 }

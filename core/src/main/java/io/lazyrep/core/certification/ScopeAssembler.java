@@ -45,7 +45,7 @@ final class ScopeAssembler {
 
   private static ScopeChanges joinChanges(ScopeChanges earlier, ScopeChanges later) {
     int offset = earlier.entries().length;
-long[] entries = Arrays.copyOf(earlier.entries(), offset + later.entries().length);
+    long[] entries = Arrays.copyOf(earlier.entries(), offset + later.entries().length);
     for (int index = 0; index < later.entries().length; index++) {
       entries[offset + index] =
           ScopeChanges.createEntry(

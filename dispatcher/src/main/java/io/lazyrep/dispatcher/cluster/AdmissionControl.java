@@ -24,6 +24,12 @@ public final class AdmissionControl {
   /** A shorter backlog comes from a few large writesets, which a lower rate would not help. */
   private static final long MIN_BACKLOG_VERSIONS = 16;
 
+  /**
+   * The measured lag includes the stream's and the heartbeat's way through the network, and commits
+   * arrive in batches of one round trip. A lower rate would shorten none of that.
+   */
+  private static final int ROUND_TRIPS_OF_LAG = 3;
+
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.1;
   private static final double BURST_SECONDS = 0.01;
@@ -31,6 +37,7 @@ public final class AdmissionControl {
   private final Scheduler scheduler;
   private final ReplicaPool replicas;
   private final VersionVector versions;
+  private final BarrierBatcher barriers;
   private final long targetLagNanos;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   private double rate = Double.POSITIVE_INFINITY;
@@ -42,10 +49,15 @@ public final class AdmissionControl {
   private int admittedCount;
 
   AdmissionControl(
-      Scheduler scheduler, ReplicaPool replicas, VersionVector versions, Duration targetLag) {
+      Scheduler scheduler,
+      ReplicaPool replicas,
+      VersionVector versions,
+      BarrierBatcher barriers,
+      Duration targetLag) {
     this.scheduler = scheduler;
     this.replicas = replicas;
     this.versions = versions;
+    this.barriers = barriers;
     targetLagNanos = targetLag.toNanos();
     adjustmentNanos = scheduler.getNanoTime();
   }
@@ -115,7 +127,7 @@ public final class AdmissionControl {
             && versions.getCommittedVersion() - reference.getAppliedVersion()
                 >= MIN_BACKLOG_VERSIONS;
     long lagNanos = reference != null && hasBacklog ? reference.getLagNanos() : 0;
-    if (lagNanos <= targetLagNanos) {
+    if (lagNanos <= targetLagNanos + ROUND_TRIPS_OF_LAG * barriers.getRoundTripNanos()) {
       rate =
           waiters.isEmpty() && rate > 2 * admittedRate
               ? Double.POSITIVE_INFINITY

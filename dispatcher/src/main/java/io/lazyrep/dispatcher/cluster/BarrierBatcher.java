@@ -51,6 +51,7 @@ public final class BarrierBatcher {
   private final CertifierClient certifier;
   private final VersionVector versions;
   private final CommitHistory history;
+  private final MedianLatency roundTrip = new MedianLatency();
   private Round nextRound = new Round();
   private int inFlightCount;
   private boolean isSendScheduled;
@@ -75,6 +76,11 @@ public final class BarrierBatcher {
     return waiter;
   }
 
+  /** The median time of a request. */
+  long getRoundTripNanos() {
+    return roundTrip.getNanos();
+  }
+
   private void scheduleSend() {
     if (isSendScheduled || nextRound.waiters.isEmpty() || inFlightCount >= MAX_REQUESTS_IN_FLIGHT) {
       return;
@@ -93,11 +99,13 @@ public final class BarrierBatcher {
       return;
     }
     inFlightCount++;
-    lastSendNanos = scheduler.getNanoTime();
+    long sendNanos = scheduler.getNanoTime();
+    lastSendNanos = sendNanos;
     certifier.requestBarrier(
         versions.getCommittedVersion(),
         barrier -> {
           inFlightCount--;
+          roundTrip.addSample(scheduler.getNanoTime() - sendNanos);
           versions.merge(barrier);
           history.addSample(barrier.committedVersion(), scheduler.getNanoTime());
           releaseWaiters(round);

@@ -59,7 +59,7 @@ public record ClusterAccess(
             new AnalysisCache(reactor, replicas, versions),
             new VerifierCache(replicas, versions, barriers),
             new AdmissionControl(
-                reactor, replicas, versions, config.get(DispatcherSettings.TARGET_LAG)),
+                reactor, replicas, versions, barriers, config.get(DispatcherSettings.TARGET_LAG)),
             new ResendPolicy(),
             new Watchdog(reactor),
             new NotificationHub(certifier),

@@ -10,20 +10,19 @@ public final class ResendPolicy {
   private static final int ATTEMPTS_PER_RESEND = 25;
   private static final int MAX_CREDIT = 100 * ATTEMPTS_PER_RESEND;
 
-  private long medianLatencyNanos = 1_000_000;
+  private final MedianLatency medianLatency = new MedianLatency();
   private int credit = MAX_CREDIT;
 
   /** Records the time from a first Run to its first reply. */
   public void recordLatency(long latencyNanos) {
-    // Equal steps in both directions converge on the median, which long statements do not move.
-    long step = medianLatencyNanos / 128 + 1;
-    medianLatencyNanos += latencyNanos > medianLatencyNanos ? step : -step;
+    medianLatency.addSample(latencyNanos);
     credit = Math.min(MAX_CREDIT, credit + 1);
   }
 
   /** The age at which an attempt is slow, if its statements usually take {@code usualNanos}. */
   public long getDelayNanos(long usualNanos) {
-    return Math.max(MIN_DELAY_NANOS, LATENCY_FACTOR * Math.max(medianLatencyNanos, usualNanos));
+    return Math.max(
+        MIN_DELAY_NANOS, LATENCY_FACTOR * Math.max(medianLatency.getNanos(), usualNanos));
   }
 
   public boolean tryAcquirePermit() {
