@@ -6,7 +6,7 @@ Optimistic certification commits one writer of a row per round trip. With 16 Pos
 256 clients, a counter made 185 commits per second, and buyers of the best seats needed 8.6 attempts
 for each of 568 holds per second. The goals were 5,000 and twice a plain server for the counter, 2,000
 holds at 1.5 attempts, and half a plain server's rate for skewed transfers. **The first two are met,
-the second narrowly. The third is missed by a factor of 2.7.**
+the second narrowly. The third is missed by a factor of 1.6.**
 
 Figures are changes per second in single runs of 4 or 5 s on a 32-core virtual machine that ran nothing
 else, unless they say "busy". Its host was shared, and the agents' JIT compilers were still working in
@@ -16,7 +16,7 @@ the early runs, so differences under 25% mean little.
 |---|---|---|---|---|
 | counter | 2,037 RC; 1,681 RR | 2,759 and 3,039 (8, RC) | 185 | 9,117, 9,884, 10,533 |
 | best-available | 548 RC; 661 RR | 3,705 (16, RC) | 568 | 1,608 cold, then 2,004, 2,097, 2,255 |
-| transfers, RR | 8,619 and 8,415 | 7,151 (32) | 1,327 | 1,554, 1,606 |
+| transfers, RR | 8,619 and 8,415 | 7,151 (32) | 1,327 | 2,988 |
 
 ## What is learned: statement shapes, not keys
 
@@ -24,7 +24,9 @@ I planned to route by conflict key. A dispatcher knows a transaction's keys only
 it learns the shape of the first statement instead. A shape is contended when a moving average of its
 losses reaches a quarter. The price is that cold rows queue with hot ones of the same shape. `on-sale`
 never got there: at scale 20 and 19,600 per second it had 43 conflicts, no group and no permit. Its
-remaining cost is a map lookup per transaction and per commit. I did not measure goodput on and off.
+remaining cost is a map lookup per transaction and per commit. That code had 10 of 2,765 CPU samples of a
+busy dispatcher (0.4%). Goodput varies between runs by far more than the permitted 3%, so I did not
+compare it on and off.
 
 A cure hides its own evidence, so the state expires after 1 s, doubling to 16 s. Relearning costs a
 counter about 800 lost attempts in 50,000 commits.
@@ -81,7 +83,7 @@ were never certified. The extraction now waits for them.
 The embedded engine has no locks to keep. Its limit adapts down to one transaction, and it made 65 holds
 per second, busy.
 
-## Transfers: nothing helped much
+## Transfers: a limit per shape helped little
 
 | design | permits | per second |
 |---|---|---|
@@ -100,7 +102,53 @@ A fifth of the transfers touch the hottest account, so nobody commits them all a
 systems give up 22 to 24% after ten attempts and need 5 attempts per commit. The rate therefore
 measures the cost of an attempt of five round trips: 44,000 per second on the plain server and 8,000
 here, where each round trip also crosses a dispatcher and an agent and each attempt waits for a barrier
-and for apply. Queuing by key would end the failures, but the hottest row could commit only about 200
-times a second, like the ungrouped counter, which would cap a closed loop near 1,000.
-Refusing hot transactions at the dispatcher would raise the
-figure and help no client, so I did not do it. The way forward is a cheaper interactive round trip.
+and for apply. This limit is now the fallback for transactions whose row cannot be predicted.
+
+## Transfers: a queue per row, and shedding
+
+**The bound.** One client needs 4.7 ms for a transfer, and 18.7% of transfers touch the hottest account.
+If none is given up, a closed loop makes at most 1 / (0.187 × 4.7 ms) = 1,140 per second. Half of the
+plain server's 9,485 would need 1.1 ms from one commit to the next, for five client round trips, an
+fsync and an apply. Starting the successor on uncertified rows would shorten that, but it would show a
+client a value that may never commit. So every higher figure, the plain server's too, comes from
+failing hot transfers, and a rate means nothing without the share that is given up.
+
+**The design.** The hash of the first statement and its values names a semaphore with one permit. The
+releaser passes its version on, and the semaphore's replica starts to apply it while the grant travels.
+The successor runs there, on the barrier that it sent when it arrived. `RowPredictor` allows this only
+if equal values have led to a common conflict key and different values have not. Otherwise a first
+statement that reads one settings row would serialize a whole application.
+
+Single runs of 5 s with 256 clients, on one warm cluster per group of rows:
+
+| design | queue | shed readers | per second | given up | median, ms |
+|---|---|---|---|---|---|
+| limit per shape (before) | | | 1,564 | 22.1% | 43 |
+| unlimited queue per row | none | | 1,073 | 0 | 6 |
+| overflow fails at its first write | 8 | 32 | 2,271 | 18.4% | 14 |
+| its retries fail before they read | 8 | 8 | 3,023 | 31.3% | 19 |
+| the same | 8 | 4 | 2,726 | 26.3% | 13 |
+| the same | 8 | 2 | 2,717 | 20.8% | 9 |
+| **the same, chosen** | 16 | 4 | 2,988 | 26.0% | 12 |
+| another cluster: the same | 8 | 16, 32, 64 | 2,633, 2,458, 2,465 | 37%, 40%, 40% | 38 to 40 |
+| the same | 2, 16 | 32 | 2,112, 2,532 | 43%, 35% | 65, 27 |
+| the same, successors on any replica | 8 | 32 | 2,563 | 43% | 27 |
+| plain PostgreSQL | | | 9,485 | 24.3% | 5 |
+
+The unlimited queue reaches 94% of its bound, and remains as a setting for users who prefer waiting.
+
+I expected cheap refusals to reach 4,200 per second. Unthrottled, they probably saturated the four
+event loops (the dispatchers used 3.3 cores), which lengthens every round trip of the permit holders,
+so the hot rows committed less and 40% were given up. Letting few shed transactions read at once
+parks the surplus clients, and makes the rate independent of their number. The remaining limit is CPU:
+17 cores for 3,000 commits per second. More event loops were not tried.
+
+Refusing every overflow at its first statement would be cheaper still, but would fail transactions that
+only read. Only a session whose write has just been refused is treated so.
+
+## Best seats again: no more margin
+
+Sending the barrier on arrival gave 2,300 against 2,206, which is within the noise. With 24, 32, 48, 64
+and 96 permits, warm runs made 1,781, 1,953 to 2,155, 2,121 to 2,313, 2,120 and 1,772 to 1,976. CPU per
+hold rises from 3.3 ms at 24 permits to 7.4 ms at 96, probably because all scans lock the same buffers.
+The first 30 s of a new cluster give 1,630 to 1,790, while the agents use up to three times their later CPU.

@@ -87,7 +87,7 @@ public final class DispatcherSettings {
   public static final Setting<Integer> MAX_ROW_QUEUE_LENGTH =
       Setting.ofInt(
           "dispatcher.max_row_queue_length",
-          8,
+          16,
           1,
           "How many interactive transactions may wait for one contended row. Further writers get 40001. A higher value fails fewer, and leaves fewer connections to other rows.");
 

@@ -36,8 +36,11 @@ public final class ContentionControl {
   private static final int MAX_SHAPE_COUNT = 1024;
   private static final int MAX_SHAPE_CHARS = 8192;
 
-  /** How many transactions that found their row's queue full may read at once. */
-  private static final int SHED_CAPACITY = 32;
+  /**
+   * How many transactions that found their row's queue full may read at once. This limits the rate
+   * of refusals, which would otherwise saturate the event loops. See journal/contention.md.
+   */
+  private static final int SHED_CAPACITY = 4;
 
   /** For this long, a session's transaction that begins like its shed write counts as a retry. */
   private static final long RETRY_WINDOW_NANOS = 100_000_000;
