@@ -70,6 +70,11 @@ class ImportTest {
               "session_replication_role of role shop is left out");
       assertThat(cluster.getStatus().committedVersion()).isZero();
 
+      cluster.kill("certifier-3");
+      cluster.runOnDirectory("import", from).requireFailure("certifier-3 is unreachable");
+      cluster.startNode("certifier-3");
+      cluster.waitUntilUp();
+
       ProgramResult result =
           cluster.runOnDirectory(
               "import",

@@ -44,6 +44,7 @@ public final class ClusterSeeder {
   private static final int BLOCKS_PER_SYNC = 128;
   private static final int COUNTERS_IN_FLIGHT = 1000;
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CERTIFIER_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
   private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(1);
 
@@ -52,7 +53,7 @@ public final class ClusterSeeder {
   private final AtomicLong uploadedBytes = new AtomicLong();
   private volatile String replicaProgress = "";
 
-  /** Throws unless the cluster runs and is empty. */
+  /** Throws unless every certifier runs and the cluster is empty. */
   public ClusterSeeder(BlockingReactor loop) {
     this.loop = loop;
     long version = loop.fetchCommittedVersion();
@@ -61,6 +62,22 @@ public final class ClusterSeeder {
           "the cluster is at version "
               + version
               + ", expected a new cluster that has committed nothing");
+    }
+    requireAllCertifiers();
+  }
+
+  /** The upload would otherwise fail only after hours of loading. */
+  private void requireAllCertifiers() {
+    try (ClusterClient client = new ClusterClient(loop.getCluster())) {
+      for (ClusterStatus.Node node :
+          ClusterStatus.collect(client, CERTIFIER_TIMEOUT, any -> any.role() == Role.CERTIFIER)
+              .nodes()) {
+        if (node.config().role() == Role.CERTIFIER
+            && node.state() == ClusterStatus.State.UNREACHABLE) {
+          throw new CommandException(
+              node.config().id() + " is unreachable, and the upload needs every certifier");
+        }
+      }
     }
   }
 
