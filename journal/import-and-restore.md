@@ -57,6 +57,11 @@ The first upload ran at 8 MB/s. The launcher started every short command with on
 which lacks the intrinsics for AES-GCM. With the JVM options of a node, the same code uploaded 135
 MB/s in the restore. No test saw it, because test clusters have no TLS and images of 50 MB.
 
+A later import of 1,876 MB (12.5 million rows) into one certifier and one replica, in separate
+network namespaces with TLS and five runnable threads per core, took 201 s: check 7, dump 17, load
+57, compare 35, upload 29, replica's copy and comparison 42. Reading the code for that run showed
+that a certifier which is down was noticed only at the upload, so it is now checked first.
+
 ## Attaching to an operator's server
 
 The wish was any server. Rebuilds and backups are physical, so an agent without the files could
