@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DispatcherFaultTest {
   private static final String DISPATCHER_ID = "dispatcher-1";
   private static final String SUCCESS = "00000";
+  private static final int MAX_SUBMISSION_ATTEMPTS = 6;
   private static final Duration MAX_SUBMISSION_DELAY = Duration.ofSeconds(2);
 
   @RegisterExtension
@@ -107,15 +108,24 @@ class DispatcherFaultTest {
   @EnumSource(EngineKind.class)
   void commitWithoutAQuorumIsUnknownAndIsResolvedLater(EngineKind engine) throws Exception {
     TestCluster cluster = CLUSTERS.get(engine);
-    try (Sale sale = new Sale(cluster)) {
-      List<String> followerIds = pauseFollowers(cluster);
-      assertThat(sale.sendCommit().join()).isEqualTo("08007");
-      followerIds.forEach(cluster::resume);
-      cluster.waitUntilUp();
-      String status = sale.queryStatus();
-      cluster.restart(cluster.getLeaderId());
-      cluster.waitUntilUp();
-      assertThat(sale.queryStatus()).isEqualTo(status);
+    for (int attempt = 1; ; attempt++) {
+      try (Sale sale = new Sale(cluster)) {
+        List<String> followerIds = pauseFollowers(cluster);
+        String sqlState = sale.sendCommit().join();
+        followerIds.forEach(cluster::resume);
+        cluster.waitUntilUp();
+        String status = sale.queryStatus();
+        if (sqlState.equals("57P03") && attempt < MAX_SUBMISSION_ATTEMPTS) {
+          // The leader stepped down before the commit arrived, so no certifier accepted it.
+          assertThat(status).isEqualTo("aborted");
+          continue;
+        }
+        assertThat(sqlState).isEqualTo("08007");
+        cluster.restart(cluster.getLeaderId());
+        cluster.waitUntilUp();
+        assertThat(sale.queryStatus()).isEqualTo(status);
+        return;
+      }
     }
   }
 
