@@ -77,3 +77,8 @@ on a replica without transactions. They now wait 100 ms in that case. The saving
 If a table was analyzed while empty, and another index starts with some of its key columns, both
 forms can look rows up through that index and filter the rest. The next automatic analysis ends
 that, about 10 s after the table starts to grow. Clients' cached plans have the same delay.
+
+The origin of a bulk insertion holds only rolled-back rows until the applier commits. An autovacuum
+in between records an empty table, with the same delay. On a plain server with such statistics,
+`UPDATE … WHERE id IN (SELECT … LIMIT 2 FOR UPDATE SKIP LOCKED)` repeated its subquery and updated
+every row. That is the likely cause of one test run that took 195 s. `ANALYZE` after a load avoids it.
