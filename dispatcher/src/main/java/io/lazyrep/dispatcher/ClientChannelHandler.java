@@ -7,7 +7,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements ClientSocket {
   private static final Logger LOG = LoggerFactory.getLogger(ClientChannelHandler.class);
 
+  private static final int DRAIN_IDLE_SECONDS = 5;
   private static final int MAX_DRAIN_SECONDS = 30;
 
   private final Channel channel;
@@ -49,7 +51,9 @@ final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     // A failed TLS handshake arrives as the cause of a DecoderException.
-    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+    if (!(cause instanceof IOException
+        || cause.getCause() instanceof IOException
+        || cause instanceof ReadTimeoutException)) {
       LOG.warn("closing the connection of client {}", channel.remoteAddress(), cause);
     }
     channel.close();
@@ -83,7 +87,8 @@ final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements
   /** Closing with unread input would reset the connection, and the client would lose the error. */
   @Override
   public void closeAfterInput() {
-    ((DuplexChannel) channel).shutdownOutput();
+    // libpq also loses it if it reads the end of the stream while it still sends.
+    channel.pipeline().addFirst(new ReadTimeoutHandler(DRAIN_IDLE_SECONDS));
     channel.config().setAutoRead(true);
     channel.eventLoop().schedule(this::close, MAX_DRAIN_SECONDS, TimeUnit.SECONDS);
   }

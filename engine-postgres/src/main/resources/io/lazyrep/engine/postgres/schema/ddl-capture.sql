@@ -322,10 +322,7 @@ DECLARE
     table_names text := (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
         WHERE table_ids <> '{}' AND oid::text = ANY (table_ids) AND relnamespace = pg_my_temp_schema());
 BEGIN
-    IF table_names IS NOT NULL AND EXISTS (
-        SELECT FROM lazyrep_internal.own_events
-        WHERE kind = 'Q' OR (kind = ']' AND first_value <> lazyrep_internal.encode_fields('skip', '')))
-    THEN
+    IF table_names IS NOT NULL THEN
         EXECUTE format('DROP TABLE %s CASCADE', table_names);
     END IF;
 END $$;

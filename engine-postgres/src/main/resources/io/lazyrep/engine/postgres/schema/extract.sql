@@ -262,6 +262,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 DECLARE
     last_command CONSTANT cid := '2147483647';
     has_ddl boolean := false;
+    changes_schema boolean := false;
     is_writer boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
 BEGIN
     IF is_writer THEN
@@ -272,6 +273,11 @@ BEGIN
         has_ddl := EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('[', 'Q'));
     END IF;
     IF has_ddl THEN
+        -- Replicas skip DDL on temporary objects, and a DROP IF EXISTS that has found nothing.
+        changes_schema := EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind = 'Q'
+            OR (e.kind = ']' AND e.first_value <> lazyrep_internal.encode_fields('skip', '')));
+    END IF;
+    IF changes_schema THEN
         PERFORM lazyrep_internal.drop_transaction_tables();
         PERFORM lazyrep_internal.check_final_definitions();
         IF NOT current_setting('transaction_read_only')::boolean THEN
@@ -283,7 +289,7 @@ BEGIN
     FROM lazyrep_internal.list_locks(
         convert_from(client_sql, pg_client_encoding()), has_ddl,
         known_tables, known_rows, known_kinds) l;
-    IF has_ddl AND EXISTS (
+    IF changes_schema AND EXISTS (
         SELECT FROM pg_type t JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
         LEFT JOIN pg_class c ON c.oid = typrelid
         WHERE t.oid >= 16384 AND lazyrep_internal.is_own_row(t.xmin) AND typarray <> 0
@@ -294,12 +300,12 @@ BEGIN
             least(lazyrep_internal.take_oid() + 50000, 4294967295)::oid, last_command,
             NULL::bytea, NULL::bytea;
     END IF;
-    IF has_ddl OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')
+    IF changes_schema OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')
         AND lazyrep_internal.has_own_object_names())
     THEN
         RETURN QUERY SELECT 'F'::"char", 0::oid, last_command,
             convert_to(lazyrep_internal.hash_object_names(), 'UTF8'),
-            CASE WHEN has_ddl THEN convert_to(lazyrep_internal.hash_own_expressions(), 'UTF8') END;
+            CASE WHEN changes_schema THEN convert_to(lazyrep_internal.hash_own_expressions(), 'UTF8') END;
     END IF;
 END $$;
 
