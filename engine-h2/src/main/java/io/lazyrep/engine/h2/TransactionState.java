@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,7 +70,7 @@ final class TransactionState implements FunctionContext {
 
   private final ExecutionServices services;
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final long startMillis = System.currentTimeMillis();
+  private final Instant startTime = Instant.now();
   private SessionSettings settings;
   private @Nullable Map<String, String> changedVariables;
 
@@ -299,7 +300,7 @@ final class TransactionState implements FunctionContext {
 
   @Override
   public OffsetDateTime getTransactionTime() {
-    return OffsetDateTime.ofInstant(Instant.ofEpochMilli(startMillis), ZoneOffset.UTC);
+    return OffsetDateTime.ofInstant(startTime.truncatedTo(ChronoUnit.MICROS), ZoneOffset.UTC);
   }
 
   @Override

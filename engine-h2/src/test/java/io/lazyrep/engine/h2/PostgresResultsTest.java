@@ -8,14 +8,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 
 class PostgresResultsTest {
-  @Test
-  void givesPostgresResultsOrRefuses(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres-results.txt", "postgres-analysis.txt"})
+  void givesPostgresResultsOrRefuses(String fileName, @TempDir Path directory) throws IOException {
     List<String> lines =
-        Files.readAllLines(Path.of("src/test/resources/postgres-results.txt")).stream()
+        Files.readAllLines(Path.of("src/test/resources", fileName)).stream()
             .filter(line -> !line.isEmpty() && !line.startsWith("#"))
             .toList();
     assertThat(lines).isNotEmpty();

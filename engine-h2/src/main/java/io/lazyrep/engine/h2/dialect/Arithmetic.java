@@ -11,7 +11,6 @@ import org.h2.expression.BinaryOperation;
 import org.h2.expression.BinaryOperation.OpType;
 import org.h2.expression.Expression;
 import org.h2.expression.Operation2;
-import org.h2.expression.ValueExpression;
 import org.h2.expression.function.CastSpecification;
 import org.h2.value.DataType;
 import org.h2.value.TypeInfo;
@@ -24,6 +23,8 @@ import org.h2.value.ValueNumeric;
  * the division of numeric values, whose scale differs.
  */
 final class Arithmetic extends Operation2 {
+  static final TypeInfo NUMERIC_TYPE = TypeInfo.getTypeInfo(Value.NUMERIC, -1, PgType.UNLIMITED_SCALE, null);
+
   private static final int MIN_SIGNIFICANT_DIGITS = 16;
   private static final int MAX_QUOTIENT_SCALE = 1000;
 
@@ -33,6 +34,10 @@ final class Arithmetic extends Operation2 {
     super(left, right);
     this.operator = operator;
   }
+
+  OpType getOperator() {
+ return operator;
+}
 
   static boolean isNumericDivision(OpType operator, int left, int right) {
     return operator == OpType.DIVIDE
@@ -56,10 +61,10 @@ final class Arithmetic extends Operation2 {
         switch (left) {
           case Value.TIMESTAMP, Value.TIMESTAMP_TZ ->
               DataType.isIntervalType(right) || (right == left && operator == OpType.MINUS);
-          case Value.DATE -> Conversions.isInteger(right);
-          default -> !DataType.isDateTimeType(left) && !DataType.isDateTimeType(right);
+          case Value.DATE -> right == Value.SMALLINT || right == Value.INTEGER;
+          default -> DataType.isIntervalType(left) && DataType.isIntervalType(right);
         };
-    if (!isSupported) {
+    if (!isSupported || (operator != OpType.PLUS && operator != OpType.MINUS)) {
       throw Refusals.create(
           "this arithmetic on dates or times",
           "Add an interval literal to a timestamp, or an integer to a date.");
@@ -70,13 +75,10 @@ final class Arithmetic extends Operation2 {
   public Expression optimize(SessionLocal session) {
     left = left.optimize(session);
     right = right.optimize(session);
-    left = adoptType(left, right, session);
-    right = adoptType(right, left, session);
     int leftType = left.getType().getValueType();
     int rightType = right.getType().getValueType();
-    checkDateTimeOperands(operator, leftType, rightType);
     if (isNumericDivision(operator, leftType, rightType)) {
-      type = TypeInfo.getTypeInfo(Value.NUMERIC, -1, PgType.UNLIMITED_SCALE, null);
+      type = NUMERIC_TYPE;
       return this;
     } else if (needsDoubleOperands(leftType, rightType)) {
       left = new CastSpecification(left, TypeInfo.TYPE_DOUBLE);
@@ -94,21 +96,6 @@ final class Arithmetic extends Operation2 {
     if (Double.isInfinite(value.getDouble())) {
       throw Refusals.create("floating-point arithmetic with an infinite result");
     }
-  }
-
-  /** Gives an untyped parameter or a string literal the type of the other, numeric, operand. */
-  private static Expression adoptType(Expression operand, Expression other, SessionLocal session) {
-    int otherType = other.getType().getValueType();
-    if (!DataType.isNumericType(otherType)) {
-      return operand;
-    }
-    TypeInfo type =
-        TypeInfo.getTypeInfo(
-            otherType, -1, otherType == Value.NUMERIC ? PgType.UNLIMITED_SCALE : -1, null);
-    ExpressionAdapter.inferType(operand, type);
-    return operand instanceof ValueExpression && operand.getType().getValueType() == Value.VARCHAR
-        ? new Cast(operand, type).optimize(session)
-        : operand;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.engine.h2.types.Conversions;
+import io.lazyrep.engine.h2.types.TypeCategory;
 import org.h2.engine.SessionLocal;
 import org.h2.expression.Expression;
 import org.h2.expression.Operation1;
@@ -19,7 +20,9 @@ final class Cast extends Operation1 {
   @Override
   public Expression optimize(SessionLocal session) {
     arg = arg.optimize(session);
-    if (Conversions.isSameInH2(arg.getType(), type)) {
+    boolean parsesText =
+        TypeCategory.of(arg.getType()) == TypeCategory.STRING && TypeCategory.of(type) != TypeCategory.STRING;
+    if (!parsesText && Conversions.isSameInH2(arg.getType(), type)) {
       return new CastSpecification(arg, type).optimize(session);
     }
     return arg.isConstant() ? TypedValueExpression.get(getValue(session), type) : this;

@@ -4,8 +4,10 @@ import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,7 +48,7 @@ final class ColumnNames {
     List<List<Token>> items = findSelectItems(query);
     List<String> names = new ArrayList<>(h2Names);
     if (items.isEmpty() && query.get(0).isWord("values")) {
-      return IntStream.rangeClosed(1, columnCount).mapToObj(number -> "column" + number).toList();
+      return listValuesNames(columnCount);
     }
     // An asterisk stands for an unknown number of columns, so items are matched from both ends.
     int count = Math.min(items.size(), columnCount);
@@ -58,6 +60,44 @@ final class ColumnNames {
           columnCount - i, correctName(items.get(items.size() - i), h2Names.get(columnCount - i)));
     }
     return names;
+  }
+
+  static List<String> listValuesNames(int columnCount) {
+    return IntStream.rangeClosed(1, columnCount).mapToObj(number -> "column" + number).toList();
+  }
+
+  /** Returns {@code query} with an alias on each select-list item that ends in no name. */
+  static List<Token> addAliases(List<Token> query) {
+    Map<Token, String> aliases = new IdentityHashMap<>();
+    for (List<Token> item : findSelectItems(query)) {
+      if (!isAsterisk(item) && !endsWithName(item)) {
+        aliases.put(item.get(item.size() - 1), deriveName(item));
+      }
+    }
+    List<Token> result = new ArrayList<>();
+    for (Token token : query) {
+      result.add(token);
+      String alias = aliases.get(token);
+      if (alias != null) {
+        result.add(new Token(Token.Type.WORD, "as", 0, 0));
+        result.add(new Token(Token.Type.QUOTED_IDENTIFIER, alias, 0, 0));
+      }
+    }
+    return result;
+  }
+
+  /** Whether the last token can be an alias or the name of a column. */
+  private static boolean endsWithName(List<Token> item) {
+    Token last = item.get(item.size() - 1);
+    Token previous = item.get(Math.max(0, item.size() - 2));
+    if (previous.isWord("as") || item.get(0).isWord("generate_series")) {
+      return true;
+    }
+    return last.isIdentifier()
+        && Stream.of("end", "null", "true", "false").noneMatch(last::isWord)
+        && (previous.type() != Token.Type.SYMBOL
+            || previous.isSymbol(")")
+            || (previous.isSymbol(".") && item.size() <= 5 && item.get(1).isSymbol(".")));
   }
 
   static List<List<Token>> findSelectItems(List<Token> query) {
@@ -117,6 +157,7 @@ final class ColumnNames {
     } else if (cursor.peek(0).type() == Token.Type.STRING) {
       cursor.next();
     }
+    String trimName = cursor.isAt("(", "leading") ? "ltrim" : cursor.isAt("(", "trailing") ? "rtrim" : "btrim";
     while (cursor.isAt("(") || cursor.accept("filter") || cursor.accept("over")) {
       if (cursor.isAt("(")) {
         cursor.readGroup();
@@ -124,7 +165,7 @@ final class ColumnNames {
         cursor.next();
       }
     }
-    return token.isWord("trim") ? "btrim" : token.value();
+    return token.isWord("trim") ? trimName : token.value();
   }
 
   private static String readTypeName(TokenCursor cursor) {

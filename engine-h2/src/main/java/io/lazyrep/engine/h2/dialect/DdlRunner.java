@@ -355,21 +355,22 @@ public final class DdlRunner {
     } else {
       cursor.expect("alter");
       cursor.accept("column");
+      String column = cursor.readIdentifier();
       alter.accept(
           "ALTER COLUMN "
-              + TokenCursor.quoteIdentifier(cursor.readIdentifier())
+              + TokenCursor.quoteIdentifier(column)
               + " "
-              + readColumnChange(cursor, elements));
+              + readColumnChange(column, cursor, elements));
     }
     cursor.expectEnd();
     elements.addConstraints();
   }
 
-  private static String readColumnChange(TokenCursor cursor, TableElements elements) {
+  private static String readColumnChange(String column, TokenCursor cursor, TableElements elements) {
     if (cursor.accept("type") || cursor.accept("set", "data", "type")) {
       return "SET DATA TYPE " + TypeName.read(cursor).h2Name();
     } else if (cursor.accept("set", "default")) {
-      return "SET DEFAULT " + elements.translateExpression(cursor.readUntil());
+      return "SET DEFAULT " + elements.translateValue(column, cursor.readUntil());
     }
     return Stream.of("set not null", "drop not null", "drop default")
         .filter(change -> cursor.accept(change.split(" ", -1)))

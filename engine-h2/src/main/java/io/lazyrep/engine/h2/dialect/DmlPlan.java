@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 import org.h2.command.dml.Delete;
 import org.h2.command.dml.Insert;
 import org.h2.command.dml.Update;
+import org.h2.command.query.Select;
+import org.h2.message.DbException;
+import org.h2.result.ResultColumn;
 import org.h2.table.Column;
 import org.h2.util.HasSQL;
 import org.h2.value.Value;
@@ -65,7 +68,11 @@ public final class DmlPlan implements Plan {
           case "UPDATE" -> "UPDATE " + formatTarget() + translator.translate(cursor.readUntil());
           default -> "DELETE FROM " + formatTarget() + translator.translate(cursor.readUntil());
         };
-    statement = new PreparedSql(scope.session(), sql, true);
+    try {
+      statement = new PreparedSql(scope.session(), sql, true);
+    } catch (DbException exception) {
+      throw H2Errors.refineNameError(exception, tokens, translator);
+    }
     if (Stream.of(Insert.class, Update.class, Delete.class)
         .noneMatch(type -> type.isInstance(statement.getStatement()))) {
       throw Refusals.create("UPDATE with FROM", "Use a subquery.");
@@ -82,6 +89,12 @@ public final class DmlPlan implements Plan {
               scope.session(),
               "SELECT " + translator.translate(items) + " FROM " + formatTarget(),
               true);
+      if (returningQuery.getStatement() instanceof Select select
+          && (select.isGroupQuery() || select.isWindowQuery())) {
+        throw new SqlErrorException(
+            select.isGroupQuery() ? "42803" : "42P20",
+            "aggregate and window functions are not allowed in RETURNING");
+      }
       columns =
           returningQuery.describeColumns(
               Stream.concat(Stream.of(createWord("select")), items.stream()).toList());
@@ -110,12 +123,15 @@ public final class DmlPlan implements Plan {
       source.add(cursor.next());
       source.addAll(cursor.readUntil("on"));
     }
+    if (new TokenCursor(source).isAt("set")) {
+      throw new SqlErrorException("42601", "syntax error at or near \"set\"");
+    }
     String sql =
         "INSERT INTO "
             + table.getSQL(HasSQL.DEFAULT_SQL_FLAGS)
             + " "
             + listImplicitColumns(source)
-            + translator.translate(source);
+            + translator.translateInsertSource(source);
     if (!cursor.accept("on", "conflict")) {
       return sql;
     }
@@ -189,9 +205,10 @@ public final class DmlPlan implements Plan {
     int proposedRowIndex = firstRowParameterIndex + table.getColumns().length;
     translator.defineRow(
         "excluded", name -> formatRowParameter(proposedRowIndex, table.getColumn(name)));
+    List<Token> assignments = cursor.readUntil("where");
+    TokenCursor.splitAtCommas(assignments).forEach(this::checkColumnsAreQualified);
     StringBuilder sql =
-        new StringBuilder(
-            "UPDATE " + formatTarget() + translator.translate(cursor.readUntil("where")));
+        new StringBuilder("UPDATE " + formatTarget() + translator.translate(assignments));
     sql.append(" WHERE ")
         .append(
             cursor.accept("where") ? "(" + translator.translate(cursor.readUntil()) + ")" : "TRUE");
@@ -201,6 +218,25 @@ public final class DmlPlan implements Plan {
       sql.append(" = ").append(formatRowParameter(firstRowParameterIndex, column));
     }
     return sql.toString();
+  }
+
+  /** In {@code DO UPDATE}, a bare column name could mean the existing or the proposed row. */
+  private void checkColumnsAreQualified(List<Token> assignment) {
+    TokenCursor cursor = new TokenCursor(assignment);
+    cursor.readUntil("=");
+    while (!cursor.isAtEnd() && !cursor.isAt("select")) {
+      Token previous = cursor.peek(-1);
+      Token token = cursor.next();
+      if ((previous.isSymbol("=") || previous.isSymbol("(") || previous.isSymbol("+"))
+          && token.isIdentifier()
+          && table.doesColumnExist(token.value())
+          && !cursor.isAt(".")
+          && !cursor.isAt("(")
+          && cursor.peek(0).type() != Token.Type.STRING) {
+        throw new SqlErrorException(
+            "42702", "column reference \"" + token.value() + "\" is ambiguous");
+      }
+    }
   }
 
   private static String formatRowParameter(int rowIndex, Column column) {

@@ -8,6 +8,7 @@ import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.engine.h2.types.TextInput;
 import io.lazyrep.sql.Token;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.h2.expression.aggregate.Aggregate;
 import org.h2.expression.function.BuiltinFunctions;
 import org.h2.util.HasSQL;
@@ -36,7 +39,7 @@ public final class ExpressionTranslator {
   private static final Set<String> PUNCTUATION = Set.of("(", ")", ",", ".");
 
   /**
-   * H2's built-in functions that match PostgreSQL's, within what {@link ExpressionAdapter} allows.
+   * H2's built-in functions that match PostgreSQL's, within what {@link OperatorRules} allows.
    */
   private static final Set<String> PORTABLE_FUNCTIONS =
       Set.of(
@@ -101,6 +104,8 @@ public final class ExpressionTranslator {
   private int parameterCount;
   private int depth;
   private int subqueryDepth;
+  private boolean isInsertSource;
+  private boolean mayNeedOuterColumns;
 
   ExpressionTranslator(NameScope scope, List<Integer> declaredParameterTypes) {
     this.scope = scope;
@@ -114,6 +119,11 @@ public final class ExpressionTranslator {
 
   int getParameterCount() {
     return parameterCount;
+  }
+
+  /** Whether a table in {@code FROM} is where PostgreSQL, but not H2, resolves outer columns. */
+  boolean mayNeedOuterColumns() {
+    return mayNeedOuterColumns;
   }
 
   boolean hasCalled(String function) {
@@ -130,6 +140,19 @@ public final class ExpressionTranslator {
     int unknownOid = 705;
     int oid = index < declaredParameterTypes.size() ? declaredParameterTypes.get(index) : 0;
     return oid == 0 || oid == unknownOid ? null : PgType.ofOid(oid);
+  }
+
+  /** Whether the value of {@code expression} can depend on more than its columns. */
+  static boolean isMutable(List<Token> expression) {
+    for (TokenCursor cursor = new TokenCursor(expression); !cursor.isAtEnd(); cursor.next()) {
+      String word = cursor.peek(0).type() == Token.Type.WORD ? cursor.peek(0).value() : "";
+      if (Set.of("current_timestamp", "current_date", "localtimestamp", "current_user").contains(word)
+          || (cursor.peek(1).isSymbol("(")
+              && (VOLATILE_FUNCTIONS.contains(word) || SqlFunctions.isVolatile(word)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static void checkNotSystemName(String name) {
@@ -162,17 +185,89 @@ public final class ExpressionTranslator {
       if (cursor.isAt("group", "by")) {
         ColumnNames.checkGroupingNames(tokens);
       }
+      if (cursor.isAt("with") && cursor.peek(1).isIdentifier()) {
+        checkWithQueries(new TokenCursor(tokens));
+      }
+      if (cursor.isAt("values", "(") && !(isInsertSource && depth == 1)) {
+        sql.append(translateValues(cursor));
+        continue;
+      }
       sql.append(translateElement(cursor)).append(' ');
     }
     depth--;
     return sql.toString();
   }
 
+  /** H2 prefers a table to a {@code WITH} query, and does not end a recursion on duplicates. */
+  private void checkWithQueries(TokenCursor cursor) {
+    cursor.readUntil("with");
+    cursor.next();
+    boolean isRecursive = cursor.accept("recursive");
+    do {
+      String name = cursor.next().value();
+      if (cursor.isAt("(")) {
+        cursor.readGroup();
+      }
+      if (!cursor.accept("as")) {
+        return;
+      } else if (scope.findRelation(new ObjectName(null, name)) != null) {
+        throw Refusals.create("a WITH query with the name of a table or a view", "Rename it.");
+      }
+      TokenCursor query = new TokenCursor(cursor.readGroup());
+      query.readUntil("union");
+      if (isRecursive && query.accept("union") && !query.isAt("all")) {
+        throw Refusals.create("UNION without ALL in WITH RECURSIVE", "Use UNION ALL.");
+      }
+    } while (cursor.accept(","));
+  }
+
+  /** Translates what follows the table's name in an {@code INSERT}. */
+  String translateInsertSource(List<Token> tokens) {
+    isInsertSource = true;
+    String sql = translate(tokens);
+    isInsertSource = false;
+    return sql;
+  }
+
+  /**
+   * H2 evaluates a {@code VALUES} list while it parses, unless one of its items is a call, and
+   * discards its text unless it has an offset.
+   */
+  private String translateValues(TokenCursor cursor) {
+    cursor.expect("values");
+    TokenCursor row = new TokenCursor(cursor.readGroup());
+    StringBuilder sql =
+        new StringBuilder(
+            "VALUES (COALESCE(%s) %s) "
+                .formatted(translate(row.readUntil(",")), translate(row.readUntil())));
+    while (cursor.accept(",")) {
+      sql.append(", (").append(translate(cursor.readGroup())).append(") ");
+    }
+    return sql + (cursor.isAtEnd() ? "OFFSET 0 ROWS " : "");
+  }
+
+  /** Gives the columns of a derived table or a {@code WITH} query PostgreSQL's names. */
+  private String translateTableQuery(List<Token> tokens) {
+    mayNeedOuterColumns |= subqueryDepth > 0;
+    TokenCursor cursor = new TokenCursor(tokens);
+    if (!cursor.accept("values")) {
+      return translateSubquery(ColumnNames.addAliases(tokens));
+    }
+    List<String> names =
+        ColumnNames.listValuesNames(TokenCursor.splitAtCommas(cursor.readGroup()).size());
+    return "SELECT * FROM (" + translateSubquery(tokens) + ") v" + TableElements.formatColumns(names);
+  }
+
   private String translateElement(TokenCursor cursor) {
     if (cursor.isAt("(")) {
       boolean isSubquery =
           cursor.isAt("(", "select") || cursor.isAt("(", "with") || cursor.isAt("(", "values");
+      boolean isTable = Stream.of("from", "join", "as").anyMatch(cursor.peek(-1)::isWord) && !cursor.peek(-2).isWord("distinct");
+      boolean followsComma = cursor.peek(-1).isSymbol(",");
       List<Token> content = cursor.readGroup();
+      if (isSubquery && (isTable || (followsComma && (content.get(0).isWord("select") || cursor.peek(0).isIdentifier())))) {
+        return "(" + translateTableQuery(content) + ")";
+      }
       return "(" + (isSubquery ? translateSubquery(content) : translate(content)) + ")";
     }
     Token previous = cursor.peek(-1);
@@ -208,9 +303,12 @@ public final class ExpressionTranslator {
         || cursor.isAt("at", "time", "zone")
         || cursor.isAt("table", "(")
         || cursor.isAt("from", "only")
+        || (cursor.isAt("from", "dual") && scope.findRelation(new ObjectName(null, "dual")) == null)
         || cursor.isAt("position", "(")
         || cursor.isAt("current_timestamp", "(")) {
       throw cursor.createRefusal();
+    } else if (!cursor.peek(-1).isWord("as") && (cursor.accept("isnull") || cursor.accept("notnull"))) {
+      return word.equals("isnull") ? "IS NULL" : "IS NOT NULL";
     } else if (cursor.accept("for", "update") || cursor.accept("for", "no", "key", "update")) {
       rowLockMode = Workspace.RowLockMode.EXCLUSIVE;
       return "FOR UPDATE";
@@ -303,8 +401,8 @@ public final class ExpressionTranslator {
         };
     if (name.equals("avg")) {
       String argument = translate(cursor.readGroup());
-      return "(sum(%s) / CAST(count(%s) AS %s))"
-          .formatted(argument, argument, PgType.NUMERIC.getH2Name());
+      String call = "(" + argument + ")" + translateAggregateClauses(cursor);
+      return "(sum%s / CAST(count%s AS %s))".formatted(call, call, PgType.NUMERIC.getH2Name());
     } else if (name.equals("generate_series")) {
       // As the only item of a SELECT without FROM, it is the same as a scan of the series.
       boolean isSelectItem = cursor.peek(-2).isWord("select");
@@ -339,13 +437,27 @@ public final class ExpressionTranslator {
     return null;
   }
 
+  private String translateAggregateClauses(TokenCursor cursor) {
+    String filter = cursor.accept("filter") ? " FILTER " + translateElement(cursor) : "";
+    return filter + (cursor.accept("over") ? " OVER " + translateElement(cursor) : "");
+  }
+
   static String formatNextValue(String sequenceName) {
     return SqlFunctions.getH2Name("nextval") + "(" + TokenCursor.quoteString(sequenceName) + ")";
   }
 
   /** As in PostgreSQL, the table's alias also names its column. */
   private String translateSeries(TokenCursor cursor) {
-    String arguments = translate(cursor.readGroup());
+    List<String> bounds = new ArrayList<>();
+    for (List<Token> argument : TokenCursor.splitAtCommas(cursor.readGroup())) {
+      String bound = translate(argument);
+      if (argument.stream().anyMatch(token -> token.type() == Token.Type.STRING)) {
+        throw Refusals.create("generate_series() of anything but integers");
+      }
+      bounds.add(bound);
+    }
+    mayNeedOuterColumns |= Pattern.compile("[a-z]").matcher(String.join("", bounds)).find();
+    String arguments = String.join(", ", bounds);
     String type =
         Pattern.compile("BIGINT|\\d{10}").matcher(arguments).find() ? "BIGINT" : "INTEGER";
     String alias = "generate_series";
@@ -354,10 +466,12 @@ public final class ExpressionTranslator {
       alias = cursor.readIdentifier();
     }
     String column = cursor.isAt("(") ? cursor.readIdentifierList().get(0) : alias;
-    return "(SELECT CAST(x AS %s) FROM system_range(%s) r(x)) %s(%s)"
+    return "(SELECT CAST(x AS %s) FROM system_range(%s) r(x) WHERE %s) %s(%s)"
         .formatted(
             type,
-            arguments,
+            bounds.stream().map("COALESCE(%s, 1)"::formatted).collect(Collectors.joining(", ")),
+            // The type rule of the remainder passes only the integers that fit the type.
+            bounds.stream().map(bound -> "(" + bound + ") % CAST(1 AS " + type + ") IS NOT NULL").collect(Collectors.joining(" AND ")),
             TokenCursor.quoteIdentifier(alias),
             TokenCursor.quoteIdentifier(column));
   }

@@ -1,6 +1,10 @@
 package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.Token;
+import java.util.List;
+import java.util.stream.Stream;
 import org.h2.api.ErrorCode;
 import org.h2.jdbc.JdbcException;
 import org.h2.message.DbException;
@@ -10,10 +14,6 @@ public final class H2Errors {
   private H2Errors() {}
 
   public static SqlError toSqlError(DbException exception) {
-    String message =
-        exception.getSQLException() instanceof JdbcException h2Exception
-            ? h2Exception.getOriginalMessage()
-            : String.valueOf(exception.getMessage());
     String sqlState =
         switch (exception.getErrorCode()) {
           case ErrorCode.NULL_NOT_ALLOWED -> "23502";
@@ -49,12 +49,51 @@ public final class H2Errors {
           case ErrorCode.OUT_OF_MEMORY -> "53200";
           default -> null;
         };
-    return sqlState != null
-        ? SqlError.of(sqlState, message)
-        : new SqlError(
-            SqlError.FEATURE_NOT_SUPPORTED,
-            "the embedded engine cannot run this statement",
-            message,
-            "Correct the statement if it is invalid, or use a cluster with the postgres engine.");
+    return sqlState != null ? SqlError.of(sqlState, getMessage(exception)) : toRefusal(exception);
+  }
+
+  /** Returns a refusal if PostgreSQL may resolve the name that H2 has rejected in {@code tokens}. */
+  static RuntimeException refineNameError(
+      DbException exception, List<Token> tokens, ExpressionTranslator translator) {
+    int code = exception.getErrorCode();
+    if (code == ErrorCode.AMBIGUOUS_COLUMN_NAME_1
+        && tokens.stream().anyMatch(token -> token.isWord("using") || token.isWord("natural"))) {
+      return Refusals.create(
+          "this unqualified reference to a column of a join", "Qualify the column with its table.");
+    } else if (code == ErrorCode.DUPLICATE_COLUMN_NAME_1
+        && tokens.stream().anyMatch(token -> token.isWord("select"))) {
+      return Refusals.create(
+          "equal column names in a subquery in FROM or a WITH query", "Give the columns aliases.");
+    } else if (code == ErrorCode.COLUMN_NOT_FOUND_1
+        && (translator.mayNeedOuterColumns() || namesTable(getMessage(exception), tokens))) {
+      return Refusals.create(
+          "whole-row references, or outer columns in FROM (" + getMessage(exception) + ")");
+    }
+    return exception;
+  }
+
+  private static boolean namesTable(String message, List<Token> tokens) {
+    for (TokenCursor cursor = new TokenCursor(tokens); !cursor.isAtEnd(); ) {
+      Token token = cursor.next();
+      if (token.isWord("from") || token.isWord("join")) {
+        Token alias = cursor.peek(cursor.peek(1).isWord("as") ? 2 : 1);
+        if (Stream.of(cursor.peek(0), alias)
+            .anyMatch(name -> message.contains(TokenCursor.quoteIdentifier(name.value())))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static String getMessage(DbException exception) {
+    return exception.getSQLException() instanceof JdbcException h2Exception
+        ? h2Exception.getOriginalMessage()
+        : String.valueOf(exception.getMessage());
+  }
+
+  static SqlError toRefusal(DbException exception) {
+    return new SqlError(SqlError.FEATURE_NOT_SUPPORTED,
+            "the embedded engine cannot run this statement", getMessage(exception), "Correct the statement if it is invalid, or use a cluster with the postgres engine.");
   }
 }

@@ -4,34 +4,51 @@ import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.h2.command.Parser;
 import org.h2.command.ParserBase;
 import org.h2.command.Prepared;
+import org.h2.command.QueryScope;
 import org.h2.command.Token;
 import org.h2.engine.SessionLocal;
-import org.h2.expression.BinaryOperation;
-import org.h2.expression.Expression;
-import org.h2.expression.condition.CompareLike;
+import org.h2.expression.Parameter;
 import org.h2.message.DbException;
 import org.jspecify.annotations.Nullable;
 
-/** The non-public members of H2 that the engine needs. They are resolved when the class loads. */
+/** The non-public members of H2 that the engine needs. */
 public final class H2Internals {
   private static final Method PARSE;
   private static final Field CANCEL_DEADLINE;
-  private static final Field OPERATION_TYPE;
-  private static final Field LIKE_OPERAND;
   private static final Field CURRENT_TOKEN_TYPE;
   private static final Field END_OF_INPUT;
+
+  private static final ClassValue<Map<String, Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> ownerClass) {
+          Map<String, Field> fields = new LinkedHashMap<>();
+          for (Class<?> type = ownerClass;
+              type != Object.class && type != Prepared.class;
+              type = type.getSuperclass()) {
+            for (Field field : type.getDeclaredFields()) {
+              if (!Modifier.isStatic(field.getModifiers())) {
+                field.setAccessible(true);
+                fields.putIfAbsent(field.getName(), field);
+              }
+            }
+          }
+          return fields;
+        }
+      };
 
   static {
     try {
       PARSE = Parser.class.getDeclaredMethod("parse", String.class, ArrayList.class);
       CANCEL_DEADLINE = SessionLocal.class.getDeclaredField("cancelAtNs");
-      OPERATION_TYPE = BinaryOperation.class.getDeclaredField("opType");
-      LIKE_OPERAND = CompareLike.class.getDeclaredField("left");
       CURRENT_TOKEN_TYPE = ParserBase.class.getDeclaredField("currentTokenType");
       END_OF_INPUT = Token.class.getDeclaredField("END_OF_INPUT");
     } catch (ReflectiveOperationException exception) {
@@ -39,17 +56,19 @@ public final class H2Internals {
     }
     AccessibleObject.setAccessible(
         new AccessibleObject[] {
-          PARSE, CANCEL_DEADLINE, OPERATION_TYPE, LIKE_OPERAND, CURRENT_TOKEN_TYPE, END_OF_INPUT
+          PARSE, CANCEL_DEADLINE, CURRENT_TOKEN_TYPE, END_OF_INPUT
         },
         true);
   }
 
   private H2Internals() {}
 
-  /** Parses {@code sql} without optimizing it. */
-  static Prepared parseStatement(SessionLocal session, String sql) {
+  /** Parses {@code sql} without optimizing it, with the given or else new {@code parameters}. */
+  static Prepared parseStatement(SessionLocal session, String sql, @Nullable QueryScope scope, @Nullable ArrayList<Parameter> parameters) {
     try {
       Parser parser = new Parser(session);
+ parser.setQueryScope(scope);
+ if (parameters != null) {parser.setSuppliedParameters(parameters);}
       Prepared statement = (Prepared) PARSE.invoke(parser, sql, null);
       if (!isAtEnd(parser)) {
         // H2's own entry point reports the trailing text.
@@ -72,12 +91,29 @@ public final class H2Internals {
     writeField(CANCEL_DEADLINE, session, deadlineNanos);
   }
 
-  static BinaryOperation.OpType getOperationType(BinaryOperation operation) {
-    return (BinaryOperation.OpType) Objects.requireNonNull(readField(OPERATION_TYPE, operation));
+  /** Returns the instance fields of a class of the syntax tree by name, in declaration order. */
+  static Map<String, Field> getFields(Class<?> type) {
+    return FIELDS.get(type);
   }
 
-  static void setLikeOperand(CompareLike like, Expression operand) {
-    writeField(LIKE_OPERAND, like, operand);
+  static @Nullable Object findFieldValue(Object owner, String fieldName) {
+    return readField(getField(owner, fieldName), owner);
+  }
+
+  static void setFieldValue(Object owner, String fieldName, Object value) {
+    writeField(getField(owner, fieldName), owner, value);
+  }
+
+  private static Field getField(Object owner, String fieldName) {
+    Field field = getFields(owner.getClass()).get(fieldName);
+    if (field == null) {
+      throw new LinkageError(owner.getClass() + " has no field " + fieldName);
+    }
+    return field;
+  }
+
+  static Object getFieldValue(Object owner, String fieldName) {
+    return Objects.requireNonNull(findFieldValue(owner, fieldName), fieldName);
   }
 
   static @Nullable Object readField(Field field, Object owner) {

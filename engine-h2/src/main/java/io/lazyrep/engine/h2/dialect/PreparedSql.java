@@ -22,11 +22,12 @@ import org.h2.value.ValueNull;
 /** One prepared H2 statement. A client's statement may need several. */
 final class PreparedSql {
 
-  private final ExpressionAdapter adapter = new ExpressionAdapter();
+  private final ExpressionAdapter adapter;
   private final Prepared statement;
 
   PreparedSql(SessionLocal session, String sql, boolean isReplaceable) {
-    statement = adapter.prepareStatement(session, sql, isReplaceable);
+    adapter = new ExpressionAdapter(session);
+ statement = adapter.prepareStatement(sql, isReplaceable);
     if (statement instanceof Query query) {
       query.disableCache();
     }
@@ -45,7 +46,7 @@ final class PreparedSql {
       for (PreparedSql part : parts) {
         List<Parameter> parameters = part.getParameters();
         Parameter parameter = i < parameters.size() ? parameters.get(i) : null;
-        if (type == null && parameter != null && ExpressionAdapter.isTyped(parameter)) {
+        if (type == null && parameter != null && TypeResolver.isTyped(parameter)) {
           type = PgType.of(parameter.getType());
         }
       }

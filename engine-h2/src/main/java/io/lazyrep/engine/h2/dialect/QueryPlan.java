@@ -32,13 +32,7 @@ public final class QueryPlan implements Plan {
     try {
       query = new PreparedSql(session, translator.translate(tokens), true);
     } catch (DbException exception) {
-      if (exception.getErrorCode() == ErrorCode.AMBIGUOUS_COLUMN_NAME_1
-          && tokens.stream().anyMatch(token -> token.isWord("using") || token.isWord("natural"))) {
-        throw Refusals.create(
-            "this unqualified reference to a column of a join",
-            "Qualify the column with its table.");
-      }
-      throw exception;
+      throw H2Errors.refineNameError(exception, tokens, translator);
     }
     signature =
         new Signature(
@@ -68,6 +62,9 @@ public final class QueryPlan implements Plan {
             ", %s AS pg_locked_key_%d "
                 .formatted(TokenCursor.quoteIdentifier(column.getName()), column.getColumnId()));
       }
+      // With a locking clause, H2 would also ignore the order of an index, and sort all rows.
+      sql.append(translator.translate(cursor.readUntil("for")));
+      cursor.readUntil("limit", "fetch");
       query = new PreparedSql(session, sql + translator.translate(cursor.readUntil()), true);
       lockedTable = table;
     }

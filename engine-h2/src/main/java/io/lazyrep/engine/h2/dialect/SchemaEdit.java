@@ -43,7 +43,7 @@ final class SchemaEdit {
 
   /** Refuses the query {@code sql} if H2 would evaluate it differently once it is stored. */
   void checkStoredQuery(String sql) {
-    new ExpressionAdapter().prepareStatement(session, sql, false);
+    new ExpressionAdapter(session).prepareStatement(sql, false);
   }
 
   /** Returns the name that PostgreSQL would generate from {@code parts}, which is unused. */

@@ -16,6 +16,8 @@ public final class SyntaxErrors {
   private static final Set<String> CLOSERS =
       Set.of(",", ";", ")", "from", "where", "order", "having", "limit", "and", "or");
 
+  private static final Set<String> JOIN_QUALIFIERS = Set.of("on", "using", "cross", "natural");
+
   private SyntaxErrors() {}
 
   /** Throws 42601 for such an error in any of the statements that {@code tokens} contain. */
@@ -33,6 +35,7 @@ public final class SyntaxErrors {
       }
       depth += token.isSymbol("(") ? 1 : token.isSymbol(")") ? -1 : 0;
       require(depth >= 0 && !(needsOperand && isIn(token, CLOSERS)), token);
+      require(!isInvalidSequence(tokens, index), token);
       // Every keyword can be a column's name after a dot or AS. An operator can follow USING.
       boolean mayBeName =
           previous.isSymbol(".") || previous.isWord("as") || previous.isWord("using");
@@ -40,6 +43,49 @@ public final class SyntaxErrors {
     }
     if (depth > 0 || needsOperand) {
       throw new SqlErrorException("42601", "syntax error at end of input");
+    }
+    if (isQuery) {
+      checkJoinConditions(tokens);
+    }
+  }
+
+  /** Whether the token at {@code index} cannot follow its predecessors. H2 accepts some of these. */
+  private static boolean isInvalidSequence(List<Token> tokens, int index) {
+    if (index < 2 || tokens.get(index - 2).isSymbol(".") || tokens.get(index - 2).isWord("as")) {
+      return false;
+    }
+    Token beforePrevious = tokens.get(index - 2);
+    Token previous = tokens.get(index - 1);
+    Token token = tokens.get(index);
+    boolean followsNumber = previous.type() == Token.Type.NUMBER;
+    return (isLiteral(previous) && isLiteral(token))
+        || (followsNumber && token.type() == Token.Type.WORD && token.start() == previous.end())
+        || (followsNumber && beforePrevious.isWord("limit") && token.isSymbol(","))
+        || (previous.isSymbol(",") && token.isSymbol(")"))
+        || (previous.isSymbol("=") && token.isSymbol("=") && token.start() > previous.end())
+        || (beforePrevious.isWord("in") && previous.isSymbol("(") && token.isSymbol(")"))
+        || (beforePrevious.isSymbol("*") && previous.isWord("except") && token.isSymbol("(")
+            && index + 1 < tokens.size() && !tokens.get(index + 1).isWord("select"));
+  }
+
+  private static boolean isLiteral(Token token) {
+    return token.type() == Token.Type.NUMBER || token.type() == Token.Type.STRING;
+  }
+
+  /** H2 takes a join without a condition for a cross join. */
+  private static void checkJoinConditions(List<Token> tokens) {
+    int missingCount = 0;
+    for (int index = 1; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      Token previous = tokens.get(index - 1);
+      if (token.isWord("join") && !previous.isSymbol(".") && !previous.isWord("as")) {
+        missingCount++;
+      } else if (isIn(token, JOIN_QUALIFIERS)) {
+        missingCount--;
+      }
+    }
+    if (missingCount > 0) {
+      throw new SqlErrorException("42601", "syntax error: JOIN needs ON or USING");
     }
   }
 

@@ -1,16 +1,18 @@
 package io.lazyrep.engine.h2.dialect;
 
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.h2.command.Prepared;
 import org.h2.expression.Expression;
-import org.h2.expression.ValueExpression;
 import org.h2.table.QueryExpressionTable;
 import org.h2.table.TableFilter;
-import org.h2.table.TableView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,97 +20,104 @@ import org.jspecify.annotations.Nullable;
  * and has no callback, so this one follows the nodes' fields.
  */
 final class SyntaxTreeWalker {
-  /** Receives each node once. */
+  /** Receives each expression, statement and table reference once. */
   interface Visitor {
-    /**
-     * Returns the node or its replacement.
-     *
-     * @param children the expressions that the node refers to directly
-     * @param isReplaceable false inside a derived table, which H2 executes from its SQL text
-     */
-    Object visitNode(Object node, List<Expression> children, boolean isReplaceable);
+    /** Returns the node or its replacement. */
+    Object visitNode(Object node, List<Operand> operands);
+
+    /** Receives each reference to a view, a derived table or a {@code WITH} query. */
+    void visitNestedQuery(QueryExpressionTable table);
   }
+
+  /** References to an enclosing node. */
+  private static final Set<String> PARENT_FIELDS = Set.of("select", "parentSelect", "columnResolver");
 
   private static final ClassValue<List<Field>> CHILD_FIELDS =
       new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> nodeClass) {
-          List<Field> fields = new ArrayList<>();
-          for (Class<?> type = nodeClass;
-              type != null && isNodeClass(type);
-              type = type.getSuperclass()) {
-            for (Field field : type.getDeclaredFields()) {
-              if (!Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
-                field.setAccessible(true);
-                fields.add(field);
-              }
-            }
-          }
-          return fields;
+          return isNodeClass(nodeClass) || Expression.class.isAssignableFrom(nodeClass)
+              ? H2Internals.getFields(nodeClass).values().stream()
+                  .filter(field -> !field.getType().isPrimitive())
+                  .filter(field -> !PARENT_FIELDS.contains(field.getName()))
+                  .toList()
+              : List.of();
         }
       };
 
-  private final Visitor visitor;
+  private final @Nullable Visitor visitor;
   private final IdentityHashMap<Object, Object> replacements = new IdentityHashMap<>();
 
-  SyntaxTreeWalker(Visitor visitor) {
+  /** Without a visitor, it does not descend into expressions. */
+  SyntaxTreeWalker(@Nullable Visitor visitor) {
     this.visitor = visitor;
   }
 
-  void walkStatement(Object statement, boolean isReplaceable) {
-    walkValue(statement, new ArrayList<>(), isReplaceable);
+  static List<Operand> listOperands(Expression expression) {
+    List<Operand> operands = new ArrayList<>();
+    new SyntaxTreeWalker(null).walkFields(expression, operands);
+    return operands;
+  }
+
+  void walkStatement(Prepared statement) {
+    walkNode(statement);
+  }
+
+  private void walkFields(Object node, List<Operand> operands) {
+    for (Field field : CHILD_FIELDS.get(node.getClass())) {
+      walkReference(
+          field.getName(),
+          () -> H2Internals.readField(field, node),
+          child -> H2Internals.writeField(field, node, child),
+          operands);
+    }
   }
 
   @SuppressWarnings("unchecked") // A replacement is an Expression, like the element it replaces.
-  private @Nullable Object walkValue(
-      @Nullable Object value, List<Expression> siblings, boolean isReplaceable) {
-    if (value instanceof Object[] array) {
-      walkElements(Arrays.asList(array), siblings, isReplaceable);
-    } else if (value instanceof ArrayList<?> list) {
-      walkElements((List<Object>) list, siblings, isReplaceable);
-    } else if (value instanceof QueryExpressionTable table) {
-      // A view was checked when it was created.
-      if (!(table instanceof TableView)) {
-        walkValue(table.getQuery(), new ArrayList<>(), false);
+  private void walkReference(
+      String fieldName,
+      Supplier<@Nullable Object> getter,
+      Consumer<Object> setter,
+      List<Operand> operands) {
+    Object value = getter.get();
+    if (value instanceof Object[] || value instanceof ArrayList) {
+      List<Object> elements =
+          value instanceof Object[] array ? Arrays.asList(array) : (List<Object>) value;
+      for (int i = 0; i < elements.size(); i++) {
+        int index = i;
+        walkReference(
+            fieldName, () -> elements.get(index), child -> elements.set(index, child), operands);
       }
-    } else if (value != null) {
-      Object result =
-          value instanceof ValueExpression || CHILD_FIELDS.get(value.getClass()).isEmpty()
-              ? value
-              : walkNode(value, isReplaceable);
-      if (result instanceof Expression expression) {
-        siblings.add(expression);
+    } else if (value instanceof Expression) {
+      Object replacement = walkNode(value);
+      if (replacement != value) {
+        setter.accept(replacement);
       }
-      return result;
+      operands.add(
+          new Operand(
+              fieldName, () -> (Expression) Objects.requireNonNull(getter.get()), setter::accept));
+    } else if (value instanceof Prepared || value instanceof TableFilter) {
+      walkNode(value);
+    } else if (value instanceof QueryExpressionTable table && visitor != null) {
+      visitor.visitNestedQuery(table);
+    } else if (value != null
+        && !CHILD_FIELDS.get(value.getClass()).isEmpty()
+        && replacements.putIfAbsent(value, value) == null) {
+      // The expressions of a part, such as a WHEN clause, are operands of its owner.
+      walkFields(value, operands);
     }
-    return value;
   }
 
-  private void walkElements(
-      List<Object> elements, List<Expression> siblings, boolean isReplaceable) {
-    for (int i = 0; i < elements.size(); i++) {
-      Object replacement = walkValue(elements.get(i), siblings, isReplaceable);
-      if (replacement != null && replacement != elements.get(i)) {
-        elements.set(i, replacement);
-      }
-    }
-  }
-
-  private Object walkNode(Object node, boolean isReplaceable) {
+  private Object walkNode(Object node) {
     Object known = replacements.putIfAbsent(node, node);
-    if (known != null) {
-      return known;
+    if (known != null || visitor == null) {
+      return Objects.requireNonNullElse(known, node);
     }
-    List<Expression> children = new ArrayList<>();
-    for (Field field : CHILD_FIELDS.get(node.getClass())) {
-      Object child = H2Internals.readField(field, node);
-      Object replacement = walkValue(child, children, isReplaceable);
-      if (replacement != null && replacement != child) {
-        H2Internals.writeField(field, node, replacement);
-      }
-    }
-    Object replacement = visitor.visitNode(node, children, isReplaceable);
+    List<Operand> operands = new ArrayList<>();
+    walkFields(node, operands);
+    Object replacement = visitor.visitNode(node, operands);
     replacements.put(node, replacement);
+    replacements.put(replacement, replacement);
     return replacement;
   }
 

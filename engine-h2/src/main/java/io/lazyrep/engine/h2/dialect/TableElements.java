@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
@@ -78,8 +79,13 @@ final class TableElements {
     foreignKeySteps.forEach(Runnable::run);
   }
 
-  /** Translates a default, a check or a generation expression. */
-  String translateExpression(List<Token> tokens) {
+  /** Translates the default or the generation expression of {@code column}. */
+  String translateValue(String column, List<Token> tokens) {
+    return translateExpression(tokens, "UPDATE " + table.toSql() + " SET " + TokenCursor.quoteIdentifier(column) + " = ");
+  }
+
+  /** {@code statementPrefix} and the expression form a statement that checks its type. */
+  private String translateExpression(List<Token> tokens, String statementPrefix) {
     if (tokens.stream()
         .anyMatch(token -> token.isWord("select") || token.type() == Token.Type.PARAMETER)) {
       throw Refusals.create("subqueries and parameters in a table definition");
@@ -89,7 +95,7 @@ final class TableElements {
     if (translator.hasCalled("set_config") || translator.hasCalled("pg_notify")) {
       throw Refusals.create("set_config() and pg_notify() in a table definition");
     }
-    constraintSteps.add(() -> edit.checkStoredQuery("SELECT " + sql + " FROM " + table.toSql()));
+    constraintSteps.add(() -> edit.checkStoredQuery(statementPrefix + sql));
     return sql;
   }
 
@@ -125,7 +131,7 @@ final class TableElements {
                 "check",
                 "references",
                 "generated"));
-        value = " DEFAULT " + translateExpression(expression);
+        value = " DEFAULT " + translateValue(name, expression);
       } else if (cursor.accept("generated", "always", "as", "identity")
           || cursor.accept("generated", "by", "default", "as", "identity")) {
         attributes =
@@ -136,7 +142,11 @@ final class TableElements {
             defineSequence(name, type.type(), cursor.isAt("(") ? cursor.readGroup() : List.of());
         isNotNull = true;
       } else if (cursor.accept("generated", "always", "as")) {
-        value = " GENERATED ALWAYS AS " + translateExpression(cursor.readGroup());
+        List<Token> expression = cursor.readGroup();
+        if (ExpressionTranslator.isMutable(expression)) {
+          throw new SqlErrorException("42P17", "generation expression is not immutable");
+        }
+        value = " GENERATED ALWAYS AS " + translateValue(name, expression);
         cursor.expect("stored");
       } else if (!cursor.accept("null")) {
         readConstraint(cursor, constraintName, name);
@@ -183,7 +193,7 @@ final class TableElements {
           () -> addConstraint(name, columns, "key", "UNIQUE " + formatColumns(columns)));
     } else if (cursor.accept("check")) {
       List<Token> condition = cursor.readGroup();
-      String sql = "CHECK " + translateExpression(condition);
+      String sql = "CHECK " + translateExpression(condition, "SELECT 1 FROM " + table.toSql() + " WHERE ");
       constraintSteps.add(
           () -> {
             List<String> columns =

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.h2.storage;
 
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.types.TypeCategory;
 import java.util.Arrays;
 import org.h2.constraint.ConstraintActionType;
 import org.h2.constraint.ConstraintReferential;
@@ -22,6 +24,14 @@ record ForeignKey(
     StoredTable parent = (StoredTable) constraint.getRefTable();
     int[] childColumns = getColumnIds(constraint.getColumns());
     int[] parentColumns = getColumnIds(constraint.getRefColumns());
+    for (int i = 0; i < childColumns.length; i++) {
+      if (TypeCategory.of(child.getColumn(childColumns[i]).getType())
+          != TypeCategory.of(parent.getColumn(parentColumns[i]).getType())) {
+        throw new SqlErrorException(
+            "42804",
+            "foreign key constraint \"" + constraint.getName() + "\" has incompatible column types");
+      }
+    }
     return new ForeignKey(
         constraint.getName(),
         child,

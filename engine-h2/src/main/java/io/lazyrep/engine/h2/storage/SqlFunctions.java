@@ -74,6 +74,10 @@ public final class SqlFunctions {
     return VOLATILE_METHODS.containsKey(name) || IMMUTABLE_METHODS.containsKey(name);
   }
 
+  public static boolean isVolatile(String name) {
+    return VOLATILE_METHODS.containsKey(name);
+  }
+
   /** The name under which H2 knows a function. The prefix avoids H2's built-in names. */
   public static String getH2Name(String name) {
     return ScratchDatabase.FUNCTION_SCHEMA + ".call_" + name;

@@ -11,6 +11,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,13 +69,7 @@ public final class TextInput {
     }
   }
 
-  /** Whether {@code text} is a time with a zone, which H2 would apply and PostgreSQL would drop. */
-  public static boolean hasTimeZone(String text) {
-    Matcher matcher = DATE_TIME.matcher(text.strip());
-    return matcher.matches() && matcher.group(8) != null;
-  }
-
-  static String stripTrailingSpaces(String text) {
+  public static String stripTrailingSpaces(String text) {
     int end = text.length();
     while (end > 0 && text.charAt(end - 1) == ' ') {
       end--;

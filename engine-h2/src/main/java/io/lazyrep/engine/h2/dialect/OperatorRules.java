@@ -1,0 +1,471 @@
+package io.lazyrep.engine.h2.dialect;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.types.Conversions;
+import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.types.TypeCategory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.h2.command.query.Query;
+import org.h2.expression.BinaryOperation;
+import org.h2.expression.ConcatenationOperation;
+import org.h2.expression.Expression;
+import org.h2.expression.ExpressionColumn;
+import org.h2.expression.Parameter;
+import org.h2.expression.SearchedCase;
+import org.h2.expression.SimpleCase;
+import org.h2.expression.UnaryOperation;
+import org.h2.expression.ValueExpression;
+import org.h2.expression.aggregate.Aggregate;
+import org.h2.expression.analysis.WindowFunction;
+import org.h2.expression.analysis.WindowFunctionType;
+import org.h2.expression.condition.BetweenPredicate;
+import org.h2.expression.condition.BooleanTest;
+import org.h2.expression.condition.CompareLike;
+import org.h2.expression.condition.Comparison;
+import org.h2.expression.condition.ConditionAndOr;
+import org.h2.expression.condition.ConditionAndOrN;
+import org.h2.expression.condition.ConditionInList;
+import org.h2.expression.condition.ConditionInQuery;
+import org.h2.expression.condition.ConditionNot;
+import org.h2.expression.condition.ExistsPredicate;
+import org.h2.expression.condition.NullPredicate;
+import org.h2.expression.function.CastSpecification;
+import org.h2.expression.function.CoalesceFunction;
+import org.h2.expression.function.ConcatFunction;
+import org.h2.expression.function.JavaFunction;
+import org.h2.expression.function.MathFunction;
+import org.h2.expression.function.NamedExpression;
+import org.h2.expression.function.NullIfFunction;
+import org.h2.expression.function.RandFunction;
+import org.h2.expression.function.StringFunction;
+import org.h2.expression.function.TrimFunction;
+import org.h2.schema.FunctionAlias;
+import org.h2.value.TypeInfo;
+import org.h2.value.Value;
+
+/** The operand types that each operator and function accepts. One without a rule is refused. */
+final class OperatorRules {
+  private static final String UNDEFINED = TypeResolver.UNDEFINED_FUNCTION;
+
+  private final TypeResolver types;
+  private final boolean isReplaceable;
+  private final List<Aggregate> floatSums = new ArrayList<>();
+  private final Consumer<Parameter> nestedPatternListener;
+
+  /** {@code nestedPatternListener} gets the parameters that need {@link #checkNestedPattern}. */
+  OperatorRules(
+      TypeResolver types, boolean isReplaceable, Consumer<Parameter> nestedPatternListener) {
+    this.types = types;
+    this.isReplaceable = isReplaceable;
+    this.nestedPatternListener = nestedPatternListener;
+  }
+
+  /** Checks and coerces the optimized {@code operands} of {@code node}. */
+  void applyRule(Expression node, List<Operand> operands) {
+    if (node.isWhenConditionOperand()) {
+      throw Refusals.create("a predicate as the WHEN operand of a simple CASE");
+    } else if (node instanceof Comparison || node instanceof BetweenPredicate) {
+      resolveComparison(operands);
+    } else if (node instanceof NullIfFunction) {
+      resolveNullIf(operands.get(0), operands.get(1));
+    } else if (node instanceof ConditionInList) {
+      resolveInList(operands);
+    } else if (node instanceof ConditionInQuery) {
+      Query query = (Query) H2Internals.getFieldValue(node, "query");
+      query.prepare();
+      Operand.listColumns(query).forEach(types::resolveAsText);
+      types.resolveComparison(List.of(operands.get(0).expandRow(), Operand.listColumns(query)));
+    } else if (node instanceof ConditionAndOr
+        || node instanceof ConditionAndOrN
+        || node instanceof ConditionNot
+        || node instanceof BooleanTest) {
+      operands.forEach(types::requireBoolean);
+    } else if (node instanceof CoalesceFunction) {
+      types.resolveAlternatives(operands, TypeResolver.DATATYPE_MISMATCH);
+    } else if (node instanceof SearchedCase) {
+      resolveSearchedCase(operands);
+    } else if (node instanceof SimpleCase) {
+      resolveComparison(selectOperands(operands, "operand", "operands"));
+      types.resolveAlternatives(
+          selectOperands(operands, "result", "elseResult"), TypeResolver.DATATYPE_MISMATCH);
+    } else if (node instanceof Arithmetic arithmetic) {
+      resolveArithmetic(arithmetic.getOperator(), operands.get(0), operands.get(1));
+    } else if (node instanceof UnaryOperation) {
+      requireNumber(operands.get(0), "the operator -");
+    } else if (node instanceof Cast) {
+      checkCast(operands.get(0), node.getType());
+    } else if (node instanceof ConcatenationOperation) {
+      resolveConcatenation(operands);
+    } else if (node instanceof ConcatFunction) {
+      if (getName(node).equals("concat_ws()")) {
+        requireString(operands.get(0), "concat_ws()");
+        Expression separator = operands.get(0).getExpression();
+        if (!separator.isConstant() || separator.isNullConstant()) {
+          throw Refusals.create("concat_ws() with a separator that can be NULL");
+        }
+      }
+      operands.forEach(OperatorRules::checkTextForm);
+      operands.forEach(TypeResolver::checkNotPadded);
+    } else if (node instanceof CompareLike like) {
+      resolveLike(like, operands);
+    } else if (node instanceof TrimFunction || node instanceof StringFunction) {
+      if (node instanceof StringFunction && operands.size() != 3) {
+        throw new SqlErrorException(UNDEFINED, getName(node) + " takes three arguments");
+      }
+      operands.forEach(operand -> requireString(operand, getName(node)));
+    } else if (node instanceof MathFunction) {
+      resolveMathFunction(getName(node), operands);
+    } else if (node instanceof JavaFunction) {
+      resolveJavaFunction(node, operands);
+    } else if (node instanceof Aggregate aggregate) {
+      selectOperands(operands, "filterCondition").forEach(types::requireBoolean);
+      resolveAggregate(aggregate, selectOperands(operands, "args"));
+    } else if (node instanceof WindowFunction function) {
+      resolveWindowFunction(function, selectOperands(operands, "args"));
+    } else if (!(node instanceof NullPredicate
+        || node instanceof ExistsPredicate
+        || (node instanceof RandFunction && operands.isEmpty()))) {
+      throw Refusals.create("the expression " + node.getTraceSQL());
+    }
+  }
+
+  /** Must follow the optimization, in which H2 chooses to add floating-point values as decimals. */
+  void restoreSumTypes() {
+    floatSums.forEach(sum -> H2Internals.setFieldValue(sum, "type", TypeInfo.TYPE_DOUBLE));
+  }
+
+  private static List<Operand> selectOperands(List<Operand> operands, String... fieldNames) {
+    return operands.stream()
+        .filter(operand -> Arrays.asList(fieldNames).contains(operand.fieldName()))
+        .toList();
+  }
+
+  private static String getName(Expression function) {
+    return ((NamedExpression) function).getName().toLowerCase(Locale.ROOT).replace("call_", "")
+        + "()";
+  }
+
+  private void resolveComparison(List<Operand> operands) {
+    types.resolveComparison(operands.stream().map(Operand::expandRow).toList());
+  }
+
+  /** The result has the type to which the comparison converts {@code first}. */
+  private void resolveNullIf(Operand first, Operand second) {
+    TypeResolver.checkNotPadded(first);
+    TypeResolver.checkNotPadded(second);
+    if (types.getCategory(first) == TypeCategory.UNKNOWN
+        && !(first.getExpression() instanceof Parameter)
+        && types.getCategory(second) != TypeCategory.UNKNOWN
+        && types.getCategory(second) != TypeCategory.STRING) {
+      throw Refusals.create("nullif() of an untyped literal", "Cast the literal.");
+    }
+    resolveComparison(List.of(first, second));
+    if (Conversions.isFloat(second.getValueType()) && !Conversions.isFloat(first.getValueType())) {
+      types.castOperand(first, TypeInfo.TYPE_DOUBLE);
+    } else if (second.getValueType() == Value.NUMERIC && Conversions.isInteger(first.getValueType())) {
+      types.castOperand(first, Arithmetic.NUMERIC_TYPE);
+    }
+  }
+
+  /** PostgreSQL converts several constants to one type, which matters for {@code real}. */
+  private void resolveInList(List<Operand> operands) {
+    if (operands.get(0).getValueType() == Value.REAL
+        && operands.stream().skip(1).filter(value -> !(value.getExpression() instanceof ExpressionColumn)).count() > 1) {
+      types.resolveAlternatives(operands, UNDEFINED);
+    } else {
+      resolveComparison(operands);
+    }
+  }
+
+  /** Conditions alternate with results, and an {@code ELSE} result is last. */
+  private void resolveSearchedCase(List<Operand> operands) {
+    List<Operand> results = new ArrayList<>();
+    for (int index = 0; index < operands.size(); index++) {
+      if (index % 2 == 0 && index + 1 < operands.size()) {
+        types.requireBoolean(operands.get(index));
+      } else {
+        results.add(operands.get(index));
+      }
+    }
+    types.resolveAlternatives(results, TypeResolver.DATATYPE_MISMATCH);
+  }
+
+  private void resolveArithmetic(BinaryOperation.OpType operator, Operand left, Operand right) {
+    Set<TypeCategory> categories = EnumSet.of(types.getCategory(left), types.getCategory(right));
+    if (categories.contains(TypeCategory.TIMESTAMP)
+        || categories.contains(TypeCategory.TIME)
+        || categories.contains(TypeCategory.INTERVAL)) {
+      Arithmetic.checkDateTimeOperands(operator, left.getValueType(), right.getValueType());
+      return;
+    }
+    types.unifyTypes(List.of(left, right), UNDEFINED);
+    requireNumber(left, "arithmetic");
+    requireNumber(right, "arithmetic");
+    if (!isReplaceable
+        && (Arithmetic.isNumericDivision(operator, left.getValueType(), right.getValueType())
+            || Conversions.isFloat(left.getValueType())
+            || Conversions.isFloat(right.getValueType()))) {
+      throw TypeResolver.createNestedRefusal(
+          "avg(), numeric division or floating-point arithmetic");
+    }
+  }
+
+  private void requireNumber(Operand operand, String context) {
+    TypeCategory category = types.getCategory(operand);
+    if (category == TypeCategory.UNKNOWN
+        || category == TypeCategory.INTERVAL
+        || category == TypeCategory.TIME) {
+      throw Refusals.create(
+          context + " on an untyped operand, a time or an interval", "Cast it to a number.");
+    } else if (category != TypeCategory.NUMBER) {
+      throw TypeResolver.createOperandError(operand, UNDEFINED, context);
+    }
+  }
+
+  private void requireString(Operand operand, String context) {
+    if (operand.getValueType() == Value.VARBINARY) {
+      throw Refusals.create(context + " on type bytea");
+    }
+    types.requireCategory(operand, TypeInfo.TYPE_VARCHAR, UNDEFINED, context);
+  }
+
+  private void requireInteger(Operand operand, String context) {
+    types.requireCategory(operand, TypeInfo.TYPE_INTEGER, UNDEFINED, context);
+    if (!Set.of(Value.NULL, Value.SMALLINT, Value.INTEGER).contains(operand.getValueType())) {
+      throw TypeResolver.createOperandError(operand, UNDEFINED, context);
+    }
+  }
+
+  private void checkCast(Operand operand, TypeInfo target) {
+    TypeResolver.inferType(operand.getExpression(), target);
+    String description =
+        TypeCategory.formatType(operand.getType()) + " to " + TypeCategory.formatType(target);
+    if (types.getCategory(operand) == TypeCategory.INTERVAL) {
+      throw Refusals.create("a cast from " + description);
+    } else if (!TypeCategory.isCastable(operand.getType(), target)) {
+      throw new SqlErrorException("42846", "cannot cast type " + description);
+    } else if (target.getValueType() == Value.VARBINARY) {
+      TypeResolver.checkNotPadded(operand);
+    }
+    if (!isReplaceable
+        && !Conversions.isSameInH2(operand.getType(), target)
+        && !isUnchangedByCast(operand.getExpression(), target)) {
+      throw TypeResolver.createNestedRefusal("a cast from " + description);
+    }
+  }
+
+  /** The translator writes a typed literal as such a cast. */
+  private static boolean isUnchangedByCast(Expression operand, TypeInfo target) {
+    if (!(operand instanceof ValueExpression)
+        || operand.getType().getValueType() != target.getValueType()) {
+      return false;
+    }
+    TypeInfo exact = operand.getValue(null).getType();
+    return exact.getPrecision() <= target.getPrecision()
+        && (target.getValueType() != Value.NUMERIC || exact.getScale() == target.getScale());
+  }
+
+  private void resolveConcatenation(List<Operand> operands) {
+    if (operands.stream()
+        .limit(2)
+        .map(types::getCategory)
+        .noneMatch(
+            category ->
+                category == TypeCategory.STRING
+                    || category == TypeCategory.UNKNOWN
+                    || category == TypeCategory.BYTES)) {
+      throw TypeResolver.createOperandError(operands.get(0), UNDEFINED, "the operator ||");
+    } else if (operands.stream().allMatch(operand -> operand.getValueType() == Value.NULL)) {
+      throw Refusals.create("concatenating untyped NULL values", "Cast one to text.");
+    }
+    operands.forEach(OperatorRules::checkTextForm);
+  }
+
+  private static void checkTextForm(Operand operand) {
+    if (!Conversions.hasSameTextInH2(operand.getType())) {
+      throw Refusals.create(
+          "string operations on type " + TypeCategory.formatType(operand.getType()),
+          "Cast the operand to text.");
+    }
+  }
+
+  /** In H2, an underscore matches one UTF-16 code unit. Other patterns keep their use of indexes. */
+  private void resolveLike(CompareLike like, List<Operand> operands) {
+    if (H2Internals.getFieldValue(like, "likeType") == CompareLike.LikeType.REGEXP) {
+      throw Refusals.create("regular expressions");
+    }
+    operands.forEach(operand -> requireString(operand, "LIKE"));
+    Expression pattern = operands.get(1).getExpression();
+    if (!(pattern.isConstant() && String.valueOf(pattern.getValue(null).getString()).matches("[^_ \\\\]*%"))) {
+      TypeResolver.checkNotPadded(operands.get(0));
+    }
+    if (pattern.isConstant()
+        && operands.size() == 2
+        && String.valueOf(pattern.getValue(null).getString()).replace("\\\\", "").endsWith("\\")) {
+      throw Refusals.create("a LIKE pattern that ends with the escape character");
+    } else if (!isReplaceable) {
+      checkNestedLike(pattern instanceof CastSpecification ? pattern.getSubexpression(0) : pattern);
+    } else if (!pattern.isConstant() || hasUnderscore(pattern.getValue(null))) {
+      Operand text = operands.get(0);
+      text.setExpression(
+          new CheckedValue(
+              text.getExpression(),
+              (value, session) -> {
+                String string = value.getString();
+                if (string.codePointCount(0, string.length()) != string.length()
+                    && hasUnderscore(like.getSubexpression(1).getValue(session))) {
+                  throw Refusals.create("the LIKE wildcard _ on characters above U+FFFF");
+                }
+              }));
+    }
+  }
+
+  /** The matched text cannot be checked here, so the pattern must have no underscore wildcard. */
+  private void checkNestedLike(Expression pattern) {
+    if (pattern instanceof Parameter parameter) {
+      nestedPatternListener.accept(parameter);
+    } else if (pattern instanceof ValueExpression) {
+      checkNestedPattern(pattern.getValue(null));
+    } else {
+      throw TypeResolver.createNestedRefusal("LIKE with a computed pattern");
+    }
+  }
+
+  static void checkNestedPattern(Value pattern) {
+    if (hasUnderscore(pattern)) {
+      throw TypeResolver.createNestedRefusal("a LIKE pattern with _");
+    }
+  }
+
+  private static boolean hasUnderscore(Value pattern) {
+    return String.valueOf(pattern.getString()).contains("_");
+  }
+
+  private void resolveMathFunction(String name, List<Operand> operands) {
+    Operand first = operands.get(0);
+    if (name.equals("mod()")) {
+      resolveRemainder(first, operands.get(1));
+      return;
+    }
+    requireNumber(first, name);
+    operands.stream().skip(1).forEach(scale -> requireInteger(scale, name));
+    // PostgreSQL rounds a float's ties to even, and converts an integer to another type.
+    if ((name.equals("round()") && Conversions.isFloat(first.getValueType()))
+        || (!name.equals("abs()") && Conversions.isInteger(first.getValueType()))) {
+      throw Refusals.create(name + " of this type", "Cast the argument to numeric.");
+    } else if (!name.equals("abs()") && first.getValueType() == Value.REAL) {
+      types.castOperand(first, TypeInfo.TYPE_DOUBLE);
+    } else if (operands.size() > 1 && increasesScale(first, operands.get(1).getExpression())) {
+      // H2 would not pad the result with zeros.
+      types.castOperand(first, Arithmetic.NUMERIC_TYPE);
+    }
+  }
+
+  /** H2 gives a remainder the type of the divisor, and can give it the scale of the dividend. */
+  private void resolveRemainder(Operand dividend, Operand divisor) {
+    types.unifyTypes(List.of(dividend, divisor), UNDEFINED);
+    for (Operand operand : List.of(dividend, divisor)) {
+      requireNumber(operand, "mod()");
+      if (Conversions.isFloat(operand.getValueType())) {
+        throw TypeResolver.createOperandError(operand, UNDEFINED, "mod()");
+      }
+    }
+    if (divisor.getValueType() == Value.NUMERIC) {
+      Expression scaledZero =
+          new BinaryOperation(
+              BinaryOperation.OpType.MINUS, divisor.getExpression(), divisor.getExpression());
+      dividend.setExpression(
+          new BinaryOperation(BinaryOperation.OpType.PLUS, dividend.getExpression(), scaledZero));
+      types.castOperand(divisor, Arithmetic.NUMERIC_TYPE);
+    } else if (dividend.getValueType() == Value.NUMERIC) {
+      types.castOperand(divisor, Arithmetic.NUMERIC_TYPE);
+    } else if (divisor.getValueType() < dividend.getValueType()) {
+      types.castOperand(divisor, dividend.getType());
+    }
+  }
+
+  private static boolean increasesScale(Operand number, Expression scale) {
+    if (!(scale instanceof ValueExpression) || scale.isNullConstant()) {
+      throw Refusals.create("round() with a scale that is not a constant");
+    }
+    return scale.getValue(null).getInt() > number.getType().getScale();
+  }
+
+  private void resolveJavaFunction(Expression function, List<Operand> operands) {
+    String name = getName(function);
+    Class<?>[] parameterTypes =
+        ((FunctionAlias.JavaMethod) H2Internals.getFieldValue(function, "javaMethod"))
+            .getColumnClasses();
+    for (int index = 0; index < operands.size(); index++) {
+      Operand operand = operands.get(index);
+      if (parameterTypes[index] == String.class) {
+        requireString(operand, name);
+      } else if (parameterTypes[index] == int.class) {
+        if (name.equals("substring()") && types.getCategory(operand) != TypeCategory.NUMBER) {
+          throw Refusals.create("substring() with a pattern or an untyped position");
+        }
+        requireInteger(operand, name);
+      } else {
+        boolean isBoolean = parameterTypes[index] == boolean.class;
+        types.requireCategory(
+            operand, isBoolean ? TypeInfo.TYPE_BOOLEAN : TypeInfo.TYPE_DOUBLE, UNDEFINED, name);
+      }
+    }
+  }
+
+  private void resolveAggregate(Aggregate aggregate, List<Operand> arguments) {
+    String name = aggregate.getAggregateType().name().toLowerCase(Locale.ROOT) + "()";
+    for (Operand argument : arguments) {
+      switch (aggregate.getAggregateType()) {
+        case COUNT -> {}
+        case SUM -> {
+          requireNumber(argument, name);
+          if (argument.getValueType() == Value.REAL) {
+            throw Refusals.create("sum() and avg() of type real", "Cast it to double precision.");
+          } else if (Conversions.isFloat(argument.getValueType())) {
+            if (!isReplaceable) {
+              throw TypeResolver.createNestedRefusal("the sum of floating-point values");
+            }
+            floatSums.add(aggregate);
+          }
+        }
+        case MIN, MAX -> {
+          if (Set.of(TypeCategory.BOOLEAN, TypeCategory.BYTES, TypeCategory.UUID)
+              .contains(types.getCategory(argument))) {
+            throw TypeResolver.createOperandError(argument, UNDEFINED, name);
+          }
+        }
+        case EVERY, ANY -> types.requireCategory(argument, TypeInfo.TYPE_BOOLEAN, UNDEFINED, name);
+        case LISTAGG -> requireString(argument, "string_agg()");
+        default -> throw Refusals.create("this form of the aggregate " + name);
+      }
+    }
+  }
+
+  private void resolveWindowFunction(WindowFunction function, List<Operand> arguments) {
+    WindowFunctionType type = (WindowFunctionType) H2Internals.getFieldValue(function, "type");
+    String name = type.getSQL().toLowerCase(Locale.ROOT) + "()";
+    if (type == WindowFunctionType.NTILE || type == WindowFunctionType.RATIO_TO_REPORT) {
+      throw Refusals.create("the function " + name);
+    }
+    if (!arguments.isEmpty() && types.getCategory(arguments.get(0)) == TypeCategory.UNKNOWN) {
+      throw Refusals.create(name + " of an untyped value", "Cast the argument.");
+    }
+    if (arguments.size() > 1) {
+      requireInteger(arguments.get(1), name);
+    }
+    if (arguments.size() > 2) {
+      types.resolveAlternatives(List.of(arguments.get(0), arguments.get(2)), UNDEFINED);
+      if (arguments.get(2).getValueType() > arguments.get(0).getValueType()) {
+        throw Refusals.create(name + " with a default of a wider type", "Cast the first argument.");
+      }
+    }
+  }
+}
