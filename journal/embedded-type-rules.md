@@ -12,7 +12,14 @@ plus `UNION`, `VALUES` and `UPDATE`. That is 43,095 statements, each compared wi
 
 | outcome | before | after |
 |---|---|---|
-@TABLE@
+| same result or SQLSTATE | 16,469 | 26,480 |
+| invalid, but accepted | 4,641 | 1 |
+| wrong value | 718 | 10, see below |
+| wrong result type | 741 | 213, see below |
+| valid, but an error other than 0A000 | 13 | 0 |
+| invalid, with another SQLSTATE | 6,300 | 535 |
+| invalid, and refused | 12,446 | 11,912 |
+| valid, and refused | 1,767 | 3,944 |
 
 Among the wrong values were `2.50 % 1` (1), `real_column = 0.1` (true) and `concat_ws(NULL, ...)`.
 Some 300 statements written by a model found more: a table hid a `WITH` query of the same name,

@@ -8,6 +8,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ class ScopesAndCachingTest {
       Pattern.compile("(?m)^lazyrep_dispatcher_cached_reads_total\\S* (\\S+)");
 
   @ParameterizedTest
-  @EnumSource(value = EngineKind.class, names = "POSTGRES")
+  @EnumSource(EngineKind.class)
   void aReplicaThatIsBehindOnOnePrefixServesTheOthers(EngineKind engine) throws Exception {
     TestCluster cluster = createTable(engine);
     try (Connection connection = cluster.connect(2);
@@ -104,15 +105,18 @@ class ScopesAndCachingTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = EngineKind.class, names = "POSTGRES")
+  @EnumSource(EngineKind.class)
   void reusesOnlyResultsThatDependOnNothingButRows(EngineKind engine) throws Exception {
     TestCluster cluster = createTable(engine);
     try (Connection connection = cluster.connect(1)) {
+      List<String> values = new ArrayList<>(List.of("now()", "current_timestamp", "random()"));
+      if (engine == EngineKind.POSTGRES) {
+        // The embedded engine refuses the input "now".
+        values.addAll(List.of("'now'::timestamp", "label::timestamp"));
+      }
       double initialCount = countCachedReads(cluster);
       for (int round = 0; round < 20; round++) {
-        for (String value :
-            List.of(
-                "now()", "current_timestamp", "random()", "'now'::timestamp", "label::timestamp")) {
+        for (String value : values) {
           Sql.execute(connection, "SELECT " + value + " FROM seats WHERE event = 9");
         }
       }

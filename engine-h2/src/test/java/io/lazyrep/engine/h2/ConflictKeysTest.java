@@ -109,6 +109,28 @@ class ConflictKeysTest extends EngineTest {
     assertThat(analyze("SELECT * FROM missing")).isEqualTo(Analysis.UNKNOWN);
   }
 
+  @Test
+  void analysisHasScopeKeysOnlyIfConditionsBoundTheRows() {
+    database.executeSuccessfully(
+        "CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree)");
+    assertThat(List.of("SELECT sum(n) FROM t WHERE id = 1", "UPDATE t SET n = 1 WHERE id = 1"))
+        .allSatisfy(sql -> assertThat(analyze(sql).scopeKeys()).hasSize(1));
+    assertThat(
+            List.of(
+                "SELECT * FROM t a, t b WHERE a.id = 1",
+                "SELECT * FROM t x (n, id) WHERE id = 1",
+                "SELECT (SELECT max(n) FROM t) FROM t WHERE id = 1",
+                "SELECT * FROM t WHERE id = 1 FOR UPDATE",
+                "UPDATE t SET id = 2 WHERE id = 1",
+                "UPDATE tree SET parent = 2 WHERE id = 1",
+                "DELETE FROM t WHERE id = 1"))
+        .allSatisfy(
+            sql -> {
+              assertThat(analyze(sql).tables()).isNotEmpty();
+              assertThat(analyze(sql).scopeKeys()).isEmpty();
+            });
+  }
+
   private Analysis analyze(String sql) {
     return TestEngine.waitFor(
         database.callOnLoop(

@@ -23,7 +23,8 @@ import org.h2.value.ValueNumeric;
  * the division of numeric values, whose scale differs.
  */
 final class Arithmetic extends Operation2 {
-  static final TypeInfo NUMERIC_TYPE = TypeInfo.getTypeInfo(Value.NUMERIC, -1, PgType.UNLIMITED_SCALE, null);
+  static final TypeInfo NUMERIC_TYPE =
+      TypeInfo.getTypeInfo(Value.NUMERIC, -1, PgType.UNLIMITED_SCALE, null);
 
   private static final int MIN_SIGNIFICANT_DIGITS = 16;
   private static final int MAX_QUOTIENT_SCALE = 1000;
@@ -36,8 +37,8 @@ final class Arithmetic extends Operation2 {
   }
 
   OpType getOperator() {
- return operator;
-}
+    return operator;
+  }
 
   static boolean isNumericDivision(OpType operator, int left, int right) {
     return operator == OpType.DIVIDE

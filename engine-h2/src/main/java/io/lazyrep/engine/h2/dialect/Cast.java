@@ -21,7 +21,8 @@ final class Cast extends Operation1 {
   public Expression optimize(SessionLocal session) {
     arg = arg.optimize(session);
     boolean parsesText =
-        TypeCategory.of(arg.getType()) == TypeCategory.STRING && TypeCategory.of(type) != TypeCategory.STRING;
+        TypeCategory.of(arg.getType()) == TypeCategory.STRING
+            && TypeCategory.of(type) != TypeCategory.STRING;
     if (!parsesText && Conversions.isSameInH2(arg.getType(), type)) {
       return new CastSpecification(arg, type).optimize(session);
     }

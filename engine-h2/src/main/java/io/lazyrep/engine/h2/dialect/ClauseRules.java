@@ -51,7 +51,8 @@ final class ClauseRules {
   }
 
   private static void checkSelect(Select select) {
-    if ((Integer) H2Internals.getFieldValue(select, "qualifyIndex") >= 0 || select.isFetchPercent()) {
+    if ((Integer) H2Internals.getFieldValue(select, "qualifyIndex") >= 0
+        || select.isFetchPercent()) {
       throw new SqlErrorException("42601", "SELECT has no QUALIFY or PERCENT clause");
     }
     Set<String> names = new HashSet<>();
@@ -65,7 +66,8 @@ final class ClauseRules {
     if (H2Internals.findFieldValue(select, "distinctIndexes") instanceof int[] indexes
         && H2Internals.findFieldValue(select, "orderList") instanceof List<?> order) {
       IntFunction<String> formatColumn =
-          index -> GroupingRule.formatKey(select.getExpressions().get(index).getNonAliasExpression());
+          index ->
+              GroupingRule.formatKey(select.getExpressions().get(index).getNonAliasExpression());
       List<String> keys = Arrays.stream(indexes).mapToObj(formatColumn).toList();
       if (order.stream()
           .mapToInt(item -> ((QueryOrderBy) item).columnIndexExpr.getValue(null).getInt() - 1)
@@ -79,9 +81,7 @@ final class ClauseRules {
   }
 
   private Runnable createUpdateRule(Update update) {
-    Object[] actions =
-        (Object[])
-            H2Internals.getFieldValue(H2Internals.getFieldValue(update, "setClauseList"), "actions");
+    Object[] actions = H2Internals.getUpdateActions(update);
     List<Runnable> checks = new ArrayList<>();
     for (Column column : update.getTable().getColumns()) {
       Object action = actions[column.getColumnId()];

@@ -157,7 +157,8 @@ final class ColumnNames {
     } else if (cursor.peek(0).type() == Token.Type.STRING) {
       cursor.next();
     }
-    String trimName = cursor.isAt("(", "leading") ? "ltrim" : cursor.isAt("(", "trailing") ? "rtrim" : "btrim";
+    String trimName =
+        cursor.isAt("(", "leading") ? "ltrim" : cursor.isAt("(", "trailing") ? "rtrim" : "btrim";
     while (cursor.isAt("(") || cursor.accept("filter") || cursor.accept("over")) {
       if (cursor.isAt("(")) {
         cursor.readGroup();

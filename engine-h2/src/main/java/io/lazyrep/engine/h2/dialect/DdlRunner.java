@@ -366,7 +366,8 @@ public final class DdlRunner {
     elements.addConstraints();
   }
 
-  private static String readColumnChange(String column, TokenCursor cursor, TableElements elements) {
+  private static String readColumnChange(
+      String column, TokenCursor cursor, TableElements elements) {
     if (cursor.accept("type") || cursor.accept("set", "data", "type")) {
       return "SET DATA TYPE " + TypeName.read(cursor).h2Name();
     } else if (cursor.accept("set", "default")) {

@@ -110,6 +110,12 @@ public final class DmlPlan implements Plan {
     return table;
   }
 
+  /** Whether it is an {@code UPDATE} for which no constraint reads other rows of its table. */
+  boolean isRowLocalUpdate() {
+    return statement.getStatement() instanceof Update update
+        && !table.checksOtherRows(id -> H2Internals.getUpdateActions(update)[id] != null);
+  }
+
   private String formatTarget() {
     return table.getSQL(HasSQL.DEFAULT_SQL_FLAGS)
         + " AS "

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.h2.api.ErrorCode;
@@ -53,7 +52,7 @@ final class ExpressionAdapter {
   Prepared prepareStatement(String sql, boolean isReplaceable) {
     try {
       Prepared statement = H2Internals.parseStatement(session, sql, null, null);
-      new Pass(statement, sql, statement.getParameters(), isReplaceable).adaptStatement();
+      new Pass(statement, sql, statement, isReplaceable).adaptStatement();
       return statement;
     } catch (DbException exception) {
       if (exception.getErrorCode() == ErrorCode.DATA_CONVERSION_ERROR_1) {
@@ -95,20 +94,18 @@ final class ExpressionAdapter {
   private final class Pass implements SyntaxTreeWalker.Visitor {
     private final Prepared statement;
     private final String sql;
-    private final ArrayList<Parameter> parameters;
-    private final boolean isReplaceable;
+    private final Prepared outermost;
     private final TypeResolver types;
     private final OperatorRules operators;
     private final List<Runnable> clauseRules = new ArrayList<>();
     private final List<Select> selects = new ArrayList<>();
-    private final Map<Object, List<Operand>> operandsByNode = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, List<Operand>> operandsByNode = new IdentityHashMap<>();
 
-    /** {@code sql} and {@code parameters} are those of the outermost statement. */
-    Pass(Prepared statement, String sql, ArrayList<Parameter> parameters, boolean isReplaceable) {
+    /** {@code sql} is the text of {@code outermost}, which owns the parameters. */
+    Pass(Prepared statement, String sql, Prepared outermost, boolean isReplaceable) {
       this.statement = statement;
       this.sql = sql;
-      this.parameters = parameters;
-      this.isReplaceable = isReplaceable;
+      this.outermost = outermost;
       types = new TypeResolver(session, isReplaceable);
       operators = new OperatorRules(types, isReplaceable, nestedPatterns::add);
     }
@@ -135,8 +132,8 @@ final class ExpressionAdapter {
             "Move it to a WITH clause without RECURSIVE, or to a subquery.");
       }
       Prepared nested =
-          H2Internals.parseStatement(session, nestedSql, findVisibleScope(table), parameters);
-      new Pass(nested, sql, parameters, false).adaptStatement();
+          H2Internals.parseStatement(session, nestedSql, findVisibleScope(table), outermost);
+      new Pass(nested, sql, outermost, false).adaptStatement();
     }
 
     @Override
@@ -145,7 +142,8 @@ final class ExpressionAdapter {
         return adaptExpression(expression, operands);
       }
       for (Operand operand : operands) {
-        if (operand.fieldName().equals("condition") || operand.fieldName().equals("joinCondition")) {
+        if (operand.fieldName().equals("condition")
+            || operand.fieldName().equals("joinCondition")) {
           requireBoolean(operand.getExpression(), operand::setExpression);
         }
       }
@@ -190,7 +188,8 @@ final class ExpressionAdapter {
         return node;
       }
       Expression operation = replaceOperation(node);
-      List<Operand> inputs = operation == node ? operands : SyntaxTreeWalker.listOperands(operation);
+      List<Operand> inputs =
+          operation == node ? operands : SyntaxTreeWalker.listOperands(operation);
       Expression result =
           new TypedOperation(operation, inputs, () -> operators.applyRule(operation, inputs));
       operandsByNode.put(operation, inputs);

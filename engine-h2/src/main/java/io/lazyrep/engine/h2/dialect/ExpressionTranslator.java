@@ -38,9 +38,7 @@ public final class ExpressionTranslator {
   private static final Pattern OPERATOR = Pattern.compile("(?:[*/<>=]|<=|>=|<>|!=)?[+-]*|%|\\|\\|");
   private static final Set<String> PUNCTUATION = Set.of("(", ")", ",", ".");
 
-  /**
-   * H2's built-in functions that match PostgreSQL's, within what {@link OperatorRules} allows.
-   */
+  /** H2's built-in functions that match PostgreSQL's, within what {@link OperatorRules} allows. */
   private static final Set<String> PORTABLE_FUNCTIONS =
       Set.of(
           "count",
@@ -80,6 +78,8 @@ public final class ExpressionTranslator {
           "set_config",
           "pg_notify",
           "pg_sleep");
+  private static final Set<String> CLOCK_WORDS =
+      Set.of("current_timestamp", "current_date", "localtimestamp", "transaction_timestamp");
   private static final Set<String> STATEFUL_FUNCTIONS =
       Set.of("nextval", "set_config", "pg_notify");
   private static final Set<String> REFUSED_WORDS =
@@ -145,8 +145,8 @@ public final class ExpressionTranslator {
   /** Whether the value of {@code expression} can depend on more than its columns. */
   static boolean isMutable(List<Token> expression) {
     for (TokenCursor cursor = new TokenCursor(expression); !cursor.isAtEnd(); cursor.next()) {
-      String word = cursor.peek(0).type() == Token.Type.WORD ? cursor.peek(0).value() : "";
-      if (Set.of("current_timestamp", "current_date", "localtimestamp", "current_user").contains(word)
+      String word = cursor.peek(0).isIdentifier() ? cursor.peek(0).value() : "";
+      if (CLOCK_WORDS.contains(word)
           || (cursor.peek(1).isSymbol("(")
               && (VOLATILE_FUNCTIONS.contains(word) || SqlFunctions.isVolatile(word)))) {
         return true;
@@ -255,17 +255,25 @@ public final class ExpressionTranslator {
     }
     List<String> names =
         ColumnNames.listValuesNames(TokenCursor.splitAtCommas(cursor.readGroup()).size());
-    return "SELECT * FROM (" + translateSubquery(tokens) + ") v" + TableElements.formatColumns(names);
+    return "SELECT * FROM ("
+        + translateSubquery(tokens)
+        + ") v"
+        + TableElements.formatColumns(names);
   }
 
   private String translateElement(TokenCursor cursor) {
     if (cursor.isAt("(")) {
       boolean isSubquery =
           cursor.isAt("(", "select") || cursor.isAt("(", "with") || cursor.isAt("(", "values");
-      boolean isTable = Stream.of("from", "join", "as").anyMatch(cursor.peek(-1)::isWord) && !cursor.peek(-2).isWord("distinct");
+      boolean isTable =
+          Stream.of("from", "join", "as").anyMatch(cursor.peek(-1)::isWord)
+              && !cursor.peek(-2).isWord("distinct");
       boolean followsComma = cursor.peek(-1).isSymbol(",");
       List<Token> content = cursor.readGroup();
-      if (isSubquery && (isTable || (followsComma && (content.get(0).isWord("select") || cursor.peek(0).isIdentifier())))) {
+      if (isSubquery
+          && (isTable
+              || (followsComma
+                  && (content.get(0).isWord("select") || cursor.peek(0).isIdentifier())))) {
         return "(" + translateTableQuery(content) + ")";
       }
       return "(" + (isSubquery ? translateSubquery(content) : translate(content)) + ")";
@@ -307,7 +315,8 @@ public final class ExpressionTranslator {
         || cursor.isAt("position", "(")
         || cursor.isAt("current_timestamp", "(")) {
       throw cursor.createRefusal();
-    } else if (!cursor.peek(-1).isWord("as") && (cursor.accept("isnull") || cursor.accept("notnull"))) {
+    } else if (!cursor.peek(-1).isWord("as")
+        && (cursor.accept("isnull") || cursor.accept("notnull"))) {
       return word.equals("isnull") ? "IS NULL" : "IS NOT NULL";
     } else if (cursor.accept("for", "update") || cursor.accept("for", "no", "key", "update")) {
       rowLockMode = Workspace.RowLockMode.EXCLUSIVE;
@@ -471,7 +480,9 @@ public final class ExpressionTranslator {
             type,
             bounds.stream().map("COALESCE(%s, 1)"::formatted).collect(Collectors.joining(", ")),
             // The type rule of the remainder passes only the integers that fit the type.
-            bounds.stream().map(bound -> "(" + bound + ") % CAST(1 AS " + type + ") IS NOT NULL").collect(Collectors.joining(" AND ")),
+            bounds.stream()
+                .map(bound -> "(" + bound + ") % CAST(1 AS " + type + ") IS NOT NULL")
+                .collect(Collectors.joining(" AND ")),
             TokenCursor.quoteIdentifier(alias),
             TokenCursor.quoteIdentifier(column));
   }

@@ -3,8 +3,8 @@ package io.lazyrep.engine.h2.dialect;
 import io.lazyrep.core.SqlErrorException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.h2.command.query.Select;
 import org.h2.expression.Expression;
@@ -20,16 +20,16 @@ final class GroupingRule {
   private static final Pattern QUALIFIER = Pattern.compile("\"[^\"]*\"\\.");
 
   private final Select select;
-  private final Map<Object, List<Operand>> operandsByNode;
+  private final IdentityHashMap<Object, List<Operand>> operandsByNode;
   private final List<Expression> keys = new ArrayList<>();
 
-  private GroupingRule(Select select, Map<Object, List<Operand>> operandsByNode) {
+  private GroupingRule(Select select, IdentityHashMap<Object, List<Operand>> operandsByNode) {
     this.select = select;
     this.operandsByNode = operandsByNode;
   }
 
   /** {@code select} must not be optimized yet. */
-  static void checkSelect(Select select, Map<Object, List<Operand>> operandsByNode) {
+  static void checkSelect(Select select, IdentityHashMap<Object, List<Operand>> operandsByNode) {
     if (!select.isGroupQuery()) {
       return;
     }

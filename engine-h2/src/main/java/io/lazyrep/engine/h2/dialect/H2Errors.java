@@ -52,7 +52,9 @@ public final class H2Errors {
     return sqlState != null ? SqlError.of(sqlState, getMessage(exception)) : toRefusal(exception);
   }
 
-  /** Returns a refusal if PostgreSQL may resolve the name that H2 has rejected in {@code tokens}. */
+  /**
+   * Returns a refusal if PostgreSQL may resolve the name that H2 has rejected in {@code tokens}.
+   */
   static RuntimeException refineNameError(
       DbException exception, List<Token> tokens, ExpressionTranslator translator) {
     int code = exception.getErrorCode();
@@ -93,7 +95,10 @@ public final class H2Errors {
   }
 
   static SqlError toRefusal(DbException exception) {
-    return new SqlError(SqlError.FEATURE_NOT_SUPPORTED,
-            "the embedded engine cannot run this statement", getMessage(exception), "Correct the statement if it is invalid, or use a cluster with the postgres engine.");
+    return new SqlError(
+        SqlError.FEATURE_NOT_SUPPORTED,
+        "the embedded engine cannot run this statement",
+        getMessage(exception),
+        "Correct the statement if it is invalid, or use a cluster with the postgres engine.");
   }
 }

@@ -14,8 +14,8 @@ import org.h2.command.ParserBase;
 import org.h2.command.Prepared;
 import org.h2.command.QueryScope;
 import org.h2.command.Token;
+import org.h2.command.dml.Update;
 import org.h2.engine.SessionLocal;
-import org.h2.expression.Parameter;
 import org.h2.message.DbException;
 import org.jspecify.annotations.Nullable;
 
@@ -55,20 +55,23 @@ public final class H2Internals {
       throw new LinkageError("this version of H2 is not supported", exception);
     }
     AccessibleObject.setAccessible(
-        new AccessibleObject[] {
-          PARSE, CANCEL_DEADLINE, CURRENT_TOKEN_TYPE, END_OF_INPUT
-        },
-        true);
+        new AccessibleObject[] {PARSE, CANCEL_DEADLINE, CURRENT_TOKEN_TYPE, END_OF_INPUT}, true);
   }
 
   private H2Internals() {}
 
-  /** Parses {@code sql} without optimizing it, with the given or else new {@code parameters}. */
-  static Prepared parseStatement(SessionLocal session, String sql, @Nullable QueryScope scope, @Nullable ArrayList<Parameter> parameters) {
+  /** Parses {@code sql} without optimizing it, with the parameters of {@code outer}. */
+  static Prepared parseStatement(
+      SessionLocal session,
+      String sql,
+      @Nullable QueryScope scope,
+      @Nullable Prepared outer) {
     try {
       Parser parser = new Parser(session);
- parser.setQueryScope(scope);
- if (parameters != null) {parser.setSuppliedParameters(parameters);}
+      parser.setQueryScope(scope);
+      if (outer != null && outer.getParameters() != null) {
+        parser.setSuppliedParameters(outer.getParameters());
+      }
       Prepared statement = (Prepared) PARSE.invoke(parser, sql, null);
       if (!isAtEnd(parser)) {
         // H2's own entry point reports the trailing text.
@@ -89,6 +92,11 @@ public final class H2Internals {
   /** Makes the session's statement fail at {@code deadlineNanos}, or never if that is 0. */
   public static void setDeadline(SessionLocal session, long deadlineNanos) {
     writeField(CANCEL_DEADLINE, session, deadlineNanos);
+  }
+
+  /** Returns the assignment to each column by its id, or null where there is none. */
+  static Object[] getUpdateActions(Update update) {
+    return (Object[]) getFieldValue(getFieldValue(update, "setClauseList"), "actions");
   }
 
   /** Returns the instance fields of a class of the syntax tree by name, in declaration order. */

@@ -2,7 +2,6 @@ package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.types.Conversions;
-import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.engine.h2.types.TypeCategory;
 import java.util.ArrayList;
@@ -169,7 +168,8 @@ final class OperatorRules {
     resolveComparison(List.of(first, second));
     if (Conversions.isFloat(second.getValueType()) && !Conversions.isFloat(first.getValueType())) {
       types.castOperand(first, TypeInfo.TYPE_DOUBLE);
-    } else if (second.getValueType() == Value.NUMERIC && Conversions.isInteger(first.getValueType())) {
+    } else if (second.getValueType() == Value.NUMERIC
+        && Conversions.isInteger(first.getValueType())) {
       types.castOperand(first, Arithmetic.NUMERIC_TYPE);
     }
   }
@@ -177,7 +177,11 @@ final class OperatorRules {
   /** PostgreSQL converts several constants to one type, which matters for {@code real}. */
   private void resolveInList(List<Operand> operands) {
     if (operands.get(0).getValueType() == Value.REAL
-        && operands.stream().skip(1).filter(value -> !(value.getExpression() instanceof ExpressionColumn)).count() > 1) {
+        && operands.stream()
+                .skip(1)
+                .filter(value -> !(value.getExpression() instanceof ExpressionColumn))
+                .count()
+            > 1) {
       types.resolveAlternatives(operands, UNDEFINED);
     } else {
       resolveComparison(operands);
@@ -296,14 +300,17 @@ final class OperatorRules {
     }
   }
 
-  /** In H2, an underscore matches one UTF-16 code unit. Other patterns keep their use of indexes. */
+  /**
+   * In H2, an underscore matches one UTF-16 code unit. Other patterns keep their use of indexes.
+   */
   private void resolveLike(CompareLike like, List<Operand> operands) {
     if (H2Internals.getFieldValue(like, "likeType") == CompareLike.LikeType.REGEXP) {
       throw Refusals.create("regular expressions");
     }
     operands.forEach(operand -> requireString(operand, "LIKE"));
     Expression pattern = operands.get(1).getExpression();
-    if (!(pattern.isConstant() && String.valueOf(pattern.getValue(null).getString()).matches("[^_ \\\\]*%"))) {
+    if (!(pattern.isConstant()
+        && String.valueOf(pattern.getValue(null).getString()).matches("[^_ \\\\]*%"))) {
       TypeResolver.checkNotPadded(operands.get(0));
     }
     if (pattern.isConstant()

@@ -27,7 +27,7 @@ final class PreparedSql {
 
   PreparedSql(SessionLocal session, String sql, boolean isReplaceable) {
     adapter = new ExpressionAdapter(session);
- statement = adapter.prepareStatement(sql, isReplaceable);
+    statement = adapter.prepareStatement(sql, isReplaceable);
     if (statement instanceof Query query) {
       query.disableCache();
     }

@@ -47,13 +47,13 @@ public final class QueryPlan implements Plan {
 
   /** H2 locks rows before it sorts and limits them. A query on one table locks only its result. */
   private void selectLockedKeys(List<Token> tokens, ExpressionTranslator translator) {
+    StoredTable table = findOnlyTable();
     if (query.getStatement() instanceof Select select
         && select.getFetch() != null
         && select.getOffset() == null
         && tokens.stream().filter(token -> token.isWord("select") || token.isWord("from")).count()
             == 2
-        && select.getTopTableFilter().getJoin() == null
-        && select.getTopTableFilter().getTable() instanceof StoredTable table
+        && table != null
         && table.findPrimaryKey() != null) {
       TokenCursor cursor = new TokenCursor(tokens);
       StringBuilder sql = new StringBuilder(translator.translate(cursor.readUntil("from")));
@@ -68,6 +68,17 @@ public final class QueryPlan implements Plan {
       query = new PreparedSql(session, sql + translator.translate(cursor.readUntil()), true);
       lockedTable = table;
     }
+  }
+
+  /** Returns the table if {@code FROM} names exactly one, and does not rename its columns. */
+  @Nullable StoredTable findOnlyTable() {
+    return query.getStatement() instanceof Select select
+            && select.getTopTableFilter().getJoin() == null
+            && select.getTopTableFilter().getNestedJoin() == null
+            && !select.getTopTableFilter().hasDerivedColumnList()
+            && select.getTopTableFilter().getTable() instanceof StoredTable table
+        ? table
+        : null;
   }
 
   /** Whether it can lock rows or change the session's state. */

@@ -49,7 +49,9 @@ public final class SyntaxErrors {
     }
   }
 
-  /** Whether the token at {@code index} cannot follow its predecessors. H2 accepts some of these. */
+  /**
+   * Whether the token at {@code index} cannot follow its predecessors. H2 accepts some of these.
+   */
   private static boolean isInvalidSequence(List<Token> tokens, int index) {
     if (index < 2 || tokens.get(index - 2).isSymbol(".") || tokens.get(index - 2).isWord("as")) {
       return false;
@@ -64,8 +66,11 @@ public final class SyntaxErrors {
         || (previous.isSymbol(",") && token.isSymbol(")"))
         || (previous.isSymbol("=") && token.isSymbol("=") && token.start() > previous.end())
         || (beforePrevious.isWord("in") && previous.isSymbol("(") && token.isSymbol(")"))
-        || (beforePrevious.isSymbol("*") && previous.isWord("except") && token.isSymbol("(")
-            && index + 1 < tokens.size() && !tokens.get(index + 1).isWord("select"));
+        || (beforePrevious.isSymbol("*")
+            && previous.isWord("except")
+            && token.isSymbol("(")
+            && index + 1 < tokens.size()
+            && !tokens.get(index + 1).isWord("select"));
   }
 
   private static boolean isLiteral(Token token) {

@@ -30,7 +30,8 @@ final class SyntaxTreeWalker {
   }
 
   /** References to an enclosing node. */
-  private static final Set<String> PARENT_FIELDS = Set.of("select", "parentSelect", "columnResolver");
+  private static final Set<String> PARENT_FIELDS =
+      Set.of("select", "parentSelect", "columnResolver");
 
   private static final ClassValue<List<Field>> CHILD_FIELDS =
       new ClassValue<>() {

@@ -81,7 +81,8 @@ final class TableElements {
 
   /** Translates the default or the generation expression of {@code column}. */
   String translateValue(String column, List<Token> tokens) {
-    return translateExpression(tokens, "UPDATE " + table.toSql() + " SET " + TokenCursor.quoteIdentifier(column) + " = ");
+    return translateExpression(
+        tokens, "UPDATE " + table.toSql() + " SET " + TokenCursor.quoteIdentifier(column) + " = ");
   }
 
   /** {@code statementPrefix} and the expression form a statement that checks its type. */
@@ -193,7 +194,8 @@ final class TableElements {
           () -> addConstraint(name, columns, "key", "UNIQUE " + formatColumns(columns)));
     } else if (cursor.accept("check")) {
       List<Token> condition = cursor.readGroup();
-      String sql = "CHECK " + translateExpression(condition, "SELECT 1 FROM " + table.toSql() + " WHERE ");
+      String sql =
+          "CHECK " + translateExpression(condition, "SELECT 1 FROM " + table.toSql() + " WHERE ");
       constraintSteps.add(
           () -> {
             List<String> columns =

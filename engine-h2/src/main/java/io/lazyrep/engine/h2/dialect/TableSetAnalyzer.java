@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.sql.SqlLexer;
@@ -18,6 +19,8 @@ import org.h2.table.TableView;
  * removed, so they vary with literals. Here, every identifier that names a relation counts.
  */
 public final class TableSetAnalyzer {
+  private static final List<String> QUERY_WORDS = List.of("select", "table", "values");
+
   private TableSetAnalyzer() {}
 
   public static Analysis analyzeStatement(NameScope scope, List<Token> tokens, Plan plan) {
@@ -37,7 +40,24 @@ public final class TableSetAnalyzer {
             .map(table -> ((StoredTable) table).getQualifiedName())
             .sorted()
             .toList();
-    return new Analysis(tables, plan instanceof QueryPlan query && !query.hasSideEffects());
+    boolean isPlainRead = plan instanceof QueryPlan query && !query.hasSideEffects();
+    boolean isDeterministic =
+        isPlainRead
+            && !tables.isEmpty()
+            && tables.size() == relations.size()
+            && !ExpressionTranslator.isMutable(tokens);
+    return new Analysis(tables, isPlainRead, isDeterministic, listScopeKeys(tokens, plan));
+  }
+
+  private static List<ScopeKey> listScopeKeys(List<Token> tokens, Plan plan) {
+    if (tokens.stream().skip(1).anyMatch(token -> QUERY_WORDS.stream().anyMatch(token::isWord))) {
+      return List.of();
+    } else if (plan instanceof DmlPlan dml) {
+      return dml.isRowLocalUpdate() ? dml.getTable().getScopeKeys() : List.of();
+    }
+    QueryPlan query = (QueryPlan) plan;
+    StoredTable table = query.hasSideEffects() ? null : query.findOnlyTable();
+    return table == null ? List.of() : table.getScopeKeys();
   }
 
   private static void addNamedRelations(NameScope scope, List<Token> tokens, Set<Table> relations) {

@@ -102,7 +102,8 @@ final class TypeResolver {
         if (text.endsWith(" ") && !isReplaceable(operand)) {
           throw createPaddingRefusal();
         }
-        operand.setExpression(ValueExpression.get(ValueChar.get(TextInput.stripTrailingSpaces(text))));
+        operand.setExpression(
+            ValueExpression.get(ValueChar.get(TextInput.stripTrailingSpaces(text))));
       } else if (isText(operand)) {
         operands.stream()
             .filter(TypeResolver::isPadded)
@@ -184,7 +185,8 @@ final class TypeResolver {
       }
       TypeInfo type = operand.getType();
       if (common != null && TypeCategory.of(common) != getCategory(operand)) {
-        if (TypeCategory.of(common) == TypeCategory.INTERVAL || getCategory(operand) == TypeCategory.INTERVAL) {
+        if (TypeCategory.of(common) == TypeCategory.INTERVAL
+            || getCategory(operand) == TypeCategory.INTERVAL) {
           throw Refusals.create("matching an interval with another type");
         }
         throw new SqlErrorException(
@@ -202,7 +204,9 @@ final class TypeResolver {
     return common;
   }
 
-  /** H2's type numbers rise with the range, but numeric must rank below the floating-point types. */
+  /**
+   * H2's type numbers rise with the range, but numeric must rank below the floating-point types.
+   */
   private static int getPrecedence(TypeInfo type) {
     return type.getValueType() == Value.DECFLOAT ? Value.DOUBLE : type.getValueType();
   }

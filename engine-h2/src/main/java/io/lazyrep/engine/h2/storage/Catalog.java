@@ -148,7 +148,8 @@ public final class Catalog {
         columnDefinitions,
         keyColumns,
         orders,
-        uniqueKeys);
+        uniqueKeys,
+        RowScopes.listKeys(table));
   }
 
   private static String getConstraintName(Index index) {

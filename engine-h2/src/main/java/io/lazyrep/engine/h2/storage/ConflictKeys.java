@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2.storage;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.scope.ScopeSet;
 import io.lazyrep.core.writeset.TableAccess;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -24,6 +25,7 @@ final class ConflictKeys {
   private static final class TableKeys {
     final LongStream.Builder exclusiveKeys = LongStream.builder();
     final LongStream.Builder sharedKeys = LongStream.builder();
+    final ScopeSet scopes = new ScopeSet();
     TableAccess.Mode mode = TableAccess.Mode.REFERENCE;
   }
 
@@ -36,6 +38,8 @@ final class ConflictKeys {
     TableKeys keys = getKeys(layout, TableAccess.Mode.WRITE);
     Value[] row = write.newRow() != null ? write.newRow() : Objects.requireNonNull(write.oldRow());
     addKey(keys, false, layout, ROW_IDENTITY, row, layout.keyColumns());
+    RowScopes.addRow(keys.scopes, layout, write.oldRow());
+    RowScopes.addRow(keys.scopes, layout, write.newRow());
     for (TableLayout.UniqueKey key : layout.uniqueKeys()) {
       if (write.oldRow() != null
           && Rows.hasDistinctKey(write.oldRow(), write.newRow(), key.columns())) {
@@ -50,13 +54,9 @@ final class ConflictKeys {
 
   void addRowLock(Change.RowLock lock) {
     TableLayout layout = lock.layout();
-    addKey(
-        getKeys(layout, TableAccess.Mode.WRITE),
-        lock.isShared(),
-        layout,
-        ROW_IDENTITY,
-        lock.row(),
-        layout.keyColumns());
+    TableKeys keys = getKeys(layout, TableAccess.Mode.WRITE);
+    RowScopes.addRow(keys.scopes, layout, lock.row());
+    addKey(keys, lock.isShared(), layout, ROW_IDENTITY, lock.row(), layout.keyColumns());
   }
 
   void addReference(Change.Reference reference) {
@@ -87,7 +87,8 @@ final class ConflictKeys {
                     keys.mode,
                     snapshotVersion,
                     toDistinctArray(keys.exclusiveKeys),
-                    toDistinctArray(keys.sharedKeys))));
+                    toDistinctArray(keys.sharedKeys),
+                    keys.mode == TableAccess.Mode.WRITE ? keys.scopes.toArray() : null)));
     return accesses;
   }
 

@@ -29,7 +29,9 @@ record ForeignKey(
           != TypeCategory.of(parent.getColumn(parentColumns[i]).getType())) {
         throw new SqlErrorException(
             "42804",
-            "foreign key constraint \"" + constraint.getName() + "\" has incompatible column types");
+            "foreign key constraint \""
+                + constraint.getName()
+                + "\" has incompatible column types");
       }
     }
     return new ForeignKey(

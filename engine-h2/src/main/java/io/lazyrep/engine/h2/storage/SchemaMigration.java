@@ -137,7 +137,8 @@ public final class SchemaMigration {
         checks.add(row -> constraint.checkRow(session, table, null, table.toH2Row(row)));
       }
     }
-    if (!checks.isEmpty()) {
+    // A concurrent write would list its scopes under the old keys.
+    if (!checks.isEmpty() || !table.getScopeKeys().equals(oldTable.getScopeKeys())) {
       workspace.lockTable(table);
       workspace
           .getLatestData(table)

@@ -1,11 +1,13 @@
 package io.lazyrep.engine.h2.storage;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.engine.h2.types.Conversions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.h2.command.ddl.CreateTableData;
 import org.h2.engine.SessionLocal;
 import org.h2.index.Index;
@@ -73,6 +75,20 @@ public final class StoredTable extends TableBase {
   /** Returns {@code schema.name}, as in {@code TableAccess}. */
   public String getQualifiedName() {
     return getSchema().getName() + "." + getName();
+  }
+
+  public List<ScopeKey> getScopeKeys() {
+    return getLayout().scopeKeys();
+  }
+
+  /**
+   * Whether a constraint can make an update of {@code columnIds} depend on this table's other rows.
+   */
+  public boolean checksOtherRows(IntPredicate columnIds) {
+    return outgoingKeys.stream().anyMatch(key -> key.parent().equals(this))
+        || getLayout().uniqueKeys().stream()
+            .flatMapToInt(key -> Arrays.stream(key.columns()))
+            .anyMatch(columnIds.or(id -> columns[id].isGenerated()));
   }
 
   /** H2 carries a hidden row id as the key of its row. */

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.storage;
 
+import io.lazyrep.core.scope.ScopeKey;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.h2.value.Value;
@@ -21,7 +22,8 @@ record TableLayout(
     List<String> columnDefinitions,
     int[] keyColumns,
     List<RowOrder> orders,
-    List<UniqueKey> uniqueKeys) {
+    List<UniqueKey> uniqueKeys,
+    List<ScopeKey> scopeKeys) {
 
   /** A primary key, a unique constraint or a unique index. */
   record UniqueKey(String name, int[] columns, int treeIndex) {}
