@@ -53,7 +53,6 @@ final class TransactionState implements FunctionContext {
   private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long SLEEP_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final int BULK_PARAMETER_COUNT = 100;
   private static final int MAX_NOTIFICATION_BYTES = 8000;
   private static final String LAST_VALUE_KEY = "lastval";
 
@@ -169,9 +168,7 @@ final class TransactionState implements FunctionContext {
       throw failure;
     } finally {
       setRunningSession(null);
-      // Planning a long multi-row INSERT again would cost more than running it.
-      boolean isBulkInsert = parameters.size() > BULK_PARAMETER_COUNT;
-      if (!isInline && !isBulkInsert && System.nanoTime() - startNanos > INLINE_TIMEOUT_NANOS) {
+      if (!isInline && plan.retainsResults() && System.nanoTime() - startNanos > INLINE_TIMEOUT_NANOS) {
         services.planners().get().releaseResults(statement);
       }
     }

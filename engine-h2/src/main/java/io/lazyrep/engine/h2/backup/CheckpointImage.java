@@ -10,8 +10,6 @@ import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineImage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
@@ -60,16 +58,19 @@ public final class CheckpointImage implements EngineImage {
         () -> List.of(new ImageFile(H2Engine.CHECKPOINT_FILE_NAME, false, writeCheckpoint(state))));
   }
 
-  /**
-   * Returns its size. The file has a name only while it is written, so a crash leaves at most one.
-   */
+  /** Returns its size. The file loses its name at once, so it needs no sync and no cleanup. */
   private long writeCheckpoint(DatabaseState state) throws IOException {
-    Path path = context.directory().resolve("image");
-    CheckpointFile.write(path, context.cluster().clusterId(), state);
-    long sizeBytes = Files.size(path);
-    file.complete(FileChannel.open(path, StandardOpenOption.READ));
-    Files.delete(path);
-    return sizeBytes;
+    FileChannel channel =
+        FileChannel.open(
+            context.directory().resolve("image"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    file.complete(channel);
+    CheckpointFile.writeBlocks(channel, context.cluster().clusterId(), state, false);
+    return channel.size();
   }
 
   @Override

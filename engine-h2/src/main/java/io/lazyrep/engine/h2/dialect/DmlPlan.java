@@ -258,6 +258,11 @@ public final class DmlPlan implements Plan {
   }
 
   @Override
+  public boolean retainsResults() {
+    return statement.retainsResults() || (conflictUpdate != null && conflictUpdate.retainsResults());
+  }
+
+  @Override
   public Signature getSignature() {
     return signature;
   }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.h2.api.ErrorCode;
 import org.h2.command.Prepared;
 import org.h2.command.QueryScope;
+import org.h2.command.query.Query;
 import org.h2.command.query.Select;
 import org.h2.command.query.SelectListColumnResolver;
 import org.h2.engine.SessionLocal;
@@ -44,6 +45,8 @@ final class ExpressionAdapter {
   private final List<Parameter> nestedPatterns = new ArrayList<>();
   private final Set<Table> checkedTables = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private boolean hasNestedQuery;
+
   ExpressionAdapter(SessionLocal session) {
     this.session = session;
   }
@@ -66,6 +69,11 @@ final class ExpressionAdapter {
       session.getViewIndexCache(true).clear();
       checkedTables.clear();
     }
+  }
+
+  /** Whether the statement has a subquery, a view or a derived table. */
+  boolean hasNestedQuery() {
+    return hasNestedQuery;
   }
 
   /** Must follow the binding of the parameters. */
@@ -120,6 +128,7 @@ final class ExpressionAdapter {
 
     @Override
     public void visitNestedQuery(QueryExpressionTable table) {
+      hasNestedQuery = true;
       // A view was checked when it was created.
       if (table instanceof TableView || !checkedTables.add(table)) {
         return;
@@ -141,6 +150,7 @@ final class ExpressionAdapter {
       if (node instanceof Expression expression) {
         return adaptExpression(expression, operands);
       }
+      hasNestedQuery |= node instanceof Query && !node.equals(outermost);
       for (Operand operand : operands) {
         if (operand.fieldName().equals("condition")
             || operand.fieldName().equals("joinCondition")) {

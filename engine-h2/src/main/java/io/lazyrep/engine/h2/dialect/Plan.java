@@ -57,4 +57,9 @@ public interface Plan {
   @Nullable String getWriteCommand();
 
   Result execute(Workspace workspace, List<Value> parameters);
+
+  /** Whether H2 may keep rows of the last execution in this plan. */
+  default boolean retainsResults() {
+    return true;
+  }
 }

@@ -37,6 +37,11 @@ final class PreparedSql {
     return statement;
   }
 
+  /** As {@link Plan#retainsResults}. */
+  boolean retainsResults() {
+    return adapter.hasNestedQuery();
+  }
+
   /** Returns the type of each parameter: as declared, else as inferred, else text. */
   static List<PgType> inferParameterTypes(
       ExpressionTranslator translator, List<PreparedSql> parts) {

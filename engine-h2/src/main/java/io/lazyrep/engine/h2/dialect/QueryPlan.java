@@ -87,6 +87,11 @@ public final class QueryPlan implements Plan {
   }
 
   @Override
+  public boolean retainsResults() {
+    return query.retainsResults();
+  }
+
+  @Override
   public Signature getSignature() {
     return signature;
   }

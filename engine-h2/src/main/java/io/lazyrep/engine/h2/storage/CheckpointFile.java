@@ -54,30 +54,39 @@ public final class CheckpointFile {
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE,
             StandardOpenOption.TRUNCATE_EXISTING)) {
-      ByteBuf block = Unpooled.buffer(2 * BLOCK_BYTES).writeZero(BLOCK_PREFIX_BYTES);
-      long[] rowCounts = Arrays.stream(state.getTables()).mapToLong(TableData::rowCount).toArray();
-      HEADER_CODEC.write(
-          block.writeInt(FormatVersion.CURRENT),
-          new Header(
-              clusterId, state.getPosition(), state.getCatalog().getDefinition(), rowCounts));
-      flushBlock(file, block);
-      for (TableData table : state.getTables()) {
-        RowTree.Scan scan = table.trees()[0].scanAll(false);
-        for (Value[] row = scan.next(); row != null; row = scan.next()) {
-          if (block.readableBytes() >= BLOCK_BYTES) {
-            flushBlock(file, block);
-          }
-          ValueCodec.writeRow(block, row);
-        }
-      }
-      if (block.readableBytes() > BLOCK_PREFIX_BYTES) {
-        flushBlock(file, block);
-      }
+      // One sync at the end would stall a certifier's log on the same disk for the whole file.
+      writeBlocks(file, clusterId, state, true);
       file.force(true);
     }
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     try (FileChannel directory = FileChannel.open(path.toAbsolutePath().getParent())) {
       directory.force(true);
+    }
+  }
+
+  /** Writes the content of a checkpoint. It is durable only with {@code syncsBlocks}. */
+  public static void writeBlocks(
+      FileChannel file, String clusterId, DatabaseState state, boolean syncsBlocks) throws IOException {
+    ByteBuf block = Unpooled.buffer(2 * BLOCK_BYTES).writeZero(BLOCK_PREFIX_BYTES);
+    long[] rowCounts = Arrays.stream(state.getTables()).mapToLong(TableData::rowCount).toArray();
+    HEADER_CODEC.write(
+        block.writeInt(FormatVersion.CURRENT),
+        new Header(clusterId, state.getPosition(), state.getCatalog().getDefinition(), rowCounts));
+    flushBlock(file, block);
+    for (TableData table : state.getTables()) {
+      RowTree.Scan scan = table.trees()[0].scanAll(false);
+      for (Value[] row = scan.next(); row != null; row = scan.next()) {
+        if (block.readableBytes() >= BLOCK_BYTES) {
+          flushBlock(file, block);
+          if (syncsBlocks) {
+            file.force(false);
+          }
+        }
+        ValueCodec.writeRow(block, row);
+      }
+    }
+    if (block.readableBytes() > BLOCK_PREFIX_BYTES) {
+      flushBlock(file, block);
     }
   }
 

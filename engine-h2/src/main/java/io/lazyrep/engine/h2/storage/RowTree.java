@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable B+ tree of rows. A change copies the path to its leaf and shares all other nodes, so
  * a snapshot is a reference. Deletion drops empty nodes and does not merge sparse ones.
+ *
+ * <p>Insertions that pass the same owner copy each node only once, and then modify that copy. So
+ * only the last of their trees is valid, and its owner must not be used once it is shared.
  */
 final class RowTree {
   private static final int MAX_ENTRIES = 48;
@@ -21,7 +24,15 @@ final class RowTree {
 
   private final RowTree @Nullable [] children;
 
+  /** The owner that may replace this node's children, or in a leaf its rows. */
+  private final @Nullable Object owner;
+
   private RowTree(Value[][] rows, RowTree @Nullable [] children) {
+    this(rows, children, null);
+  }
+
+  private RowTree(Value[][] rows, RowTree @Nullable [] children, @Nullable Object owner) {
+    this.owner = owner;
     this.rows = rows;
     this.children = children;
   }
@@ -55,9 +66,9 @@ final class RowTree {
     return index < 0 ? null : node.rows[index];
   }
 
-  /** Adds {@code row}, or replaces its equal. */
-  RowTree put(Value[] row, RowOrder order) {
-    RowTree root = putUnsplit(row, order);
+  /** Adds {@code row}, or replaces its equal. Without {@code newOwner}, no node is modified. */
+  RowTree put(Value[] row, RowOrder order, @Nullable Object newOwner) {
+    RowTree root = putUnsplit(row, order, newOwner);
     if (root.rows.length <= MAX_ENTRIES) {
       return root;
     }
@@ -65,16 +76,25 @@ final class RowTree {
     return new RowTree(new Value[][] {halves[0].rows[0], halves[1].rows[0]}, halves);
   }
 
-  private RowTree putUnsplit(Value[] row, RowOrder order) {
+  private RowTree putUnsplit(Value[] row, RowOrder order, @Nullable Object newOwner) {
+    boolean isOwned = newOwner != null && newOwner.equals(owner);
     if (children == null) {
       int index = Arrays.binarySearch(rows, row, order);
+      if (index >= 0 && isOwned) {
+        rows[index] = row;
+        return this;
+      }
       return new RowTree(
-          index >= 0 ? replaceAt(rows, index, row) : insertAt(rows, -index - 1, row), null);
+          index >= 0 ? replaceAt(rows, index, row) : insertAt(rows, -index - 1, row), null, newOwner);
     }
     int index = findChild(row, order);
-    RowTree child = children[index].putUnsplit(row, order);
+    RowTree child = children[index].putUnsplit(row, order, newOwner);
     if (child.rows.length <= MAX_ENTRIES) {
-      return new RowTree(rows, replaceAt(children, index, child));
+      if (isOwned) {
+        children[index] = child;
+        return this;
+      }
+      return new RowTree(rows, replaceAt(children, index, child), newOwner);
     }
     RowTree[] halves = child.split();
     RowTree[] newChildren = insertAt(children, index + 1, halves[1]);

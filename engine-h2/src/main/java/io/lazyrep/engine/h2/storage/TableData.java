@@ -74,8 +74,8 @@ record TableData(TableLayout layout, RowTree[] trees, long rowCount) {
     return matches;
   }
 
-  /** Inserts, deletes or replaces a row. If both rows are present, their keys are equal. */
-  TableData replaceRow(Value @Nullable [] oldRow, Value @Nullable [] newRow) {
+  /** Inserts, deletes or replaces a row. If both rows are present, their keys are equal. For {@code owner}, see {@link RowTree}. */
+  TableData replaceRow(Value @Nullable [] oldRow, Value @Nullable [] newRow, @Nullable Object owner) {
     RowTree[] newTrees = trees.clone();
     for (int i = 0; i < newTrees.length; i++) {
       RowOrder order = layout.orders().get(i);
@@ -83,7 +83,7 @@ record TableData(TableLayout layout, RowTree[] trees, long rowCount) {
         newTrees[i] = newTrees[i].remove(oldRow, order);
       }
       if (newRow != null) {
-        newTrees[i] = newTrees[i].put(newRow, order);
+        newTrees[i] = newTrees[i].put(newRow, order, owner);
       }
     }
     return new TableData(

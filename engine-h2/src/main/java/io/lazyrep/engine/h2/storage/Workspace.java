@@ -195,7 +195,7 @@ public final class Workspace {
   }
 
   void writeRow(StoredTable table, Value @Nullable [] oldRow, Value @Nullable [] newRow) {
-    setLatestData(getLatestData(table).replaceRow(oldRow, newRow));
+    setLatestData(getLatestData(table).replaceRow(oldRow, newRow, null));
     changes.add(new Change.RowWrite(table.getLayout(), oldRow, newRow));
   }
 

@@ -12,6 +12,9 @@ import org.h2.value.Value;
  * origin has already run defaults, cascades and constraints.
  */
 public final class WritesetApplier {
+  /** Not the applier itself, which the nodes would then retain together with its tables. */
+  private final Object nodeOwner = new Object();
+
   private Catalog catalog;
   private TableData[] tables;
 
@@ -57,7 +60,7 @@ public final class WritesetApplier {
     }
   }
 
-  private static TableData applyRowImage(
+  private TableData applyRowImage(
       TableData table, ChangeTag tag, ByteBuf input, long version) {
     TableLayout layout = table.layout();
     Value[] row;
@@ -75,6 +78,6 @@ public final class WritesetApplier {
           "version %d cannot %s a row of %s, because its key is %s"
               .formatted(version, tag, layout.name(), oldRow == null ? "missing" : "present"));
     }
-    return table.replaceRow(oldRow, tag == ChangeTag.DELETE ? null : row);
+    return table.replaceRow(oldRow, tag == ChangeTag.DELETE ? null : row, nodeOwner);
   }
 }

@@ -27,6 +27,9 @@ class RowTreeTest {
         RowTree.ofSorted(expected.stream().map(RowTreeTest::createRow).toArray(Value[][]::new));
     RowTree tree = initial;
     for (int round = 0; round < 30; round++) {
+      RowTree previous = tree;
+      List<Integer> previousKeys = List.copyOf(expected);
+      Object owner = random.nextBoolean() ? new Object() : null;
       boolean adds = random.nextBoolean();
       int start = random.nextInt(KEY_COUNT);
       int step = 1 + random.nextInt(2);
@@ -36,11 +39,12 @@ class RowTreeTest {
         assertThat(tree.find(createRow(key), ORDER) != null).isEqualTo(expected.contains(key));
         if (adds) {
           expected.add(key);
-          tree = tree.put(createRow(key), ORDER);
+          tree = tree.put(createRow(key), ORDER, owner);
         } else if (expected.remove(key)) {
           tree = tree.remove(createRow(key), ORDER);
         }
       }
+      assertThat(readKeys(previous.scanAll(false))).isEqualTo(previousKeys);
       Value[] bound = createRow(random.nextInt(KEY_COUNT));
       assertThat(readKeys(tree.scanFrom(row -> ORDER.compare(row, bound), false)))
           .isEqualTo(List.copyOf(expected.tailSet(bound[0].getInt(), true)));
