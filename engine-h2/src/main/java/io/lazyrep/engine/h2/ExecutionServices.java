@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2;
 
 import io.lazyrep.engine.h2.storage.DatabaseState;
+import io.lazyrep.engine.h2.storage.LocalRowLocks;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -16,4 +17,5 @@ record ExecutionServices(
     Supplier<DatabaseState> snapshots,
     SequenceAllocator sequences,
     ThreadLocal<Planner> planners,
-    HeapGuard heapGuard) {}
+    HeapGuard heapGuard,
+ LocalRowLocks rowLocks) {}

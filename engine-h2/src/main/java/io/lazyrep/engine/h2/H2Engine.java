@@ -12,6 +12,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.h2.backup.CheckpointImage;
 import io.lazyrep.engine.h2.storage.DatabaseState;
+import io.lazyrep.engine.h2.storage.LocalRowLocks;
 import io.lazyrep.engine.h2.storage.WritesetApplier;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * The embedded engine: H2 plans and executes SQL over immutable in-memory trees.
  *
  * <p>A snapshot is a reference to the current {@link DatabaseState}, and a transaction writes to a
- * private copy. So transactions hold no locks, and never block the applier or each other.
+ * private copy. So transactions never block the applier or each other.
  */
 public final class H2Engine implements Engine {
   /** The file in the engine's directory that {@link #start} recovers from. */
@@ -77,7 +78,7 @@ public final class H2Engine implements Engine {
             this::getState,
             new SequenceAllocator(context.reactor(), context.certifier()),
             ThreadLocal.withInitial(() -> new Planner(cluster.database())),
-            new HeapGuard());
+            new HeapGuard(), new LocalRowLocks());
     heapThread.scheduleWithFixedDelay(
         services.heapGuard()::checkHeap,
         0,

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2;
 
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -16,6 +17,8 @@ final class H2Transaction implements EngineTransaction {
   private final TransactionListener listener;
   private final TransactionState state;
   private final OperationRunner runner;
+  private final boolean retainsLocks;
+  private boolean isFinishing;
   private boolean isAborted;
   private boolean isOutputPaused;
   private boolean isWaitingToResume;
@@ -24,11 +27,13 @@ final class H2Transaction implements EngineTransaction {
     this.services = services;
     this.listener = listener;
     state = new TransactionState(services, start.state(), start.isReadOnly());
+    retainsLocks = start.mode() == TransactionStart.Mode.RETAIN_LOCKS;
     runner = new OperationRunner(state);
   }
 
   @Override
   public void run(List<Operation> operations, boolean finish) {
+    isFinishing = finish;
     runner.beginRun(operations, finish);
     reportLater(runner.advance(true));
   }
@@ -47,6 +52,7 @@ final class H2Transaction implements EngineTransaction {
   @Override
   public void abort() {
     isAborted = true;
+    state.releaseRowLocks();
     state.requestCancel();
   }
 
@@ -67,6 +73,9 @@ final class H2Transaction implements EngineTransaction {
       return;
     }
     if (progress instanceof OperationRunner.Progress.Completed completed) {
+      if (endsLocks(completed.completion().outcome())) {
+ state.releaseRowLocks();
+}
       listener.onComplete(completed.messages(), completed.completion());
       return;
     }
@@ -78,6 +87,12 @@ final class H2Transaction implements EngineTransaction {
     if (!isOutputPaused) {
       resume();
     }
+  }
+
+  private boolean endsLocks(Outcome outcome) {
+    return outcome instanceof Outcome.Finished finished
+        ? !retainsLocks || finished.writeset() == null
+        : outcome instanceof Outcome.Failed && (isFinishing || !state.hasSavepoints());
   }
 
   private void resume() {

@@ -15,6 +15,7 @@ import io.lazyrep.engine.h2.dialect.TableSetAnalyzer;
 import io.lazyrep.engine.h2.dialect.TokenCursor;
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.FunctionContext;
+import io.lazyrep.engine.h2.storage.LocalRowLocks;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.pgwire.WireFormat;
@@ -68,6 +69,7 @@ final class TransactionState implements FunctionContext {
   private record Savepoint(String name, Workspace.Mark mark, SessionSettings settings) {}
 
   private final ExecutionServices services;
+  private final LocalRowLocks.Holder rowLocks;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final Instant startTime = Instant.now();
   private SessionSettings settings;
@@ -85,13 +87,14 @@ final class TransactionState implements FunctionContext {
 
   TransactionState(ExecutionServices services, SessionState state, boolean isReadOnly) {
     this.services = services;
+    rowLocks = services.rowLocks().createHolder();
     settings = SessionSettings.of(state, isReadOnly);
   }
 
   static Analysis analyzeStatement(
       ExecutionServices services, DatabaseState snapshot, SessionState state, Statement statement) {
     TransactionState transaction = new TransactionState(services, state, false);
-    transaction.workspace = new Workspace(snapshot, transaction);
+    transaction.workspace = new Workspace(snapshot, transaction, transaction.rowLocks);
     transaction.hasSnapshot = true;
     try {
       Plan plan = transaction.findPlan(statement);
@@ -116,7 +119,7 @@ final class TransactionState implements FunctionContext {
 
   Plan findPlan(Statement statement) {
     if (!hasSnapshot) {
-      workspace = new Workspace(services.snapshots().get(), this);
+      workspace = new Workspace(services.snapshots().get(), this, rowLocks);
     }
     getWorkspace().attachThread();
     Planner planner = services.planners().get();
@@ -257,6 +260,15 @@ final class TransactionState implements FunctionContext {
 
   boolean hasWrites() {
     return workspace != null && workspace.hasEffects();
+  }
+
+  /** Any thread may call it. */
+  void releaseRowLocks() {
+    rowLocks.close();
+  }
+
+  boolean hasSavepoints() {
+    return !savepoints.isEmpty();
   }
 
   void createSavepoint(String name) {

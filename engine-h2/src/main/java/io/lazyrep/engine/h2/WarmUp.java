@@ -5,6 +5,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.h2.storage.DatabaseState;
+import io.lazyrep.engine.h2.storage.LocalRowLocks;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ final class WarmUp {
             () -> empty,
             shared.sequences(),
             shared.planners(),
-            new HeapGuard());
+            new HeapGuard(), new LocalRowLocks());
     TransactionState transaction =
         new TransactionState(services, new SessionState("", Map.of(), Map.of(), Map.of()), false);
     OperationRunner runner = new OperationRunner(transaction);

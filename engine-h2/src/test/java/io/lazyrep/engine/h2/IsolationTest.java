@@ -12,6 +12,28 @@ import org.junit.jupiter.api.Test;
 
 class IsolationTest extends EngineTest {
   @Test
+  void lockedRowsAreSkippedUntilTheirTransactionOrSavepointEnds() {
+    String lockFirst = "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    String lockAll = "SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
+    TestEngine.Client first = database.begin(false);
+    assertThat(getRows(first.query(lockFirst))).containsExactly("1");
+    assertThat(getRows(first.query(lockFirst))).containsExactly("1");
+    TestEngine.Client second = database.begin(false);
+    assertThat(getRows(second.query("SAVEPOINT s; " + lockFirst))).containsExactly("2");
+    assertThat(getRows(database.execute(lockAll))).isEmpty();
+    assertThat(database.execute("SELECT * FROM t FOR UPDATE NOWAIT")).isEqualTo("ERROR 55P03");
+    assertThat(getRows(database.execute("SELECT id FROM t FOR UPDATE"))).hasSize(2);
+
+    second.query("ROLLBACK TO s");
+    assertThat(getRows(database.execute(lockAll))).containsExactly("2");
+    first.finish();
+    assertThat(getRows(second.query(lockAll))).containsExactly("1", "2");
+    database.runOnLoop(second.transaction::abort);
+    assertThat(database.execute(lockAll + "; SELECT 1 / 0")).isEqualTo("ERROR 22012");
+    assertThat(getRows(database.execute(lockAll))).containsExactly("1", "2");
+  }
+
+  @Test
   void neverServesAResultThatH2CachedForAnOlderSnapshot() {
     database.executeSuccessfully("CREATE VIEW v AS SELECT n FROM t WHERE id = 1");
     List<String> queries =

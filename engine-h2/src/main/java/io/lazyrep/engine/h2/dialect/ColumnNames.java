@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,7 +67,7 @@ final class ColumnNames {
 
   /** Returns {@code query} with an alias on each select-list item that ends in no name. */
   static List<Token> addAliases(List<Token> query) {
-    Map<Token, String> aliases = new IdentityHashMap<>();
+    IdentityHashMap<Token, String> aliases = new IdentityHashMap<>();
     for (List<Token> item : findSelectItems(query)) {
       if (!isAsterisk(item) && !endsWithName(item)) {
         aliases.put(item.get(item.size() - 1), deriveName(item));

@@ -123,6 +123,7 @@ final class ExpressionAdapter {
       selects.forEach(select -> GroupingRule.checkSelect(select, operandsByNode));
       statement.prepare();
       operators.restoreSumTypes();
+      selects.forEach(IndexOrder::avoidSort);
       clauseRules.forEach(Runnable::run);
     }
 

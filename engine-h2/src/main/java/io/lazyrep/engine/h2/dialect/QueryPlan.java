@@ -7,6 +7,7 @@ import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Objects;
 import org.h2.api.ErrorCode;
+import org.h2.command.query.ForUpdate;
 import org.h2.command.query.Select;
 import org.h2.engine.SessionLocal;
 import org.h2.message.DbException;
@@ -26,6 +27,9 @@ public final class QueryPlan implements Plan {
   private final Workspace.RowLockMode lockMode;
   private final boolean hasSideEffects;
 
+  /** Otherwise its locks stay invisible, because others would skip too many rows. */
+  private final boolean locksOnlyItsResult;
+
   public QueryPlan(NameScope scope, List<Token> tokens, List<Integer> declaredTypes) {
     ExpressionTranslator translator = new ExpressionTranslator(scope, declaredTypes);
     session = scope.session();
@@ -43,6 +47,12 @@ public final class QueryPlan implements Plan {
     if (lockMode != Workspace.RowLockMode.NONE) {
       selectLockedKeys(tokens, translator);
     }
+    locksOnlyItsResult =
+        lockedTable != null
+            || (query.getStatement() instanceof Select select
+                && select.getForUpdate() != null
+                && select.getFetch() == null
+                && !query.retainsResults());
   }
 
   /** H2 locks rows before it sorts and limits them. A query on one table locks only its result. */
@@ -62,10 +72,11 @@ public final class QueryPlan implements Plan {
             ", %s AS pg_locked_key_%d "
                 .formatted(TokenCursor.quoteIdentifier(column.getName()), column.getColumnId()));
       }
-      // With a locking clause, H2 would also ignore the order of an index, and sort all rows.
+      // H2 would plan a locking query without the order of an index, and sort all rows.
       sql.append(translator.translate(cursor.readUntil("for")));
       cursor.readUntil("limit", "fetch");
       query = new PreparedSql(session, sql + translator.translate(cursor.readUntil()), true);
+      ((Select) query.getStatement()).setForUpdate(select.getForUpdate());
       lockedTable = table;
     }
   }
@@ -103,6 +114,22 @@ public final class QueryPlan implements Plan {
 
   @Override
   public Result execute(Workspace workspace, List<Value> parameters) {
+    if (!locksOnlyItsResult) {
+      return executeQuery(workspace, parameters);
+    }
+    boolean skipsLockedRows = ForUpdate.SKIP_LOCKED.equals(((Select) query.getStatement()).getForUpdate());
+    Workspace.Mark mark = workspace.createMark();
+    Result result = executeQuery(workspace, parameters);
+    // Another thread can lock a row between its selection and the end of the query.
+    while (!workspace.publishRowLocks(mark) && skipsLockedRows) {
+      workspace.rollbackTo(mark);
+      session.checkCanceled();
+      result = executeQuery(workspace, parameters);
+    }
+    return result;
+  }
+
+  private Result executeQuery(Workspace workspace, List<Value> parameters) {
     workspace.beginStatement(session, lockedTable == null ? lockMode : Workspace.RowLockMode.NONE);
     try {
       List<Value[]> rows = query.executeQuery(parameters);

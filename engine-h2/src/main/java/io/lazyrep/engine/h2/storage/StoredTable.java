@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.h2.command.ddl.CreateTableData;
+import org.h2.command.query.ForUpdate;
 import org.h2.engine.SessionLocal;
 import org.h2.index.Index;
 import org.h2.index.IndexType;
@@ -228,7 +229,16 @@ public final class StoredTable extends TableBase {
   }
 
   @Override
-  public Row lockRow(SessionLocal session, Row row, int timeoutMillis) {
+  public @Nullable Row lockRow(SessionLocal session, Row row, int timeoutMillis) {
+    boolean skips = timeoutMillis == ForUpdate.SKIP_LOCKED.getTimeoutMillis();
+    if ((skips || timeoutMillis == ForUpdate.NOWAIT.getTimeoutMillis())
+        && Workspace.getCurrent().isLockedByOther(this, row)) {
+      if (skips) {
+        return null;
+      }
+      throw new SqlErrorException(
+          "55P03", "could not obtain lock on row in relation \"" + getName() + "\"");
+    }
     Workspace.getCurrent().lockRow(this, row);
     return row;
   }

@@ -36,8 +36,10 @@ public final class Workspace {
     private final Catalog catalog;
     private final TableData[] tables;
     private final int changeCount;
+    private final int lockCount;
 
-    private Mark(Catalog catalog, TableData[] tables, int changeCount) {
+    private Mark(Catalog catalog, TableData[] tables, int changeCount, int lockCount) {
+ this.lockCount = lockCount;
       this.catalog = catalog;
       this.tables = tables;
       this.changeCount = changeCount;
@@ -46,6 +48,7 @@ public final class Workspace {
 
   private final long snapshotVersion;
   private final FunctionContext functionContext;
+  private final LocalRowLocks.Holder localLocks;
   private final List<Change> changes = new ArrayList<>();
   private Catalog catalog;
 
@@ -58,7 +61,8 @@ public final class Workspace {
   private @Nullable RowWriter writer;
   private RowLockMode rowLockMode = RowLockMode.NONE;
 
-  public Workspace(DatabaseState snapshot, FunctionContext functionContext) {
+  public Workspace(DatabaseState snapshot, FunctionContext functionContext, LocalRowLocks.Holder localLocks) {
+ this.localLocks = localLocks;
     this.functionContext = functionContext;
     snapshotVersion = snapshot.getPosition().version();
     catalog = snapshot.getCatalog();
@@ -94,13 +98,14 @@ public final class Workspace {
 
   public Mark createMark() {
     visibleTables = latestTables;
-    return new Mark(catalog, latestTables, changes.size());
+    return new Mark(catalog, latestTables, changes.size(), localLocks.getLockCount());
   }
 
   public void rollbackTo(Mark mark) {
     catalog = mark.catalog;
     visibleTables = mark.tables;
     latestTables = mark.tables;
+    localLocks.releaseLocks(mark.lockCount);
     changes.subList(mark.changeCount, changes.size()).clear();
   }
 
@@ -146,6 +151,21 @@ public final class Workspace {
               layout.createBound(layout.keyColumns(), result, resultColumns),
               mode == RowLockMode.SHARED));
     }
+  }
+
+  /** Shows the exclusive row locks since {@code mark} to others. Returns false if one has any of them. */
+  public boolean publishRowLocks(Mark mark) {
+    boolean hasAll = true;
+    for (Change change : changes.subList(mark.changeCount, changes.size())) {
+      if (change instanceof Change.RowLock lock && !lock.isShared()) {
+        hasAll &= localLocks.tryLockRow(lock.layout(), lock.row());
+      }
+    }
+    return hasAll;
+  }
+
+  boolean isLockedByOther(StoredTable table, Row row) {
+    return localLocks.isLockedByOther(table.getLayout(), table.toStoredRow(row));
   }
 
   /** Empties {@code tables}, and with {@code cascades} the tables that reference them. */
