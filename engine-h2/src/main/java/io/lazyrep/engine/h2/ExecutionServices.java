@@ -18,4 +18,4 @@ record ExecutionServices(
     SequenceAllocator sequences,
     ThreadLocal<Planner> planners,
     HeapGuard heapGuard,
- LocalRowLocks rowLocks) {}
+    LocalRowLocks rowLocks) {}

@@ -78,7 +78,8 @@ public final class H2Engine implements Engine {
             this::getState,
             new SequenceAllocator(context.reactor(), context.certifier()),
             ThreadLocal.withInitial(() -> new Planner(cluster.database())),
-            new HeapGuard(), new LocalRowLocks());
+            new HeapGuard(),
+            new LocalRowLocks());
     heapThread.scheduleWithFixedDelay(
         services.heapGuard()::checkHeap,
         0,

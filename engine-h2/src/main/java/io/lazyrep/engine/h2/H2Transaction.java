@@ -74,8 +74,8 @@ final class H2Transaction implements EngineTransaction {
     }
     if (progress instanceof OperationRunner.Progress.Completed completed) {
       if (endsLocks(completed.completion().outcome())) {
- state.releaseRowLocks();
-}
+        state.releaseRowLocks();
+      }
       listener.onComplete(completed.messages(), completed.completion());
       return;
     }

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,7 @@ final class HeapGuard {
           .toList();
 
   private final Set<TransactionState> longTransactions = ConcurrentHashMap.newKeySet();
+  private final Set<TransactionState> interruptedTransactions = new HashSet<>();
   private volatile boolean isFull;
   private long nextRecheckNanos;
   private double fractionAfterCollection;
@@ -63,21 +65,22 @@ final class HeapGuard {
     isFull &= fraction > FULL_FRACTION;
     boolean hasGrown =
         fraction > Math.max(COLLECTION_FRACTION, (1 + 3 * fractionAfterCollection) / 4);
-    if (!hasGrown && !(isFull && System.nanoTime() - nextRecheckNanos > 0)) {
+    // Once the interrupted statements have ended, their rows are garbage.
+    boolean hasFreedRows = interruptedTransactions.retainAll(longTransactions);
+    if (!hasGrown && !hasFreedRows && !(isFull && System.nanoTime() - nextRecheckNanos > 0)) {
       return;
     }
     long startNanos = System.nanoTime();
     System.gc();
     long endNanos = System.nanoTime();
     fractionAfterCollection = getUsedFraction();
-    isFull = fractionAfterCollection > FULL_FRACTION;
-    boolean interrupts = isFull && hasGrown && !longTransactions.isEmpty();
-    // After an interruption, the statement's rows are garbage, so the next check comes early.
-    nextRecheckNanos =
-        endNanos + (interrupts ? 0 : COLLECTION_TIME_DIVISOR * (endNanos - startNanos));
-    if (interrupts) {
-      longTransactions.forEach(transaction -> transaction.interrupt(OUT_OF_MEMORY));
+    nextRecheckNanos = endNanos + COLLECTION_TIME_DIVISOR * (endNanos - startNanos);
+    boolean isOverLimit = fractionAfterCollection > FULL_FRACTION;
+    if (isOverLimit && hasGrown) {
+      interruptedTransactions.addAll(longTransactions);
+      interruptedTransactions.forEach(transaction -> transaction.interrupt(OUT_OF_MEMORY));
     }
+    isFull = isOverLimit && (isFull || interruptedTransactions.isEmpty());
   }
 
   private double getUsedFraction() {

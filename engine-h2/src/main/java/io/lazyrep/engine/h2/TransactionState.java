@@ -171,7 +171,9 @@ final class TransactionState implements FunctionContext {
       throw failure;
     } finally {
       setRunningSession(null);
-      if (!isInline && plan.retainsResults() && System.nanoTime() - startNanos > INLINE_TIMEOUT_NANOS) {
+      if (!isInline
+          && plan.retainsResults()
+          && System.nanoTime() - startNanos > INLINE_TIMEOUT_NANOS) {
         services.planners().get().releaseResults(statement);
       }
     }

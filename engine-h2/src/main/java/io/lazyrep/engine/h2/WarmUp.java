@@ -32,7 +32,8 @@ final class WarmUp {
             () -> empty,
             shared.sequences(),
             shared.planners(),
-            new HeapGuard(), new LocalRowLocks());
+            new HeapGuard(),
+            new LocalRowLocks());
     TransactionState transaction =
         new TransactionState(services, new SessionState("", Map.of(), Map.of(), Map.of()), false);
     OperationRunner runner = new OperationRunner(transaction);

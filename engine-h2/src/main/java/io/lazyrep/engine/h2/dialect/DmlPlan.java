@@ -259,7 +259,8 @@ public final class DmlPlan implements Plan {
 
   @Override
   public boolean retainsResults() {
-    return statement.retainsResults() || (conflictUpdate != null && conflictUpdate.retainsResults());
+    return statement.retainsResults()
+        || (conflictUpdate != null && conflictUpdate.retainsResults());
   }
 
   @Override

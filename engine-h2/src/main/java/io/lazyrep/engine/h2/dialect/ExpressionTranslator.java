@@ -178,15 +178,14 @@ public final class ExpressionTranslator {
     if (++depth > MAX_NESTING_DEPTH) {
       throw new SqlErrorException(
           "54001", "the statement nests more than " + MAX_NESTING_DEPTH + " levels deep");
+    } else if (depth == 1) {
+      WithQueries.checkClauses(scope, tokens);
     }
     TokenCursor cursor = new TokenCursor(tokens);
     StringBuilder sql = new StringBuilder();
     while (!cursor.isAtEnd()) {
       if (cursor.isAt("group", "by")) {
         ColumnNames.checkGroupingNames(tokens);
-      }
-      if (cursor.isAt("with") && cursor.peek(1).isIdentifier()) {
-        checkWithQueries(new TokenCursor(tokens));
       }
       if (cursor.isAt("values", "(") && !(isInsertSource && depth == 1)) {
         sql.append(translateValues(cursor));
@@ -196,29 +195,6 @@ public final class ExpressionTranslator {
     }
     depth--;
     return sql.toString();
-  }
-
-  /** H2 prefers a table to a {@code WITH} query, and does not end a recursion on duplicates. */
-  private void checkWithQueries(TokenCursor cursor) {
-    cursor.readUntil("with");
-    cursor.next();
-    boolean isRecursive = cursor.accept("recursive");
-    do {
-      String name = cursor.next().value();
-      if (cursor.isAt("(")) {
-        cursor.readGroup();
-      }
-      if (!cursor.accept("as")) {
-        return;
-      } else if (scope.findRelation(new ObjectName(null, name)) != null) {
-        throw Refusals.create("a WITH query with the name of a table or a view", "Rename it.");
-      }
-      TokenCursor query = new TokenCursor(cursor.readGroup());
-      query.readUntil("union");
-      if (isRecursive && query.accept("union") && !query.isAt("all")) {
-        throw Refusals.create("UNION without ALL in WITH RECURSIVE", "Use UNION ALL.");
-      }
-    } while (cursor.accept(","));
   }
 
   /** Translates what follows the table's name in an {@code INSERT}. */

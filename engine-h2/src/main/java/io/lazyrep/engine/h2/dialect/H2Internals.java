@@ -62,10 +62,7 @@ public final class H2Internals {
 
   /** Parses {@code sql} without optimizing it, with the parameters of {@code outer}. */
   static Prepared parseStatement(
-      SessionLocal session,
-      String sql,
-      @Nullable QueryScope scope,
-      @Nullable Prepared outer) {
+      SessionLocal session, String sql, @Nullable QueryScope scope, @Nullable Prepared outer) {
     try {
       Parser parser = new Parser(session);
       parser.setQueryScope(scope);

@@ -67,7 +67,9 @@ final class IndexOrder {
     Set<Column> fixedColumns = new HashSet<>();
     for (Object element : (List<?>) H2Internals.getFieldValue(filter, "indexConditions")) {
       IndexCondition condition = (IndexCondition) element;
-      if (condition.isCompoundColumns() || condition.getExpression() == null || condition.getCompareType() == Comparison.IN_ARRAY) {
+      if (condition.isCompoundColumns()
+          || condition.getExpression() == null
+          || condition.getCompareType() == Comparison.IN_ARRAY) {
         return List.of();
       } else if (condition.getCompareType() == Comparison.EQUAL
           && condition.getExpression().getType().getValueType() != Value.CHAR) {

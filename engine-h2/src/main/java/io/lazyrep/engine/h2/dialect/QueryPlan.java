@@ -117,7 +117,8 @@ public final class QueryPlan implements Plan {
     if (!locksOnlyItsResult) {
       return executeQuery(workspace, parameters);
     }
-    boolean skipsLockedRows = ForUpdate.SKIP_LOCKED.equals(((Select) query.getStatement()).getForUpdate());
+    boolean skipsLockedRows =
+        ForUpdate.SKIP_LOCKED.equals(((Select) query.getStatement()).getForUpdate());
     Workspace.Mark mark = workspace.createMark();
     Result result = executeQuery(workspace, parameters);
     // Another thread can lock a row between its selection and the end of the query.

@@ -6,6 +6,7 @@ import io.lazyrep.engine.h2.storage.SchemaMigration;
 import io.lazyrep.engine.h2.storage.ScratchDatabase;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.SqlLexer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -100,6 +101,11 @@ final class SchemaEdit {
         new NameScope(
             catalog, newSession, scope.database(), scope.user(), searchPath, scope.zone());
     newScope.configureSession(newSession);
+    for (Table table : newSession.getDatabase().getAllTablesAndViews()) {
+      if (table instanceof TableView view) {
+        WithQueries.checkClauses(newScope, SqlLexer.tokenize(view.getQuerySQL()));
+      }
+    }
     scopeListener.accept(newScope);
     new SchemaMigration(workspace, catalog, newSession, renames).migrateWorkspace();
     return newScope;

@@ -66,7 +66,8 @@ public final class CheckpointFile {
 
   /** Writes the content of a checkpoint. It is durable only with {@code syncsBlocks}. */
   public static void writeBlocks(
-      FileChannel file, String clusterId, DatabaseState state, boolean syncsBlocks) throws IOException {
+      FileChannel file, String clusterId, DatabaseState state, boolean syncsBlocks)
+      throws IOException {
     ByteBuf block = Unpooled.buffer(2 * BLOCK_BYTES).writeZero(BLOCK_PREFIX_BYTES);
     long[] rowCounts = Arrays.stream(state.getTables()).mapToLong(TableData::rowCount).toArray();
     HEADER_CODEC.write(

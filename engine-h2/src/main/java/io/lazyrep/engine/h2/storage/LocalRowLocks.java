@@ -9,7 +9,8 @@ import org.h2.value.Value;
 
 /**
  * The rows that this replica's transactions have locked with {@code FOR UPDATE}. Nobody waits for
- * these locks, and certification does not use them. They serve {@code SKIP LOCKED} and {@code NOWAIT}.
+ * these locks, and certification does not use them. They serve {@code SKIP LOCKED} and {@code
+ * NOWAIT}.
  */
 public final class LocalRowLocks {
   private record RowKey(String table, List<Value> values) {

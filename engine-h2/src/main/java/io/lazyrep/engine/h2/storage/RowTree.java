@@ -85,7 +85,9 @@ final class RowTree {
         return this;
       }
       return new RowTree(
-          index >= 0 ? replaceAt(rows, index, row) : insertAt(rows, -index - 1, row), null, newOwner);
+          index >= 0 ? replaceAt(rows, index, row) : insertAt(rows, -index - 1, row),
+          null,
+          newOwner);
     }
     int index = findChild(row, order);
     RowTree child = children[index].putUnsplit(row, order, newOwner);

@@ -74,8 +74,12 @@ record TableData(TableLayout layout, RowTree[] trees, long rowCount) {
     return matches;
   }
 
-  /** Inserts, deletes or replaces a row. If both rows are present, their keys are equal. For {@code owner}, see {@link RowTree}. */
-  TableData replaceRow(Value @Nullable [] oldRow, Value @Nullable [] newRow, @Nullable Object owner) {
+  /**
+   * Inserts, deletes or replaces a row. If both rows are present, their keys are equal. For {@code
+   * owner}, see {@link RowTree}.
+   */
+  TableData replaceRow(
+      Value @Nullable [] oldRow, Value @Nullable [] newRow, @Nullable Object owner) {
     RowTree[] newTrees = trees.clone();
     for (int i = 0; i < newTrees.length; i++) {
       RowOrder order = layout.orders().get(i);

@@ -39,7 +39,7 @@ public final class Workspace {
     private final int lockCount;
 
     private Mark(Catalog catalog, TableData[] tables, int changeCount, int lockCount) {
- this.lockCount = lockCount;
+      this.lockCount = lockCount;
       this.catalog = catalog;
       this.tables = tables;
       this.changeCount = changeCount;
@@ -61,8 +61,9 @@ public final class Workspace {
   private @Nullable RowWriter writer;
   private RowLockMode rowLockMode = RowLockMode.NONE;
 
-  public Workspace(DatabaseState snapshot, FunctionContext functionContext, LocalRowLocks.Holder localLocks) {
- this.localLocks = localLocks;
+  public Workspace(
+      DatabaseState snapshot, FunctionContext functionContext, LocalRowLocks.Holder localLocks) {
+    this.localLocks = localLocks;
     this.functionContext = functionContext;
     snapshotVersion = snapshot.getPosition().version();
     catalog = snapshot.getCatalog();
@@ -153,7 +154,10 @@ public final class Workspace {
     }
   }
 
-  /** Shows the exclusive row locks since {@code mark} to others. Returns false if one has any of them. */
+  /**
+   * Shows the exclusive row locks since {@code mark} to others. Returns false if one has any of
+   * them.
+   */
   public boolean publishRowLocks(Mark mark) {
     boolean hasAll = true;
     for (Change change : changes.subList(mark.changeCount, changes.size())) {

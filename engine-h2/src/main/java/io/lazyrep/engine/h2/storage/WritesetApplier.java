@@ -60,8 +60,7 @@ public final class WritesetApplier {
     }
   }
 
-  private TableData applyRowImage(
-      TableData table, ChangeTag tag, ByteBuf input, long version) {
+  private TableData applyRowImage(TableData table, ChangeTag tag, ByteBuf input, long version) {
     TableLayout layout = table.layout();
     Value[] row;
     if (tag == ChangeTag.DELETE) {
