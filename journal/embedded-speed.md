@@ -51,3 +51,18 @@ were real, and neither fix gained anything. A profile showed a sort: H2 uses an 
 only from its first column, also when `WHERE` fixes that column. Each query sorted a whole event,
 which probably outlasted the 40 ms that the applier waits for locking queries. I did not run index
 order without local locks.
+
+## Rebuild
+
+One run: 4 million rows with a secondary index, an image of 1,908 MB, from a peer on the same disk,
+without traffic.
+
+| step | time |
+|---|---|
+| the peer writes the image, and the replica copies it | 42 s |
+| the replica loads it and sorts the index | 46 s, with 25 s of CPU and 11 s of collection pauses in the whole process |
+
+That is 22 MB/s, where `dd` with a final sync wrote 1.4 GB/s, so **the goal of half the disk's speed
+is missed**. Waits for a core explain a part, but the load alone needs 13 s of CPU per GB on one
+thread. The heap held 2.9 GB afterwards, and the process peaked at 4.6 GB resident. Not tried: loading
+blocks in parallel while they arrive, and sorting an index by extracted keys.
