@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Copies the blocks that an {@link ImageDirectory} lacks, a bounded number at a time, so that the
+ * Copies the blocks that an {@link ImageDirectory} lacks, a fixed number at a time, so that the
  * source's disk, the network and the local disk work at once and memory stays bounded.
  */
 public final class ImageDownload {
@@ -30,7 +30,6 @@ public final class ImageDownload {
   private final ImageDirectory target;
   private final Pace pace;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
-  private final RequestWindow window = new RequestWindow(BLOCKS_IN_FLIGHT);
   private long nextBlockIndex;
   private long writtenBlocks;
   private long unsyncedBytes;
@@ -77,7 +76,6 @@ public final class ImageDownload {
     }
     while (!result.isDone()
         && !isDelayed
-        && !window.isFull()
         && nextBlockIndex < target.getBlockCount()
         && nextBlockIndex - writtenBlocks < BLOCKS_IN_FLIGHT) {
       long delayNanos = nextRequestNanoTime - scheduler.getNanoTime();
@@ -97,18 +95,10 @@ public final class ImageDownload {
 
   private void requestBlock(long blockIndex) {
     var request = new ImageRequest.Read(target.getManifest().id(), blockIndex);
-    long startNanoTime = scheduler.getNanoTime();
-    int concurrency = window.onRequest();
-    CompletableFuture<ImageResponse.Block> response =
-        source.call(request, ImageResponse.Block.class);
     lastSubmission =
-        lastSubmission.thenAcceptBoth(response, (ignored, block) -> writeBlock(blockIndex, block));
-    response.thenAccept(
-        block -> {
-          window.onResponse(
-              concurrency, block.bytes().length, scheduler.getNanoTime() - startNanoTime);
-          scheduler.execute(this::requestBlocks);
-        });
+        lastSubmission.thenAcceptBoth(
+            source.call(request, ImageResponse.Block.class),
+            (ignored, block) -> writeBlock(blockIndex, block));
     lastSubmission.exceptionally(
         failure -> {
           result.completeExceptionally(failure);
