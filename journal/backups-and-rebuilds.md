@@ -86,6 +86,19 @@ At that rate 300 GB take 17 minutes, and a backup at the default limit takes 50.
 most likely comes from the copy's syncs on the disk that the Raft log shares here; that was not
 isolated.
 
+**A smaller window did not show a gain.** Between two machines a rebuild raised the read p99 to 19 to
+65 ms. My guess was that its 16 blocks in flight fill the queue of the slowest link. The commit "Limit a
+copy's block requests by their delay" sizes the window for 5 ms of queueing, and the next one removes
+it. On a loopback interface limited to 50 MB/s by `tbf`, three copies of 497 MB each:
+
+| window | MB/s | median queue, ms | longest queue, ms |
+|---|---|---|---|
+| 16 blocks | 50.1, 49.8, 49.7 | 2.5 | 14, 22, 8 |
+| By delay | 48.3, 47.9, 48.1 | 2.5 | 14, 10, 16 |
+
+This setup cannot confirm the guess: the kernel limits what one socket queues in its own interface,
+and it used BBR. The window deserves a second try across a real switch.
+
 ## Still open
 
 - A backup starts with an immediate checkpoint on its source. Its cost at peak load is not measured.

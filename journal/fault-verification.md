@@ -78,6 +78,8 @@ The records now stay in memory, which gives the report of the low disk time to c
 preallocated space. At 64 MB of backlog the node falls silent. A failed fsync still ends the process,
 because a second fsync would succeed without the lost pages. A replica exited when it could not
 record a rebuild, and started one after four failures although only space was missing. It now waits.
+A whole PostgreSQL cluster on one tmpfs that was kept full for 20 s refused 527 updates with 57P03,
+failed no read, lost no node, and committed again once there was space. One run.
 
 **A leader that only its clients cannot reach.** A partition of 2 s had stopped commits for 3.1 s.
 
@@ -91,6 +93,6 @@ record a rebuild, and started one after four failures although only space was mi
 The relay replaces the direct connection only if a probe through it is answered first, so a leader
 that is merely slow keeps its connections.
 
-**One simulation for all roles.** `ClusterSimulation` found no violation. Without the barrier, and
+**One simulation for all roles.** `ClusterSimulation` found no violation in 400 seeds, run before it covered scopes and cached results. Without the barrier, and
 without conflict keys, each of 5 seeds failed. Its first version appended to 16 fixed lists, and spent
 its time copying them; the keys in use now advance.

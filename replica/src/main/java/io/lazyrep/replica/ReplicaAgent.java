@@ -1,5 +1,6 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.certification.CertifierClient;
@@ -48,7 +49,10 @@ public final class ReplicaAgent {
   /** After this many failures without progress, the data is assumed to be damaged. */
   private static final int FAILURES_BEFORE_REBUILD = 4;
 
-  private final Reactor reactor;
+  /** A copy may contain the same corrupt page, which must not cause one rebuild after another. */
+ private static final Duration REPAIR_INTERVAL = Duration.ofHours(1);
+
+ private final Reactor reactor;
   private final CertifierClient certifier;
   private final Engine engine;
   private final Rebuilder rebuilder;
@@ -66,6 +70,7 @@ public final class ReplicaAgent {
   private long schemaVersion;
   private int failureCount;
   private long failureVersion;
+ private long nextRepairNanoTime;
   private boolean isHistoryVerified;
   private boolean isFreshlyRebuilt;
   private boolean isStopped;
@@ -85,6 +90,7 @@ public final class ReplicaAgent {
     this.certifier = certifier;
     this.engine = engine;
     this.rebuilder = rebuilder;
+ nextRepairNanoTime = reactor.getNanoTime();
     semaphores = new SemaphoreTable(reactor);
     retainedLocks = new RetainedLocks(reactor, this::advanceApply);
     pacing = new ApplyPacing(reactor, cluster);
@@ -147,12 +153,26 @@ public final class ReplicaAgent {
         engine.getProcessId());
   }
 
-  /** Takes the replica out of service and restarts the engine, unless it is already restarting. */
+  /** Takes the replica out of service and restarts the engine, unless it is already restarting. An {@link EngineCorruptionException} causes a rebuild instead. */
   public void onEngineFailure(Throwable cause) {
-    if (applier != null) {
+    if (cause instanceof EngineCorruptionException) {
+      repairCorruption(String.valueOf(cause.getMessage()));
+    } else if (applier != null) {
       leaveService();
       scheduleRestart(cause);
     }
+  }
+
+  /** Without a peer to copy, the replica keeps serving the data that is intact. */
+  private void repairCorruption(String problem) {
+    if (applier == null || reactor.getNanoTime() - nextRepairNanoTime < 0) {
+      return;
+    }
+    LOG.error("the engine's data is corrupt: {}", problem);
+    nextRepairNanoTime = reactor.getNanoTime() + REPAIR_INTERVAL.toNanos();
+    rebuilder.checkRebuildHelps(
+        () -> requestRebuild(new RebuildCause(problem, RebuildCause.Kind.DAMAGED)),
+        () -> nextRepairNanoTime = reactor.getNanoTime() + MAX_RESTART_DELAY.toNanos());
   }
 
   private void startEngine() {

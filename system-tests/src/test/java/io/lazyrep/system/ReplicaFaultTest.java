@@ -1,5 +1,9 @@
 package io.lazyrep.system;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static io.lazyrep.system.FaultHistory.checkHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +70,45 @@ class ReplicaFaultTest {
           // One child, after which the postmaster runs crash recovery by itself.
           restartServer(cluster, () -> Processes.kill(findServerProcesses(cluster).subList(1, 2)));
         });
+  }
+
+  @Test
+  void replicaWithCorruptPageIsRebuilt() throws Exception {
+    TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
+    String marker = "the row whose page gets a flipped bit";
+    // The row reaches the replica through apply only, so that no capture table holds it.
+ cluster.kill(REPLICA_ID);
+ cluster.execute("CREATE TABLE flipped (note text PRIMARY KEY)", "INSERT INTO flipped VALUES ('" + marker + "')");
+    cluster.startNode(REPLICA_ID);
+ cluster.waitUntilUp();
+ // A clean stop leaves no WAL from which a restart would restore the pages.
+    cluster.runOnDirectory("cluster", "stop-node", REPLICA_ID).requireSuccess();
+    Path base = cluster.getDataDirectory(REPLICA_ID).resolve("engine");
+    List<String> files =
+        cluster.runProgram("grep", "-rlF", "--exclude-dir=pg_wal", marker, base.toString()).stdout().lines().toList();
+    assertThat(files).as("the table and its index").hasSize(2);
+    for (String file : files) {
+      String content = Files.readString(Path.of(file), StandardCharsets.ISO_8859_1);
+      Files.writeString(Path.of(file), content.replace("flipped bit", "flipped bht"), StandardCharsets.ISO_8859_1);
+    }
+    cluster.startNode(REPLICA_ID);
+    cluster.waitUntilUp();
+
+    // With its peer paused, the read goes to the corrupt replica, which has no source to copy.
+    try (Connection connection = cluster.connect()) {
+      cluster.pause("replica-2");
+      Sql.assertFails(connection, "SELECT note FROM flipped", "40001");
+      cluster.resume("replica-2");
+    }
+    cluster.waitUntil(
+        "the rebuild begins",
+        () -> {
+          // The checksum query reads the page again.
+          catchThrowable(cluster::compareReplicas);
+          return cluster.readLog(REPLICA_ID).contains("rebuilding: invalid page");
+        });
+    cluster.waitUntilUp();
+    cluster.assertReplicasIdentical();
   }
 
   @Test

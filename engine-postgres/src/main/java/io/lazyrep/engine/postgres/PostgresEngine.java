@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres;
 
+import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
@@ -120,6 +121,7 @@ public final class PostgresEngine implements Engine {
             socket,
             context.cluster().database());
     started.connector = connector;
+ connector.setCorruptionListener(error -> context.failureHandler().accept(new EngineCorruptionException(error.toSqlError().message())));
     if (started.isClosed) {
       connector.close();
     }

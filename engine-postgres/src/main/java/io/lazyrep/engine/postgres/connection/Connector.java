@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.connection;
 
+import java.util.function.Consumer;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -31,7 +32,8 @@ public final class Connector {
   private final Path socketDirectory;
   private final String database;
   private final Set<Channel> channels = new HashSet<>();
-  private boolean isClosed;
+  private Consumer<PostgresException> corruptionListener = error -> {};
+ private boolean isClosed;
 
   /** Connections belong to {@code eventLoop}, on which every method must be called. */
   public Connector(
@@ -49,6 +51,11 @@ public final class Connector {
             : new DomainSocketAddress(socket.toString());
     this.database = database;
     socketDirectory = Objects.requireNonNull(socket.getParent());
+  }
+
+  /** {@code listener} receives each {@link PostgresException#isCorruptPage} of later connections. */
+  public void setCorruptionListener(Consumer<PostgresException> listener) {
+    corruptionListener = listener;
   }
 
   /** A directory that only the agent and the server can enter. */
@@ -89,7 +96,7 @@ public final class Connector {
     parameters.put("default_transaction_read_only", "off");
     parameters.putAll(settings);
 
-    ReplyRouter router = new ReplyRouter();
+    ReplyRouter router = new ReplyRouter(corruptionListener);
     ChannelFuture connected = bootstrap.clone().handler(router).connect(address);
     Channel channel = connected.channel();
     channels.add(channel);

@@ -48,6 +48,11 @@ public final class PostgresException extends RuntimeException {
     return fields.toSqlError();
   }
 
+  /** Whether a page failed its checksum. SQL can raise the code, but not from this source file. */
+  public boolean isCorruptPage() {
+    return getSqlState().equals("XX001") && getField('F').equals("bufmgr.c");
+  }
+
   /** Whether the connection ends with this error. */
   public boolean isConnectionFailure() {
     return fields.getSeverity().equals("FATAL") || fields.getSeverity().equals("PANIC");

@@ -41,7 +41,8 @@ final class ReplyRouter extends ByteToMessageDecoder {
   private final Queue<Request> requests = new ArrayDeque<>();
   private final Queue<ReplyHandler> handlers = new ArrayDeque<>();
   private final CompletableFuture<PostgresException> closeFuture = new CompletableFuture<>();
-  private Map<String, String> parameters = Map.of();
+  private final Consumer<PostgresException> corruptionListener;
+ private Map<String, String> parameters = Map.of();
   private byte transactionStatus = 'I';
   private Consumer<ByteBuf> noticeListener = message -> {};
 
@@ -49,6 +50,10 @@ final class ReplyRouter extends ByteToMessageDecoder {
   private @Nullable PostgresException segmentError;
 
   private @Nullable PostgresException closeCause;
+
+  ReplyRouter(Consumer<PostgresException> corruptionListener) {
+    this.corruptionListener = corruptionListener;
+  }
 
   void expectReply(Request request, ReplyHandler handler) {
     requests.add(request);
@@ -127,6 +132,9 @@ final class ReplyRouter extends ByteToMessageDecoder {
   }
 
   private void routeError(PostgresException error) {
+ if (error.isCorruptPage()) {
+ corruptionListener.accept(error);
+ }
     Request request = requests.peek();
     if (error.isConnectionFailure()) {
       closeCause = error;
