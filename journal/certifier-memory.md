@@ -22,7 +22,21 @@ that grows. A small `-Xmx` is no option, because a writeset may have 512 MB, and
 acts only when no collection at all has run.
 
 **Chosen.** `HeapLimiter` requests a concurrent cycle whenever the old generation has doubled since its
-lowest point. `docs/guarantees.md` has the result.
+lowest point. A run of 30 minutes at 1,500 transactions per second, with a window of 524,288 keys,
+snapshots and backups after every 16 MB, and a load average near 100 on 20 cores, had no failure and no
+anomaly, and took 14 backups:
+
+| highest MB in minutes | 0–10 | 10–20 | 20–30 |
+|---|---|---|---|
+| Heap after a collection, any certifier | 133 | 171 | 198 |
+| Resident memory, any certifier | 425 | 607 | 887 |
+| Raft log and snapshots | 56 | 64 | 64 |
+| Writeset log | 18 | 18 | 19 |
+| Backups | 159 | 197 | 213 |
+
+So the garbage was bounded, and the resident memory still was not. It rose in steps of about 75 MB,
+each after an enlargement of the heap: the young generation moves to the new regions, and the old ones
+stay resident. A local cluster's certifiers now run with `G1ExpandByPercentOfAvailable=0`.
 
 ## Sequence counters are still never removed
 

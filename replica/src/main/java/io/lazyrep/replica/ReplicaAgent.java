@@ -1,6 +1,5 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.certification.CertifierClient;
@@ -12,6 +11,7 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.replica.engine.EngineUnavailableException;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
@@ -50,9 +50,9 @@ public final class ReplicaAgent {
   private static final int FAILURES_BEFORE_REBUILD = 4;
 
   /** A copy may contain the same corrupt page, which must not cause one rebuild after another. */
- private static final Duration REPAIR_INTERVAL = Duration.ofHours(1);
+  private static final Duration REPAIR_INTERVAL = Duration.ofHours(1);
 
- private final Reactor reactor;
+  private final Reactor reactor;
   private final CertifierClient certifier;
   private final Engine engine;
   private final Rebuilder rebuilder;
@@ -70,7 +70,7 @@ public final class ReplicaAgent {
   private long schemaVersion;
   private int failureCount;
   private long failureVersion;
- private long nextRepairNanoTime;
+  private long nextRepairNanoTime;
   private boolean isHistoryVerified;
   private boolean isFreshlyRebuilt;
   private boolean isStopped;
@@ -90,7 +90,7 @@ public final class ReplicaAgent {
     this.certifier = certifier;
     this.engine = engine;
     this.rebuilder = rebuilder;
- nextRepairNanoTime = reactor.getNanoTime();
+    nextRepairNanoTime = reactor.getNanoTime();
     semaphores = new SemaphoreTable(reactor);
     retainedLocks = new RetainedLocks(reactor, this::advanceApply);
     pacing = new ApplyPacing(reactor, cluster);
@@ -153,7 +153,10 @@ public final class ReplicaAgent {
         engine.getProcessId());
   }
 
-  /** Takes the replica out of service and restarts the engine, unless it is already restarting. An {@link EngineCorruptionException} causes a rebuild instead. */
+  /**
+   * Takes the replica out of service and restarts the engine, unless it is already restarting. An
+   * {@link EngineCorruptionException} causes a rebuild instead.
+   */
   public void onEngineFailure(Throwable cause) {
     if (cause instanceof EngineCorruptionException) {
       repairCorruption(String.valueOf(cause.getMessage()));

@@ -1,17 +1,17 @@
 package io.lazyrep.system;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static io.lazyrep.system.FaultHistory.checkHistory;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lazyrep.cli.admin.ClusterStatus;
 import io.lazyrep.cli.local.Processes;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -77,19 +77,28 @@ class ReplicaFaultTest {
     TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
     String marker = "the row whose page gets a flipped bit";
     // The row reaches the replica through apply only, so that no capture table holds it.
- cluster.kill(REPLICA_ID);
- cluster.execute("CREATE TABLE flipped (note text PRIMARY KEY)", "INSERT INTO flipped VALUES ('" + marker + "')");
+    cluster.kill(REPLICA_ID);
+    cluster.execute(
+        "CREATE TABLE flipped (note text PRIMARY KEY)",
+        "INSERT INTO flipped VALUES ('" + marker + "')");
     cluster.startNode(REPLICA_ID);
- cluster.waitUntilUp();
- // A clean stop leaves no WAL from which a restart would restore the pages.
+    cluster.waitUntilUp();
+    // A clean stop leaves no WAL from which a restart would restore the pages.
     cluster.runOnDirectory("cluster", "stop-node", REPLICA_ID).requireSuccess();
     Path base = cluster.getDataDirectory(REPLICA_ID).resolve("engine");
     List<String> files =
-        cluster.runProgram("grep", "-rlF", "--exclude-dir=pg_wal", marker, base.toString()).stdout().lines().toList();
+        cluster
+            .runProgram("grep", "-rlF", "--exclude-dir=pg_wal", marker, base.toString())
+            .stdout()
+            .lines()
+            .toList();
     assertThat(files).as("the table and its index").hasSize(2);
     for (String file : files) {
       String content = Files.readString(Path.of(file), StandardCharsets.ISO_8859_1);
-      Files.writeString(Path.of(file), content.replace("flipped bit", "flipped bht"), StandardCharsets.ISO_8859_1);
+      Files.writeString(
+          Path.of(file),
+          content.replace("flipped bit", "flipped bht"),
+          StandardCharsets.ISO_8859_1);
     }
     cluster.startNode(REPLICA_ID);
     cluster.waitUntilUp();
@@ -104,7 +113,7 @@ class ReplicaFaultTest {
         "the rebuild begins",
         () -> {
           // The checksum query reads the page again.
-          catchThrowable(cluster::compareReplicas);
+          var unused = catchThrowable(cluster::compareReplicas);
           return cluster.readLog(REPLICA_ID).contains("rebuilding: invalid page");
         });
     cluster.waitUntilUp();

@@ -43,7 +43,10 @@ final class JvmOptions {
           "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT),
           "-XX:MaxGCPauseMillis=10");
 
-  /** G1 would otherwise enlarge the heap after slow pauses, and move the young generation to new memory. */
+  /**
+   * G1 would otherwise enlarge the heap after slow pauses, and move the young generation to new
+   * memory.
+   */
   private static final List<String> GROWTH_ON_DEMAND =
       List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1ExpandByPercentOfAvailable=0");
 
@@ -64,9 +67,9 @@ final class JvmOptions {
       boolean holdsData =
           role == Role.CERTIFIER || (role == Role.REPLICA && engine == EngineKind.EMBEDDED);
       options.addAll(holdsData ? LARGE_HEAP : SMALL_HEAP);
- if (role == Role.CERTIFIER) {
- options.addAll(GROWTH_ON_DEMAND);
- }
+      if (role == Role.CERTIFIER) {
+        options.addAll(GROWTH_ON_DEMAND);
+      }
     }
     options.addAll(extra);
     return options;

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres;
 
-import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
@@ -17,6 +16,7 @@ import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.engine.EngineTransaction;
@@ -121,7 +121,11 @@ public final class PostgresEngine implements Engine {
             socket,
             context.cluster().database());
     started.connector = connector;
- connector.setCorruptionListener(error -> context.failureHandler().accept(new EngineCorruptionException(error.toSqlError().message())));
+    connector.setCorruptionListener(
+        error ->
+            context
+                .failureHandler()
+                .accept(new EngineCorruptionException(error.toSqlError().message())));
     if (started.isClosed) {
       connector.close();
     }

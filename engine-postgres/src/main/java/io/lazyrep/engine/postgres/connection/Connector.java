@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.connection;
 
-import java.util.function.Consumer;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Opens connections to one run of a server, and closes all of them when that run ends. */
 public final class Connector {
@@ -33,7 +33,7 @@ public final class Connector {
   private final String database;
   private final Set<Channel> channels = new HashSet<>();
   private Consumer<PostgresException> corruptionListener = error -> {};
- private boolean isClosed;
+  private boolean isClosed;
 
   /** Connections belong to {@code eventLoop}, on which every method must be called. */
   public Connector(
@@ -53,7 +53,9 @@ public final class Connector {
     socketDirectory = Objects.requireNonNull(socket.getParent());
   }
 
-  /** {@code listener} receives each {@link PostgresException#isCorruptPage} of later connections. */
+  /**
+   * {@code listener} receives each {@link PostgresException#isCorruptPage} of later connections.
+   */
   public void setCorruptionListener(Consumer<PostgresException> listener) {
     corruptionListener = listener;
   }

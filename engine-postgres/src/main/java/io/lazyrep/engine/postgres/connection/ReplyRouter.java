@@ -42,7 +42,7 @@ final class ReplyRouter extends ByteToMessageDecoder {
   private final Queue<ReplyHandler> handlers = new ArrayDeque<>();
   private final CompletableFuture<PostgresException> closeFuture = new CompletableFuture<>();
   private final Consumer<PostgresException> corruptionListener;
- private Map<String, String> parameters = Map.of();
+  private Map<String, String> parameters = Map.of();
   private byte transactionStatus = 'I';
   private Consumer<ByteBuf> noticeListener = message -> {};
 
@@ -132,9 +132,9 @@ final class ReplyRouter extends ByteToMessageDecoder {
   }
 
   private void routeError(PostgresException error) {
- if (error.isCorruptPage()) {
- corruptionListener.accept(error);
- }
+    if (error.isCorruptPage()) {
+      corruptionListener.accept(error);
+    }
     Request request = requests.peek();
     if (error.isConnectionFailure()) {
       closeCause = error;

@@ -91,7 +91,9 @@ final class ExecutionErrors {
    * one.
    */
   static boolean isStorageFailure(PostgresException error) {
-    return (error.getSqlState().equals("53100") || error.getSqlState().equals("58030") || error.isCorruptPage())
+    return (error.getSqlState().equals("53100")
+            || error.getSqlState().equals("58030")
+            || error.isCorruptPage())
         && !error.getField('M').contains("pgsql_tmp")
         && !error.getField('R').equals("exec_stmt_raise");
   }
