@@ -1,6 +1,6 @@
 # Speed of the embedded engine
 
-Every figure here comes from a 32-core machine with a load average of 90 to 120 on the 20 cores that
+Unless it says otherwise, every figure here comes from a 32-core machine with a load average of 90 to 120 on the 20 cores that
 the runs could use. CPU times are inflated by shared caches, and rates by waits for a core.
 
 ## Where a replica's CPU goes
@@ -22,6 +22,10 @@ batches. Ranges are over six samples in three processes.
 
 At 12,000 updates per second, 16 replicas would spend 1.2 to 1.8 cores on apply, and all statements of
 60,000 transactions per second under 2 cores. So the engine's own work is not the limit on 32 cores.
+
+With two replicas at scale 50, 10,000 transactions per second and a load average of 50, a replica
+collected its young generation about every 1.2 s, and paused for 5 to 22 ms although the heap grew by
+under 1 MB each time. Whether that is the wait of four collector threads for cores was not isolated.
 
 ## Changes, each alone
 
@@ -45,6 +49,7 @@ One or two replicas, 32 or 64 clients, one run each.
 | no local locks, so the dispatcher's limit falls to one transaction | 35 | 1.28 |
 | `SKIP LOCKED` sees the locks of its replica | 26 to 40 | 1.26 to 1.82 |
 | and the query reads in index order | 237 | 1.05 |
+| the same at a load average of 45 | 1,800 | 1.02 |
 
 I first blamed H2's rule that a locking query ignores index order, and then the missing locks. Both
 were real, and neither fix gained anything. A profile showed a sort: H2 uses an index for `ORDER BY`
