@@ -83,7 +83,7 @@ public final class CertifierSettings {
   public static final Setting<Integer> BACKUP_RATE_MB =
       Setting.ofInt(
           "backup.rate_mb_per_second",
-          100,
+          32,
           1,
           "The fastest rate at which a certifier copies a new backup. Rebuilds are not limited.");
 

@@ -77,7 +77,7 @@ public final class BarrierBatcher {
   }
 
   /** The median time of a request. */
-  long getRoundTripNanos() {
+  public long getRoundTripNanos() {
     return roundTrip.getNanos();
   }
 

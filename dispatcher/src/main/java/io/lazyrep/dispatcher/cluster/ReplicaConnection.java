@@ -28,6 +28,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Limits the effect on routing of one long statement on an otherwise idle replica. */
   private static final long MAX_STALL_NANOS = 2_000_000;
 
+  /** Requests that follow each other within this time usually leave in one packet. */
+  private static final long SAME_PACKET_NANOS = 300_000;
+
   private static final long MAX_PENALTY_NANOS = 50_000_000;
 
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
@@ -52,6 +55,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private long penaltyNanos;
   private long lastMessageNanos;
   private long lastProgressNanos;
+  private long lastRequestNanos;
 
   ReplicaConnection(
       String id, Scheduler scheduler, CommitHistory history, Runnable servingListener) {
@@ -130,6 +134,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return appliedVersion < requiredVersion && penaltyNanos > SERVICE_NANOS;
   }
 
+  /** Whether a further request would probably share the packet of the last one. */
+  boolean hasUnflushedRequest(long nowNanos) {
+    return inFlightCount > 0 && nowNanos - lastRequestNanos < SAME_PACKET_NANOS;
+  }
+
   long estimateWaitNanos(long requiredVersion, long nowNanos) {
     long waitNanos =
         (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS
@@ -180,6 +189,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Returns the current time. */
   long onRequestStarted() {
     long nowNanos = scheduler.getNanoTime();
+    lastRequestNanos = nowNanos;
     if (inFlightCount++ == 0) {
       lastProgressNanos = nowNanos;
     }

@@ -29,6 +29,9 @@ public final class ReplicaPool {
   private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
   private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
+  private static final long SHARED_PACKET_NANOS = 3_000_000;
+
   private final Reactor reactor;
   private final CommitHistory history;
   private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
@@ -38,6 +41,7 @@ public final class ReplicaPool {
   /** What is added to the expected wait of each member, by its rank among those on its host. */
   private long[] handicapNanos = new long[0];
 
+  private boolean hasOneReplicaPerHost;
   private int rotation;
   private volatile boolean hasServingReplica;
 
@@ -56,6 +60,7 @@ public final class ReplicaPool {
             .mapToInt(replica -> countsByHost.merge(replica.host(), 1, Integer::sum) - 1)
             .mapToLong(rank -> (long) (packingNanos * Math.sqrt(rank)))
             .toArray();
+    hasOneReplicaPerHost = countsByHost.size() == replicas.size();
     members =
         replicas.stream()
             .map(NodeConfig::id)
@@ -92,6 +97,15 @@ public final class ReplicaPool {
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
+    return choose(requiredVersion, excluded, false);
+  }
+
+  /**
+   * Between hosts, a statement that {@code isShort} costs less than its packets and wake-ups, so it
+   * prefers a replica to which a request is about to be flushed.
+   */
+  public @Nullable ReplicaConnection choose(
+      long requiredVersion, @Nullable ReplicaConnection excluded, boolean isShort) {
     long nowNanos = reactor.getNanoTime();
     ReplicaConnection best = null;
     long bestWaitNanos = Long.MAX_VALUE;
@@ -105,6 +119,9 @@ public final class ReplicaPool {
         if (member.isFallingBehind(requiredVersion)) {
           // Its measured lag rises only with the next heartbeats, so it loses its preference now.
           waitNanos += packingNanos;
+        }
+        if (isShort && hasOneReplicaPerHost && member.hasUnflushedRequest(nowNanos)) {
+          waitNanos -= SHARED_PACKET_NANOS;
         }
         if (waitNanos < bestWaitNanos) {
           best = member;

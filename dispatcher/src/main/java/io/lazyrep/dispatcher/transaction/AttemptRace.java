@@ -27,6 +27,7 @@ final class AttemptRace implements Attempt.Listener {
 
   private static final long NANOS_PER_BYTE = 50;
   private static final int MAX_DELAY_DOUBLINGS = 8;
+  private static final int SHORT_ROUND_TRIPS = 4;
 
   private final ClusterAccess cluster;
   private final SessionContext session;
@@ -225,11 +226,17 @@ final class AttemptRace implements Attempt.Listener {
     if (fixed == null) {
       String forcedId = session.getSetting(TrackedSetting.REPLICA);
       if (forcedId.isEmpty()) {
-        return cluster.replicas().choose(requiredVersion, excluded);
+        return cluster.replicas().choose(requiredVersion, excluded, isShort());
       }
       fixed = cluster.replicas().find(forcedId);
     }
     return fixed != null && fixed != excluded && fixed.isServing() ? fixed : null;
+  }
+
+  /** Whether the network accounts for much of the statement's usual latency. */
+  private boolean isShort() {
+    long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
+    return usualNanos > 0 && usualNanos <= SHORT_ROUND_TRIPS * cluster.barriers().getRoundTripNanos();
   }
 
   private void launch(@Nullable ReplicaConnection replica) {

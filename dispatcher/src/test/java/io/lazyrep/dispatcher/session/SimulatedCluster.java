@@ -40,11 +40,15 @@ final class SimulatedCluster {
   }
 
   SimulatedCluster(Map<String, String> settings) {
+    this(settings, false);
+  }
+
+  SimulatedCluster(Map<String, String> settings, boolean hasSeparateHosts) {
     SimulatedReactor dispatcher = network.startNode("dispatcher-1");
     certifier = new FakeCertifier(dispatcher);
     List<NodeConfig> nodes = new ArrayList<>();
     for (String id : List.of("replica-1", "replica-2", "replica-3")) {
-      nodes.add(new NodeConfig(id, Role.REPLICA, "", 0, 0, 0, Path.of(id)));
+      nodes.add(new NodeConfig(id, Role.REPLICA, hasSeparateHosts ? id : "", 0, 0, 0, Path.of(id)));
       replicas.add(new FakeReplica(network.startNode(id), certifier));
     }
     ClusterConfig config =

@@ -1,0 +1,40 @@
+package io.lazyrep.dispatcher.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SeparateHostsTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(Map.of(), true);
+  private final List<TestClient> clients = Stream.generate(cluster::connect).limit(6).toList();
+
+  @Test
+  void spreadsUnknownStatementsAndSendsShortOnesTogether() {
+    assertThat(countReplicasOfOneRound()).isEqualTo(3);
+    for (int round = 0; round < 10; round++) {
+      countReplicasOfOneRound();
+    }
+    assertThat(countReplicasOfOneRound()).isEqualTo(1);
+  }
+
+  @Test
+  void spreadsStatementsThatAreUsuallyLong() {
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = true);
+    clients.get(0).startQuery("SELECT seats");
+    cluster.runForMillis(500);
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = false);
+    clients.get(0).awaitReady();
+
+    assertThat(countReplicasOfOneRound()).isEqualTo(3);
+  }
+
+  private long countReplicasOfOneRound() {
+    cluster.runForMillis(50);
+    clients.forEach(client -> client.startQuery("SELECT seats"));
+    clients.forEach(client -> assertThat(client.awaitReady()).endsWith("Z:I").doesNotContain("E:"));
+    return clients.stream().map(cluster::getLastReplica).distinct().count();
+  }
+}
