@@ -10,7 +10,7 @@ import java.util.Set;
  * Limits the rate of updates while the replicas that serve traffic cannot apply them in time,
  * because apply lag is read latency. Reads are never limited.
  *
- * <p>The limit falls multiplicatively while the lag exceeds its target and does not shrink, rises
+ * <p>The limit falls, faster for a larger excess, while the lag exceeds its target and does not shrink, rises
  * while the lag is within the target, and is removed once it no longer delays anything.
  */
 public final class AdmissionControl {
@@ -30,7 +30,11 @@ public final class AdmissionControl {
    */
   private static final int ROUND_TRIPS_OF_LAG = 3;
 
-  private static final double DECREASE_FACTOR = 0.7;
+  /** An admitted update shows in the lag after its barrier, execution, commit and apply. */
+  private static final int ROUND_TRIPS_OF_FEEDBACK = 6;
+
+  private static final double MIN_DECREASE_FACTOR = 0.7;
+  private static final double MAX_DECREASE_FACTOR = 0.95;
   private static final double INCREASE_FACTOR = 1.1;
   private static final double BURST_SECONDS = 0.01;
 
@@ -106,7 +110,7 @@ public final class AdmissionControl {
 
   private void update() {
     long nowNanos = scheduler.getNanoTime();
-    if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+    if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS + ROUND_TRIPS_OF_FEEDBACK * barriers.getRoundTripNanos()) {
       adjustRate(admittedCount * NANOS_PER_SECOND / (nowNanos - adjustmentNanos));
       adjustmentNanos = nowNanos;
       admittedCount = 0;
@@ -127,13 +131,15 @@ public final class AdmissionControl {
             && versions.getCommittedVersion() - reference.getAppliedVersion()
                 >= MIN_BACKLOG_VERSIONS;
     long lagNanos = reference != null && hasBacklog ? reference.getLagNanos() : 0;
-    if (lagNanos <= targetLagNanos + ROUND_TRIPS_OF_LAG * barriers.getRoundTripNanos()) {
+    long allowedNanos = targetLagNanos + ROUND_TRIPS_OF_LAG * barriers.getRoundTripNanos();
+    if (lagNanos <= allowedNanos) {
       rate =
           waiters.isEmpty() && rate > 2 * admittedRate
               ? Double.POSITIVE_INFINITY
               : rate * INCREASE_FACTOR + MIN_RATE / 4;
     } else if (lagNanos >= previousLagNanos) {
-      rate = Math.max(MIN_RATE, Math.min(rate, admittedRate) * DECREASE_FACTOR);
+      double factor = Math.min(MAX_DECREASE_FACTOR, Math.max(MIN_DECREASE_FACTOR, Math.sqrt((double) allowedNanos / lagNanos)));
+      rate = Math.max(MIN_RATE, Math.min(rate, admittedRate) * factor);
     }
     previousLagNanos = lagNanos;
   }
