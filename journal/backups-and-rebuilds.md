@@ -82,7 +82,7 @@ load.
 | `dd` with a final sync, just before | 275 MB/s | | |
 | `kill -9` at 3,722 MB | resumed at 3,722 MB; `verify` passed | | |
 
-At that rate 300 GB take 17 minutes, and a backup at the default limit takes 50. The updates' tail
+At that rate 300 GB take 17 minutes, and a backup at 100 MB/s takes 50. The updates' tail
 most likely comes from the copy's syncs on the disk that the Raft log shares here; that was not
 isolated.
 

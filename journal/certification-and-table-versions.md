@@ -69,8 +69,8 @@ All on a machine with a load average of 40 to 55 on 32 cores, so they are upper 
 | The same after moving the stream's encoding off the request loop, 1 certifier | 854 ms. One run each, with different cluster sizes, so the gain is not established. |
 | Applying that writeset on PostgreSQL | Over 5 s on every replica, so reads of a table that was written meanwhile got 57P03. Apply is serial. |
 
-`certifier.entries_in_flight` defaults to 1, as in the library comparison. Higher values are not
-measured.
+`certifier.entries_in_flight` defaults to 1, as in the library comparison. A value of 2 gained
+nothing on [separate machines](separate-machines.md).
 
 ## What the tests can catch
 

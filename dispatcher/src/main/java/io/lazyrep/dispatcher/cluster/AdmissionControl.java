@@ -10,8 +10,9 @@ import java.util.Set;
  * Limits the rate of updates while the replicas that serve traffic cannot apply them in time,
  * because apply lag is read latency. Reads are never limited.
  *
- * <p>The limit falls, faster for a larger excess, while the lag exceeds its target and does not shrink, rises
- * while the lag is within the target, and is removed once it no longer delays anything.
+ * <p>The limit falls, faster for a larger excess, while the lag exceeds its target and does not
+ * shrink, rises while the lag is within the target, and is removed once it no longer delays
+ * anything.
  */
 public final class AdmissionControl {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(2);
@@ -110,7 +111,8 @@ public final class AdmissionControl {
 
   private void update() {
     long nowNanos = scheduler.getNanoTime();
-    if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS + ROUND_TRIPS_OF_FEEDBACK * barriers.getRoundTripNanos()) {
+    if (nowNanos - adjustmentNanos
+        >= ADJUSTMENT_INTERVAL_NANOS + ROUND_TRIPS_OF_FEEDBACK * barriers.getRoundTripNanos()) {
       adjustRate(admittedCount * NANOS_PER_SECOND / (nowNanos - adjustmentNanos));
       adjustmentNanos = nowNanos;
       admittedCount = 0;
@@ -138,7 +140,10 @@ public final class AdmissionControl {
               ? Double.POSITIVE_INFINITY
               : rate * INCREASE_FACTOR + MIN_RATE / 4;
     } else if (lagNanos >= previousLagNanos) {
-      double factor = Math.min(MAX_DECREASE_FACTOR, Math.max(MIN_DECREASE_FACTOR, Math.sqrt((double) allowedNanos / lagNanos)));
+      double factor =
+          Math.min(
+              MAX_DECREASE_FACTOR,
+              Math.max(MIN_DECREASE_FACTOR, Math.sqrt((double) allowedNanos / lagNanos)));
       rate = Math.max(MIN_RATE, Math.min(rate, admittedRate) * factor);
     }
     previousLagNanos = lagNanos;

@@ -236,7 +236,8 @@ final class AttemptRace implements Attempt.Listener {
   /** Whether the network accounts for much of the statement's usual latency. */
   private boolean isShort() {
     long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
-    return usualNanos > 0 && usualNanos <= SHORT_ROUND_TRIPS * cluster.barriers().getRoundTripNanos();
+    return usualNanos > 0
+        && usualNanos <= SHORT_ROUND_TRIPS * cluster.barriers().getRoundTripNanos();
   }
 
   private void launch(@Nullable ReplicaConnection replica) {

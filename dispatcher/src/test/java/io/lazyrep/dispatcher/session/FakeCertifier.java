@@ -27,8 +27,6 @@ import java.util.function.Supplier;
 
 /** A certifier group in which writesets conflict when they share a table. */
 final class FakeCertifier implements CertifierClient {
-  private static final Duration LATENCY = Duration.ofMillis(1);
-
   private record Owner(SessionId session, LockName name, boolean shared) {}
 
   private final Scheduler scheduler;
@@ -42,6 +40,7 @@ final class FakeCertifier implements CertifierClient {
   long committedVersion;
   long schemaVersion;
   int barrierCount;
+  Duration latency = Duration.ofMillis(1);
   boolean hasQuorum = true;
   boolean losesVerdicts;
 
@@ -199,11 +198,11 @@ final class FakeCertifier implements CertifierClient {
     AtomicBoolean isCancelled = new AtomicBoolean();
     if (hasQuorum) {
       scheduler.schedule(
-          LATENCY,
+          latency,
           () -> {
             T result = computation.get();
             scheduler.schedule(
-                LATENCY,
+                latency,
                 () -> {
                   if (!isCancelled.get()) {
                     callback.accept(result);

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -29,6 +30,35 @@ class SeparateHostsTest {
     clients.get(0).awaitReady();
 
     assertThat(countReplicasOfOneRound()).isEqualTo(3);
+  }
+
+  @Test
+  void admitsUpdatesAtALagThatTheRoundTripExplains() {
+    cluster.certifier.latency = Duration.ofMillis(20);
+    for (int count = 0; count < 600; count++) {
+      clients.get(0).query("SELECT seats");
+    }
+    assertThat(countUpdatesDelayedByLag()).isZero();
+  }
+
+  @Test
+  void delaysUpdatesAtTheSameLagWithAShortRoundTrip() {
+    assertThat(countUpdatesDelayedByLag()).isPositive();
+  }
+
+  /** Lets every replica fall behind for 100 ms, during which an update starts each millisecond. */
+  private double countUpdatesDelayedByLag() {
+    List<TestClient> writers = Stream.generate(cluster::connect).limit(400).toList();
+    for (int index = 0; index < writers.size(); index++) {
+      if (index == 280) {
+        cluster.replicas.forEach(FakeReplica::holdApply);
+      } else if (index == 380) {
+        cluster.replicas.forEach(FakeReplica::resumeApply);
+      }
+      writers.get(index).startQuery("UPDATE table_" + index);
+      cluster.runForMillis(1);
+    }
+    return cluster.getCount("delayed_updates");
   }
 
   private long countReplicasOfOneRound() {
