@@ -36,7 +36,11 @@ anomaly, and took 14 backups:
 
 So the garbage was bounded, and the resident memory still was not. It rose in steps of about 75 MB,
 each after an enlargement of the heap: the young generation moves to the new regions, and the old ones
-stay resident. A local cluster's certifiers now run with `G1ExpandByPercentOfAvailable=0`.
+stay resident. A local cluster's certifiers now run with `G1ExpandByPercentOfAvailable=0`. In 12 more
+minutes, two certifiers with that option committed heaps of at most 260 and 276 MB, and the third without
+it 816 MB. Their resident memory was still alike, at 414, 446 and 457 MB, so the bound on it is inferred
+from the heap and not yet shown over 30 minutes. That run overloaded the machine: 6.8% of its transactions
+timed out in the load driver, and it had no anomaly. `lazyrep node` has only the `HeapLimiter`.
 
 ## Sequence counters are still never removed
 

@@ -93,6 +93,6 @@ failed no read, lost no node, and committed again once there was space. One run.
 The relay replaces the direct connection only if a probe through it is answered first, so a leader
 that is merely slow keeps its connections.
 
-**One simulation for all roles.** `ClusterSimulation` found no violation in 400 seeds, run before it covered scopes and cached results. Without the barrier, and
+**One simulation for all roles.** `ClusterSimulation` found no violation in 400 seeds, nor in 200 after it covered scopes and cached results. Without the barrier, and
 without conflict keys, each of 5 seeds failed. Its first version appended to 16 fixed lists, and spent
 its time copying them; the keys in use now advance.
