@@ -27,15 +27,16 @@ Per second, at 48,000 reads and 12,000 updates.
 | Dispatcher | 140 µs per transaction with 12 loops (8.4 cores in all), 95 µs with 8 saturated ones | 1.1 packets each way per transaction, and 1.2 round trips to the client over loopback | One loop serves about 7,500. `send` is 31% of it. |
 | Disk | One fsync per log entry and certifier, 130 to 280 of them | | An entry takes one round trip and one fsync, and only one is in flight. |
 
-| transaction | round trips between VMs | at 3 ms | measured p50 |
+| transaction | round trips between VMs | at 3 ms | measured over 10 minutes |
 |---|---|---|---|
-| Cached read | 1: the barrier | 3 ms | |
-| Other read | 2: the barrier and the replica | 6 ms | 11 to 13 ms, all reads |
-| `hold`, `release` | 4.5: those, the leader, its quorum, and half an entry of waiting | 14 ms | |
-| `pay`, `refund` | 7.5: three more to the replica, and the wait for apply of all tables | 23 ms | 26 to 33 ms, all updates |
+| Cached read (`event_details`) | 1: the barrier | 3 ms | 7/26 |
+| Other read | 2: the barrier and the replica | 6 ms | 14/38 |
+| `hold`, `release` | 4.5: those, the leader, its quorum, and half an entry of waiting | 14 ms | 29/65 |
+| `pay`, `refund` | 7.5: three more to the replica | 23 ms | 47/99 |
 
-The medians are within about 1.5 to 2 times of that. The p99 of updates is `pay` and `refund` on the
-client VM with the most steal time: each of their hops waits for a dispatcher loop that is 70% busy.
+Every median is twice its round trips, so a hop costs about 6 ms under load. The rest is queueing in
+the tunnel and in dispatcher loops that are 60 to 70% busy, and for `pay` and `refund` the wait for
+apply of all tables. Those two decide the p99 of updates.
 
 ## The peer
 
@@ -121,6 +122,41 @@ excess. In `burst`, with 50,000 updates offered per second:
 | 12 loops that share their cores with the driver | 15/86 | 39/162 |
 
 More loops mean more barriers (11,300 against 7,600 per second) and smaller packets.
+
+## The result
+
+Commit "Lower the rate of updates in proportion to the excess lag"; the figures are in
+[performance](../docs/performance.md#separate-machines). Afterwards all 16 replicas had equal checksums
+at version 9,033,769. Of the 69 seconds over the limit in 10 minutes, 44 lie within a minute of the
+start of the first or third backup, so backups still cost latency. The second one cost almost
+nothing. No spike recurred at the interval of checkpoints.
+
+A pause, a held apply and a slow replica needed no change: routing and the second attempt hid them
+in every run that was not overloaded. With a saturated dispatcher, a held apply raised read p99 to 311 ms.
+
+On VMs of 8 cores, with 9 client VMs and 18 loops, in this order:
+
+| offered | committed | reads | updates | apply, cores | note |
+|---|---|---|---|---|---|
+| 53,333 | 53,334 | 11/37 | 32/82 | 0.48 | One driver missed the start |
+| 90,000 | 89,920 | 14/49 | 45/118 | 0.68 | The followers had 0.8 cores of steal; 95 entries per second |
+| 110,000 | 110,046 | 14/51 | 34/113 | 0.81 | Five of nine client VMs were under 100 ms |
+| 130,000 | 125,939 | 18/157 | 3,086/6,865 | 0.74 | Admission held updates at 21,400 per second |
+| 100,000 | 100,064 | 18/93 | 64/204 | 0.71 | The followers were copying a backup |
+| 80,000 | 80,060 | 12/34 | 32/77 | 0.67 | One driver missed the start |
+
+Twice the cores bought about a third more updates (21,500 against 16,000), mostly because apply no
+longer waits for a core. Only parallel or cheaper apply can raise that.
+
+## Open
+
+- `burst` misses both goals. Recovery in 2 s needs about 24,000 updates per second, because the driver
+  still holds one second of arrivals at the end.
+- Apply takes 0.55 cores, above the goal of 0.5. Sampled lag was 110 to 130 versions at the median
+  (about 10 ms) and 550 to 1,000 at p99, on `503cd5e`.
+- A dispatcher's default heap lets it exceed 1 GB on a 32 GB machine, although about 80 MB are live.
+- The second follower could copy a backup from the first, instead of from the leader.
+- Not measured: data larger than a replica's memory, and the peer alternating with the product.
 
 ## Earlier runs
 
