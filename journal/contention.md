@@ -5,8 +5,8 @@
 Optimistic certification commits one writer of a row per round trip. With 16 PostgreSQL replicas and
 256 clients, a counter made 185 commits per second, and buyers of the best seats needed 8.6 attempts
 for each of 568 holds per second. The goals were 5,000 and twice a plain server for the counter, 2,000
-holds at 1.5 attempts, and half a plain server's rate for skewed transfers. **The first two are met,
-the second narrowly. The third is missed by a factor of 1.6.**
+holds at 1.5 attempts, and half a plain server's rate for skewed transfers. **The first is met. The
+second is met only in some runs. The third is missed by a factor of 1.6 to 2.4.**
 
 Figures are changes per second in single runs of 4 or 5 s on a 32-core virtual machine that ran nothing
 else, unless they say "busy". Its host was shared, and the agents' JIT compilers were still working in
@@ -16,7 +16,7 @@ the early runs, so differences under 25% mean little.
 |---|---|---|---|---|
 | counter | 2,037 RC; 1,681 RR | 2,759 and 3,039 (8, RC) | 185 | 9,117, 9,884, 10,533 |
 | best-available | 548 RC; 661 RR | 3,705 (16, RC) | 568 | 1,608 cold, then 2,004, 2,097, 2,255 |
-| transfers, RR | 8,619 and 8,415 | 7,151 (32) | 1,327 | 2,988 |
+| transfers, RR | 8,619 and 8,415 | 7,151 (32) | 1,327 | 1,998, 2,263, 2,988 |
 
 ## What is learned: statement shapes, not keys
 
@@ -152,3 +152,22 @@ Sending the barrier on arrival gave 2,300 against 2,206, which is within the noi
 and 96 permits, warm runs made 1,781, 1,953 to 2,155, 2,121 to 2,313, 2,120 and 1,772 to 1,976. CPU per
 hold rises from 3.3 ms at 24 permits to 7.4 ms at 96, probably because all scans lock the same buffers.
 The first 30 s of a new cluster give 1,630 to 1,790, while the agents use up to three times their later CPU.
+
+## Repeated runs of the chosen design
+
+Commit c10b9e8, on a new cluster each time, alternating with the plain server. The columns ran from left
+to right, so the first has the coldest JVMs, after 30 s of warm-up. "Host wait" is the CPU time that the
+host withheld from the virtual machine during that row. No run had an anomaly.
+
+| host wait | transfers, 256 clients | 32 | 1,024 | best-available | counter |
+|---|---|---|---|---|---|
+| 1,013 s | 284 | 1,295 | 1,577 | 1,624 | 8,001 |
+| 159 s | 2,263 | 1,504 | 2,227 | 1,766 | 8,654 |
+| 48 s | 1,998 | 1,046 | 3,000 | 2,133 | 11,738 |
+
+Transfers given up: 21 to 25% with 256 clients, 9% with 32, and 24 to 25% with 1,024. The plain server
+made 8,566, 1,562 and 9,717 transfers per second, at host waits of 56, 233 and 0 s, and gave up 24 to 25%.
+The 2,988 above came from a cluster that had run for two minutes, and was the best of a search.
+
+The history checker's bank model passed with 96 clients and a queue of 2, while three replicas and two
+certifiers were paused and killed in turn. One dispatcher alone shed 2,523 transactions in that run.
