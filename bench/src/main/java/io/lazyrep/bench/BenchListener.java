@@ -7,4 +7,17 @@ public interface BenchListener {
 
   /** Called when a step's warm-up ends. */
   default void onMeasurementStart() {}
+
+  /** Returns a listener that ignores progress, and runs {@code action} when a warm-up ends. */
+  static BenchListener runAtStart(Runnable action) {
+    return new BenchListener() {
+      @Override
+      public void onProgress(String line) {}
+
+      @Override
+      public void onMeasurementStart() {
+        action.run();
+      }
+    };
+  }
 }

@@ -109,19 +109,6 @@ public final class PlainPostgres
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()");
   }
 
-  /** Returns a listener that runs {@code action} when the measured load starts. */
-  public static BenchListener runAtStart(Runnable action) {
-    return new BenchListener() {
-      @Override
-      public void onProgress(String line) {}
-
-      @Override
-      public void onMeasurementStart() {
-        action.run();
-      }
-    };
-  }
-
   private void executeIn(String database, String sql) {
     try (Connection connection =
             DriverManager.getConnection(

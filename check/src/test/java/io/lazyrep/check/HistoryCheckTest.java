@@ -2,6 +2,7 @@ package io.lazyrep.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.bench.BenchListener;
 import io.lazyrep.bench.PlainPostgres;
 import io.lazyrep.bench.report.Anomaly;
 import io.lazyrep.check.model.ModelKind;
@@ -36,7 +37,7 @@ class HistoryCheckTest {
 
   private CheckReport runCheck(Runnable fault) throws Exception {
     return HistoryCheck.run(
-        POSTGRES.getTarget(), settings, PlainPostgres.runAtStart(fault), () -> false);
+        POSTGRES.getTarget(), settings, BenchListener.runAtStart(fault), () -> false);
   }
 
   private List<String> findAnomalyKinds(ModelKind model, Runnable fault) throws Exception {

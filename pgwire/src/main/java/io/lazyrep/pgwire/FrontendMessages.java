@@ -89,8 +89,4 @@ public final class FrontendMessages {
   public static void writeCopyFail(ByteBuf output, String message) {
     WireFormat.writeStringMessage(output, 'f', message);
   }
-
-  public static void writeTerminate(ByteBuf output) {
-    WireFormat.writeEmptyMessage(output, 'X');
-  }
 }

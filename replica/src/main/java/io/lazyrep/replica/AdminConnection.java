@@ -1,5 +1,6 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.runtime.Cancellable;

@@ -1,5 +1,6 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;

@@ -1,5 +1,6 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.Completion;

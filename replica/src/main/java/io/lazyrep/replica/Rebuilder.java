@@ -1,5 +1,6 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageDownload;

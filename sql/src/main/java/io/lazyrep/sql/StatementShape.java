@@ -21,7 +21,7 @@ public record StatementShape(String text) {
         case BIT_STRING -> shape.append("b''");
         case NUMBER -> shape.append(getTypeExample(token.value()));
         case QUOTED_IDENTIFIER ->
-            shape.append('"').append(token.value().replace("\"", "\"\"")).append('"');
+            shape.append(SqlText.quoteIdentifier(token.value()));
         default -> shape.append(token.value());
       }
     }

@@ -58,15 +58,7 @@ final class BackgroundOnSale {
 
   private void run(Target target, BenchSettings settings) {
     BenchListener listener =
-        new BenchListener() {
-          @Override
-          public void onProgress(String line) {}
-
-          @Override
-          public void onMeasurementStart() {
-            measurementStart.complete(null);
-          }
-        };
+        BenchListener.runAtStart(() -> measurementStart.complete(null));
     try {
       report.complete(Benchmark.run(target, settings, listener));
     } catch (SQLException | IOException | InterruptedException | RuntimeException exception) {

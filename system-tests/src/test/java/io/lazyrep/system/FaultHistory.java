@@ -42,15 +42,7 @@ final class FaultHistory {
     CompletableFuture<Void> loadStart = new CompletableFuture<>();
     CompletableFuture<Void> faultsEnd = loadStart.thenRunAsync(() -> injectFaults(cluster, faults));
     BenchListener listener =
-        new BenchListener() {
-          @Override
-          public void onProgress(String line) {}
-
-          @Override
-          public void onMeasurementStart() {
-            loadStart.complete(null);
-          }
-        };
+        BenchListener.runAtStart(() -> loadStart.complete(null));
     try {
       return HistoryCheck.run(cluster.getTarget(), settings, listener, faultsEnd::isDone);
     } finally {

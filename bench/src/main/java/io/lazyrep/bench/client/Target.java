@@ -78,19 +78,6 @@ public record Target(
         newVerifier);
   }
 
-  public Target withIsolation(Isolation newIsolation) {
-    return new Target(
-        hosts,
-        readHosts,
-        database,
-        user,
-        password,
-        newIsolation,
-        driverProperties,
-        responseTimeout,
-        verifier);
-  }
-
   public Target withResponseTimeout(Duration newTimeout) {
     return new Target(
         hosts,

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.certifier.consensus.jraft.DeliveryQueue;
 import io.lazyrep.certifier.consensus.jraft.RaftContext;
 import io.lazyrep.certifier.consensus.jraft.RaftNode;
@@ -218,7 +219,7 @@ public final class RaftConsensus implements Consensus {
       node = incarnation;
       incarnation.run();
     } catch (IOException | RuntimeException exception) {
-      Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
+      Throwable cause = Futures.unwrap(exception);
       String detail = "the log is unusable: " + cause;
       if (!detail.equals(storageDetail)) {
         LOG.error("The log is unusable. Reopening it every {} ms.", REOPEN_DELAY.toMillis(), cause);

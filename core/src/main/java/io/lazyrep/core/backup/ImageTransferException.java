@@ -1,5 +1,6 @@
 package io.lazyrep.core.backup;
 
+import io.lazyrep.core.runtime.Futures;
 import java.util.concurrent.CompletionException;
 
 /** An expected failure of a backup or a rebuild, after which it is tried again. */
@@ -12,10 +13,7 @@ public final class ImageTransferException extends RuntimeException {
 
   /** Returns one line for a log or a status, without the wrapper that futures add. */
   public static String describeFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = Futures.unwrap(failure);
     return cause instanceof ImageTransferException
         ? String.valueOf(cause.getMessage())
         : cause.toString();

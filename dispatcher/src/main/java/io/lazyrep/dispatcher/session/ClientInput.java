@@ -41,10 +41,6 @@ final class ClientInput {
     isStarved = false;
   }
 
-  boolean hasBytes() {
-    return buffer.isReadable();
-  }
-
   /**
    * Returns the type of the next message if it is complete, and otherwise -1. Throws if its length
    * is invalid.

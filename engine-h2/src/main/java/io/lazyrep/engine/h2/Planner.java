@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.h2.dialect.CopyPlan;
 import io.lazyrep.engine.h2.dialect.DmlPlan;
@@ -113,7 +114,7 @@ final class Planner {
         SqlLexer.tokenize(
                 WireFormat.encodeUtf8(settings.getValue("search_path"))
                     .replace("\"$user\"", "$user")
-                    .replace("$user", TokenCursor.quoteIdentifier(user)))
+                    .replace("$user", SqlText.quoteIdentifier(user)))
             .stream()
             .filter(Token::isIdentifier)
             .map(token -> WireFormat.decodeUtf8(token.value()))

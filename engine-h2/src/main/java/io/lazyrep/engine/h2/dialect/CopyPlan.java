@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.RowWriter;
 import io.lazyrep.engine.h2.storage.StoredTable;
@@ -52,7 +53,7 @@ public final class CopyPlan implements Plan {
                   .toList();
       if (cursor.accept("to", "stdout")) {
         String items =
-            names.stream().map(TokenCursor::quoteIdentifier).collect(Collectors.joining(", "));
+            names.stream().map(SqlText::quoteIdentifier).collect(Collectors.joining(", "));
         query =
             new QueryPlan(
                 scope, SqlLexer.tokenize("SELECT " + items + " FROM " + name.toSql()), List.of());

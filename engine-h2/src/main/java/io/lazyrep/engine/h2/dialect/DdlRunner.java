@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.engine.h2.storage.SchemaMigration;
@@ -59,7 +60,7 @@ public final class DdlRunner {
       String name = cursor.readIdentifier();
       ExpressionTranslator.checkNotSystemName(name);
       cursor.expectEnd();
-      executeEdit("CREATE SCHEMA " + condition + TokenCursor.quoteIdentifier(name));
+      executeEdit("CREATE SCHEMA " + condition + SqlText.quoteIdentifier(name));
       return "CREATE SCHEMA";
     } else if (cursor.accept("alter", "table")) {
       alterTable(cursor);
@@ -130,7 +131,7 @@ public final class DdlRunner {
     List<Value[]> rows = query.execute(workspace, List.of()).rows();
     executeEdit(
         Objects.requireNonNull(query.getSignature().columns()).stream()
-            .map(column -> TokenCursor.quoteIdentifier(column.name()) + " " + column.formatH2Type())
+            .map(column -> SqlText.quoteIdentifier(column.name()) + " " + column.formatH2Type())
             .collect(Collectors.joining(", ", "CREATE TABLE " + name.toSql() + "(", ")")));
     StoredTable table = scope.getTable(name);
     workspace.beginStatement(scope.session(), Workspace.RowLockMode.NONE);
@@ -155,7 +156,7 @@ public final class DdlRunner {
       String column = key.readIdentifier();
       nameParts.add(column);
       key.accept("asc");
-      keys.add(TokenCursor.quoteIdentifier(column) + (key.accept("desc") ? " DESC" : ""));
+      keys.add(SqlText.quoteIdentifier(column) + (key.accept("desc") ? " DESC" : ""));
       if (!key.isAtEnd()) {
         throw Refusals.create("index keys other than a column with ASC or DESC");
       }
@@ -324,7 +325,7 @@ public final class DdlRunner {
       String kind = cursor.accept("constraint") ? "CONSTRAINT " : "COLUMN ";
       cursor.accept("column");
       String condition = cursor.accept("if", "exists") ? "IF EXISTS " : "";
-      String name = TokenCursor.quoteIdentifier(cursor.readIdentifier());
+      String name = SqlText.quoteIdentifier(cursor.readIdentifier());
       boolean cascades = cursor.accept("cascade");
       cursor.accept("restrict");
       alter.accept(
@@ -347,9 +348,9 @@ public final class DdlRunner {
       String newName = cursor.readIdentifier();
       alter.accept(
           "ALTER COLUMN "
-              + TokenCursor.quoteIdentifier(oldName)
+              + SqlText.quoteIdentifier(oldName)
               + " RENAME TO "
-              + TokenCursor.quoteIdentifier(newName));
+              + SqlText.quoteIdentifier(newName));
       edit.setRenames(
           new SchemaMigration.Renames(UnaryOperator.identity(), createRename(newName, oldName)));
     } else {
@@ -358,7 +359,7 @@ public final class DdlRunner {
       String column = cursor.readIdentifier();
       alter.accept(
           "ALTER COLUMN "
-              + TokenCursor.quoteIdentifier(column)
+              + SqlText.quoteIdentifier(column)
               + " "
               + readColumnChange(column, cursor, elements));
     }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.RowWriter;
 import io.lazyrep.engine.h2.storage.StoredTable;
@@ -119,7 +120,7 @@ public final class DmlPlan implements Plan {
   private String formatTarget() {
     return table.getSQL(HasSQL.DEFAULT_SQL_FLAGS)
         + " AS "
-        + TokenCursor.quoteIdentifier(alias)
+        + SqlText.quoteIdentifier(alias)
         + " ";
   }
 
@@ -220,7 +221,7 @@ public final class DmlPlan implements Plan {
             cursor.accept("where") ? "(" + translator.translate(cursor.readUntil()) + ")" : "TRUE");
     for (int columnId : keyColumns) {
       Column column = table.getColumn(columnId);
-      sql.append(" AND ").append(TokenCursor.quoteIdentifier(column.getName()));
+      sql.append(" AND ").append(SqlText.quoteIdentifier(column.getName()));
       sql.append(" = ").append(formatRowParameter(firstRowParameterIndex, column));
     }
     return sql.toString();

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.engine.h2.storage.SqlFunctions;
@@ -310,14 +311,14 @@ public final class ExpressionTranslator {
         || cursor.accept("session_user")
         || cursor.accept("user")
         || cursor.accept("current_role")) {
-      return TokenCursor.quoteString(scope.user());
+      return SqlText.quoteLiteral(scope.user());
     } else if (cursor.accept("current_database", "(", ")") || cursor.accept("current_catalog")) {
-      return TokenCursor.quoteString(scope.database());
+      return SqlText.quoteLiteral(scope.database());
     } else if (cursor.accept("current_schema")) {
       cursor.accept("(", ")");
       return scope.searchPath().isEmpty()
           ? "NULL"
-          : TokenCursor.quoteString(scope.searchPath().get(0));
+          : SqlText.quoteLiteral(scope.searchPath().get(0));
     } else if (cursor.accept("version", "(", ")")) {
       return "'PostgreSQL " + SERVER_VERSION + " (lazyrep, embedded engine)'";
     } else if (cursor.isAt("cast", "(")) {
@@ -368,7 +369,7 @@ public final class ExpressionTranslator {
     // H2 folds the case of every letter, and PostgreSQL only that of ASCII letters.
     return token.type() == Token.Type.WORD && name.chars().allMatch(character -> character < 128)
         ? name
-        : TokenCursor.quoteIdentifier(name);
+        : SqlText.quoteIdentifier(name);
   }
 
   /** Returns null if the name needs no translation. H2 rejects those that it does not know. */
@@ -428,7 +429,7 @@ public final class ExpressionTranslator {
   }
 
   static String formatNextValue(String sequenceName) {
-    return SqlFunctions.getH2Name("nextval") + "(" + TokenCursor.quoteString(sequenceName) + ")";
+    return SqlFunctions.getH2Name("nextval") + "(" + SqlText.quoteLiteral(sequenceName) + ")";
   }
 
   /** As in PostgreSQL, the table's alias also names its column. */
@@ -459,8 +460,8 @@ public final class ExpressionTranslator {
             bounds.stream()
                 .map(bound -> "(" + bound + ") % CAST(1 AS " + type + ") IS NOT NULL")
                 .collect(Collectors.joining(" AND ")),
-            TokenCursor.quoteIdentifier(alias),
-            TokenCursor.quoteIdentifier(column));
+            SqlText.quoteIdentifier(alias),
+            SqlText.quoteIdentifier(column));
   }
 
   private String translateString(String text, TokenCursor cursor) {
@@ -469,7 +470,7 @@ public final class ExpressionTranslator {
     }
     return cursor.accept("::")
         ? formatLiteral(text, TypeName.read(cursor))
-        : TokenCursor.quoteString(text);
+        : SqlText.quoteLiteral(text);
   }
 
   private String formatLiteral(String text, TypeName type) {

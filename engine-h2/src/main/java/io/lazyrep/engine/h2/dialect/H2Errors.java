@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.sql.Token;
@@ -80,7 +81,7 @@ public final class H2Errors {
       if (token.isWord("from") || token.isWord("join")) {
         Token alias = cursor.peek(cursor.peek(1).isWord("as") ? 2 : 1);
         if (Stream.of(cursor.peek(0), alias)
-            .anyMatch(name -> message.contains(TokenCursor.quoteIdentifier(name.value())))) {
+            .anyMatch(name -> message.contains(SqlText.quoteIdentifier(name.value())))) {
           return true;
         }
       }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.SqlLexer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public record ObjectName(@Nullable String schema, String name) {
   }
 
   public String toSql() {
-    return (schema == null ? "" : TokenCursor.quoteIdentifier(schema) + ".")
-        + TokenCursor.quoteIdentifier(name);
+    return (schema == null ? "" : SqlText.quoteIdentifier(schema) + ".")
+        + SqlText.quoteIdentifier(name);
   }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.Refusals;
@@ -70,7 +71,7 @@ public final class QueryPlan implements Plan {
       for (Column column : table.findPrimaryKey().getColumns()) {
         sql.append(
             ", %s AS pg_locked_key_%d "
-                .formatted(TokenCursor.quoteIdentifier(column.getName()), column.getColumnId()));
+                .formatted(SqlText.quoteIdentifier(column.getName()), column.getColumnId()));
       }
       // H2 would plan a locking query without the order of an index, and sort all rows.
       sql.append(translator.translate(cursor.readUntil("for")));

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.types.PgType;
@@ -82,7 +83,7 @@ final class TableElements {
   /** Translates the default or the generation expression of {@code column}. */
   String translateValue(String column, List<Token> tokens) {
     return translateExpression(
-        tokens, "UPDATE " + table.toSql() + " SET " + TokenCursor.quoteIdentifier(column) + " = ");
+        tokens, "UPDATE " + table.toSql() + " SET " + SqlText.quoteIdentifier(column) + " = ");
   }
 
   /** {@code statementPrefix} and the expression form a statement that checks its type. */
@@ -154,7 +155,7 @@ final class TableElements {
       }
     }
     columnDefinitions.add(
-        TokenCursor.quoteIdentifier(name)
+        SqlText.quoteIdentifier(name)
             + " "
             + type.h2Name()
             + value
@@ -184,7 +185,7 @@ final class TableElements {
                         "ALTER TABLE "
                             + table.toSql()
                             + " ALTER COLUMN "
-                            + TokenCursor.quoteIdentifier(key)
+                            + SqlText.quoteIdentifier(key)
                             + " SET NOT NULL"));
             addConstraint(name, List.of(), "pkey", "PRIMARY KEY " + formatColumns(columns));
           });
@@ -250,14 +251,14 @@ final class TableElements {
         "ALTER TABLE "
             + table.toSql()
             + " ADD CONSTRAINT "
-            + TokenCursor.quoteIdentifier(constraintName)
+            + SqlText.quoteIdentifier(constraintName)
             + " "
             + definition);
   }
 
   static String formatColumns(List<String> columns) {
     return columns.stream()
-        .map(TokenCursor::quoteIdentifier)
+        .map(SqlText::quoteIdentifier)
         .collect(Collectors.joining(", ", "(", ")"));
   }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.types.BinaryFormat;
 import io.lazyrep.engine.h2.types.PgType;
@@ -46,16 +47,8 @@ public final class TokenCursor {
     return tokens;
   }
 
-  public static String quoteIdentifier(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
-  }
-
   public static String quoteIfNeeded(String name) {
-    return name.matches("[a-z_][a-z0-9_]*") ? name : quoteIdentifier(name);
-  }
-
-  public static String quoteString(String text) {
-    return "'" + text.replace("'", "''") + "'";
+    return name.matches("[a-z_][a-z0-9_]*") ? name : SqlText.quoteIdentifier(name);
   }
 
   /** Splits {@code tokens} at the commas outside parentheses. */

@@ -1,6 +1,6 @@
 package io.lazyrep.engine.postgres.analysis;
 
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.apply;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -10,7 +11,6 @@ import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.Changes;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -116,7 +116,7 @@ public final class Applier {
     boolean changesSchema = batch.get(0).changesSchema();
     return submitJob(
         () ->
-            Futures.compute(batchBytes, eventLoop, () -> decodeSteps(batch))
+            Changes.computeInlineIfSmall(batchBytes, eventLoop, () -> decodeSteps(batch))
                 .thenCompose(
                     steps ->
                         changesSchema
@@ -144,7 +144,7 @@ public final class Applier {
       throw new IllegalArgumentException(
           "version " + writeset.version() + " cannot commit in place at " + position.version());
     }
-    return Futures.compute(
+    return Changes.computeInlineIfSmall(
             writeset.changes().length, eventLoop, () -> decodeSteps(List.of(writeset)))
         .thenCompose(
             steps -> {
@@ -352,7 +352,7 @@ public final class Applier {
 
   private CompletableFuture<Void> runRowSteps(
       RowPlanner current, List<Step> steps, long byteCount) {
-    return Futures.compute(byteCount, eventLoop, () -> current.planSteps(steps))
+    return Changes.computeInlineIfSmall(byteCount, eventLoop, () -> current.planSteps(steps))
         .thenCompose(
             calls ->
                 Futures.forEachInOrder(

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.apply;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.catalog.Table;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.Row;

@@ -1,6 +1,6 @@
 package io.lazyrep.engine.postgres.apply;
 
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
 import java.util.ArrayList;

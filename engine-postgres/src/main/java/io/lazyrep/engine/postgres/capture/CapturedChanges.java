@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.capture;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.writeset.Notification;
@@ -9,7 +10,6 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.Changes;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,7 +85,7 @@ public final class CapturedChanges {
     Catalog catalog = context.applier().getCatalog();
     boolean isCatalogNewer = context.applier().getSchemaVersion() > snapshotVersion;
     CompletableFuture<@Nullable Writeset> result = new CompletableFuture<>();
-    Futures.compute(
+    Changes.computeInlineIfSmall(
             byteCount,
             context.eventLoop(),
             () -> createDraft(catalog, isCatalogNewer, snapshotVersion))
@@ -154,7 +154,7 @@ public final class CapturedChanges {
   private CompletableFuture<Writeset> finishDraft(
       Catalog catalog, Draft draft, long snapshotVersion) {
     CompletableFuture<Writeset> writeset =
-        Futures.compute(
+        Changes.computeInlineIfSmall(
             byteCount, context.eventLoop(), () -> encodeWriteset(draft, snapshotVersion));
     if (!draft.changesSchema()) {
       return writeset;

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.capture;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.scope.ScopeSet;
 import io.lazyrep.core.writeset.TableAccess;
@@ -7,7 +8,6 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;

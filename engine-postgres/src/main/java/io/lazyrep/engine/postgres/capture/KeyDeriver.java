@@ -1,11 +1,11 @@
 package io.lazyrep.engine.postgres.capture;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.catalog.Catalog;
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.catalog.Table;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.RowImage;

@@ -2,7 +2,7 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;

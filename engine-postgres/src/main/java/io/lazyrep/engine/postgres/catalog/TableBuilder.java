@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.catalog;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.ScopeType;

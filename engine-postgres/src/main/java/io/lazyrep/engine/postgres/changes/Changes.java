@@ -1,5 +1,8 @@
 package io.lazyrep.engine.postgres.changes;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import io.lazyrep.core.codec.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -42,5 +45,18 @@ public record Changes(List<Step> steps) {
       size += Integer.BYTES + image.length;
     }
     return size;
+  }
+
+  /**
+   * Runs {@code computation} at once, or on a worker thread if it processes more than {@link
+   * #MAX_INLINE_BYTES}. The future completes on {@code eventLoop} in both cases.
+   */
+  public static <T> CompletableFuture<T> computeInlineIfSmall(
+      long byteCount, Executor eventLoop, Supplier<T> computation) {
+    if (byteCount <= MAX_INLINE_BYTES) {
+      return CompletableFuture.supplyAsync(computation, Runnable::run);
+    }
+    return CompletableFuture.supplyAsync(computation)
+        .whenCompleteAsync((result, failure) -> {}, eventLoop);
   }
 }

@@ -1,6 +1,6 @@
 package io.lazyrep.engine.postgres.changes;
 
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.catalog.Table;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -124,7 +125,7 @@ final class ApplyCoordinator {
   /** An ordinary error has rolled the transaction back. After any other, its fate is unknown. */
   private CompletableFuture<Void> applyAfterFailedCommit(
       CommittedWriteset writeset, Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = Futures.unwrap(failure);
     return cause instanceof PostgresException error && !error.isConnectionFailure()
         ? database.apply(List.of(writeset))
         : CompletableFuture.failedFuture(failure);

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Outcome;
@@ -75,7 +76,7 @@ final class ExecutionErrors {
 
   /** Converts the failure of a future. */
   static SqlError convertFailure(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = Futures.unwrap(failure);
     if (cause instanceof PostgresException error) {
       return isStorageFailure(error) ? createStorageFailure(error) : error.toSqlError();
     } else if (cause instanceof SqlErrorException error) {

@@ -1,9 +1,9 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
-import io.lazyrep.engine.postgres.changes.Futures;
 import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.List;

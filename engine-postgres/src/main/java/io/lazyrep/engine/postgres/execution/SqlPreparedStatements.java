@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
@@ -44,7 +45,7 @@ final class SqlPreparedStatements {
     }
     if (profile.kind() == StatementKind.PREPARE || profile.kind() == StatementKind.DEALLOCATE) {
       // Only the name matters, and the text may no longer be valid.
-      text = "PREPARE \"" + name.replace("\"", "\"\"") + "\" AS SELECT";
+      text = "PREPARE " + SqlText.quoteIdentifier(name) + " AS SELECT";
     }
     connection.writeParse("", text, List.of(), handler);
     connection.writeBind(PORTAL, "", OperationWriter.NO_ARGUMENTS, handler);

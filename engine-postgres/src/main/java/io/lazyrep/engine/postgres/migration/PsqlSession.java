@@ -1,6 +1,6 @@
 package io.lazyrep.engine.postgres.migration;
 
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
 import java.io.BufferedReader;

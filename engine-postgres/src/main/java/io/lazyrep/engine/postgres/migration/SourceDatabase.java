@@ -2,7 +2,7 @@ package io.lazyrep.engine.postgres.migration;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.engine.postgres.PostgresInstallation;
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
-import io.lazyrep.engine.postgres.catalog.SqlText;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
 import io.lazyrep.engine.postgres.server.PostgresServer;

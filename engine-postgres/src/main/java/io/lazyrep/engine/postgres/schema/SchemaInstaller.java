@@ -1,8 +1,8 @@
 package io.lazyrep.engine.postgres.schema;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.engine.postgres.catalog.SqlText;
-import io.lazyrep.engine.postgres.changes.Futures;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import java.io.IOException;

@@ -1,14 +1,32 @@
-package io.lazyrep.engine.postgres.changes;
+package io.lazyrep.core.runtime;
 
+import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 
-/** Helpers for the asynchronous steps of capture and apply. */
+/** Operations that {@link CompletableFuture} lacks. */
 public final class Futures {
   private Futures() {}
+
+  /**
+   * Runs one of the callbacks as a task of {@code scheduler}. Unlike in a dependent future, a bug
+   * in a callback then stops the process instead of vanishing.
+   */
+  public static void continueOn(
+      Scheduler scheduler,
+      CompletableFuture<?> future,
+      Runnable successCallback,
+      Consumer<Throwable> failureCallback) {
+    future.whenComplete(
+        (result, failure) -> {
+          if (failure == null) {
+            scheduler.execute(successCallback);
+          } else {
+            scheduler.execute(() -> failureCallback.accept(unwrap(failure)));
+          }
+        });
+  }
 
   /** Runs {@code action} for one item after another, until one fails. */
   public static <T> CompletableFuture<Void> forEachInOrder(
@@ -18,19 +36,6 @@ public final class Futures {
       previous = previous.thenCompose(ignored -> action.apply(item));
     }
     return previous.thenAccept(ignored -> {});
-  }
-
-  /**
-   * Runs {@code computation} at once, or on a worker thread if it processes more than {@link
-   * Changes#MAX_INLINE_BYTES}. The future completes on {@code eventLoop} in both cases.
-   */
-  public static <T> CompletableFuture<T> compute(
-      long byteCount, Executor eventLoop, Supplier<T> computation) {
-    if (byteCount <= Changes.MAX_INLINE_BYTES) {
-      return CompletableFuture.supplyAsync(computation, Runnable::run);
-    }
-    return CompletableFuture.supplyAsync(computation)
-        .whenCompleteAsync((result, failure) -> {}, eventLoop);
   }
 
   /** Returns the exception that a dependent stage has wrapped. */

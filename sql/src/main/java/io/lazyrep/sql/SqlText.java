@@ -1,6 +1,6 @@
-package io.lazyrep.engine.postgres.catalog;
+package io.lazyrep.sql;
 
-/** Quoting for the SQL that the agent generates. */
+/** Quoting for generated SQL. */
 public final class SqlText {
   private SqlText() {}
 
@@ -8,7 +8,7 @@ public final class SqlText {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  /** Requires {@code standard_conforming_strings}, which the agent's sessions set. */
+  /** Requires {@code standard_conforming_strings}, which lazyrep's own sessions set. */
   public static String quoteLiteral(String text) {
     return '\'' + text.replace("'", "''") + '\'';
   }
