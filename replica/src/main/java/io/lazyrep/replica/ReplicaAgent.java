@@ -37,9 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaAgent.class);
-  private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(100);
   private static final Duration OPERATOR_POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
 
   /** A recovering replica serves once it has applied what was committed this long ago. */
   private static final Duration CATCH_UP_LAG = Duration.ofMillis(250);
@@ -47,16 +45,11 @@ public final class ReplicaAgent {
   /** Also the time for attempts to arrive that a dispatcher sent before it knew of a drain. */
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
 
-  /** After this many failures without progress, the data is assumed to be damaged. */
-  private static final int FAILURES_BEFORE_REBUILD = 4;
-
-  /** A copy may contain the same corrupt page, which must not cause one rebuild after another. */
-  private static final Duration REPAIR_INTERVAL = Duration.ofHours(1);
-
   private final Reactor reactor;
   private final CertifierClient certifier;
   private final Engine engine;
   private final Rebuilder rebuilder;
+  private final RecoveryPolicy recovery;
   private final ImageService images = new ImageService(this);
   private final SemaphoreTable semaphores;
   private final RetainedLocks retainedLocks;
@@ -67,13 +60,8 @@ public final class ReplicaAgent {
   private final List<String> heldTables = new ArrayList<>();
   private @Nullable Applier applier;
   private Cancellable catchUp = () -> {};
-  private Duration restartDelay = MIN_RESTART_DELAY;
   private long schemaVersion;
-  private int failureCount;
-  private long failureVersion;
-  private long nextRepairNanoTime;
   private boolean isHistoryVerified;
-  private boolean isFreshlyRebuilt;
   private boolean isStopped;
   private boolean isDraining;
   private volatile long committedVersion;
@@ -91,7 +79,7 @@ public final class ReplicaAgent {
     this.certifier = certifier;
     this.engine = engine;
     this.rebuilder = rebuilder;
-    nextRepairNanoTime = reactor.getNanoTime();
+    recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
     retainedLocks = new RetainedLocks(reactor, this::advanceApply);
     pacing = new ApplyPacing(reactor, cluster);
@@ -169,14 +157,13 @@ public final class ReplicaAgent {
 
   /** Without a peer to copy, the replica keeps serving the data that is intact. */
   private void repairCorruption(String problem) {
-    if (applier == null || reactor.getNanoTime() - nextRepairNanoTime < 0) {
+    if (applier == null || !recovery.tryBeginRepair(reactor.getNanoTime())) {
       return;
     }
     LOG.error("the engine's data is corrupt: {}", problem);
-    nextRepairNanoTime = reactor.getNanoTime() + REPAIR_INTERVAL.toNanos();
     rebuilder.checkRebuildHelps(
         () -> requestRebuild(new RebuildCause(problem, RebuildCause.Kind.DAMAGED)),
-        () -> nextRepairNanoTime = reactor.getNanoTime() + MAX_RESTART_DELAY.toNanos());
+        () -> recovery.postponeRepair(reactor.getNanoTime()));
   }
 
   private void startEngine() {
@@ -189,7 +176,7 @@ public final class ReplicaAgent {
 
   private void rebuildData(RebuildCause cause) {
     appliedVersion.set(0);
-    isFreshlyRebuilt = true;
+    recovery.recordRebuild();
     rebuilder.rebuildData(cause, engine, this::startEngine);
   }
 
@@ -212,15 +199,10 @@ public final class ReplicaAgent {
       reactor.schedule(OPERATOR_POLL_INTERVAL, this::startEngine);
       return;
     }
-    LOG.error("out of service; restarting the engine in {} ms", restartDelay.toMillis(), cause);
+    RecoveryPolicy.Restart restart = recovery.recordFailure(appliedVersion.get());
+    LOG.error("out of service; restarting the engine in {} ms", restart.delay().toMillis(), cause);
     lastFailure = String.valueOf(cause.getMessage());
-    if (appliedVersion.get() > failureVersion) {
-      failureVersion = appliedVersion.get();
-      failureCount = 0;
-    }
-    boolean suspectsData = ++failureCount >= FAILURES_BEFORE_REBUILD && !isFreshlyRebuilt;
-    reactor.schedule(restartDelay, suspectsData ? this::rebuildIfHelpful : this::startEngine);
-    restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
+    reactor.schedule(restart.delay(), restart.suspectsData() ? this::rebuildIfHelpful : this::startEngine);
   }
 
   private void startApplier(LogPosition position) {
@@ -242,7 +224,7 @@ public final class ReplicaAgent {
     applier.start(certifier, position);
   }
 
-  /** Chases the committed version until one round takes less than {@link #CATCH_UP_LAG}. */
+  /** Waits for the committed version repeatedly, until one round takes less than {@link #CATCH_UP_LAG}. */
   private void awaitCatchUp() {
     catchUp =
         certifier.requestBarrier(
@@ -268,9 +250,7 @@ public final class ReplicaAgent {
     LOG.info("serving at version {}", appliedVersion.get());
     isServing = true;
     lastFailure = "";
-    restartDelay = MIN_RESTART_DELAY;
-    failureCount = 0;
-    isFreshlyRebuilt = false;
+    recovery.recordRecovery();
     sendHeartbeats();
   }
 

@@ -77,21 +77,21 @@ class ReplicaAgentTest {
             adminResponses.add(message);
           }
         });
-    settle();
+    runOneSecond();
   }
 
   @Test
   void holdsAnAttemptBackOnlyUntilItsOwnVersion() {
     adminLink.send(new ReplicaAdminRequest.HoldApply("seats"));
-    settle();
+    runOneSecond();
     certifier.commit("events", false);
     certifier.commit("seats", false);
     startAttempt(1, 1);
     startAttempt(2, 2);
-    settle();
+    runOneSecond();
     assertThat(completions).containsOnlyKeys(1L);
     adminLink.close();
-    settle();
+    runOneSecond();
     assertThat(completions.get(2L).snapshotVersion()).isEqualTo(2);
   }
 
@@ -99,18 +99,18 @@ class ReplicaAgentTest {
   void appliesASchemaChangeAloneAndBatchesTheRest() {
     List.of(false, false, true, false, false)
         .forEach(changesSchema -> certifier.commit("seats", changesSchema));
-    settle();
+    runOneSecond();
     assertThat(engine.batchSizes).containsExactly(2, 1, 2);
   }
 
   @Test
   void opensASnapshotInTheMiddleOfABatch() {
     adminLink.send(new ReplicaAdminRequest.ComputeChecksums(3, 10_000));
-    settle();
+    runOneSecond();
     IntStream.range(0, 5).forEach(index -> certifier.commit("seats", false));
-    settle();
+    runOneSecond();
     adminLink.send(new ReplicaAdminRequest.ComputeChecksums(4, 10_000));
-    settle();
+    runOneSecond();
     assertThat(adminResponses.get(0))
         .isEqualTo(new ReplicaAdminResponse.Checksums(3, Map.of("version", "3")));
     assertThat(adminResponses.get(1)).isInstanceOf(ReplicaAdminResponse.Refused.class);
@@ -120,13 +120,13 @@ class ReplicaAgentTest {
   void servesNothingOldAfterTheEngineRestartsAtAnOlderVersion() {
     IntStream.range(0, 3).forEach(index -> certifier.commit("seats", false));
     startAttempt(1, 4);
-    settle();
+    runOneSecond();
     engine.position = new LogPosition(1, 0);
     agent.onEngineFailure(new IllegalStateException("killed"));
     startAttempt(2, 3);
-    settle();
+    runOneSecond();
     startAttempt(3, 3);
-    settle();
+    runOneSecond();
     assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
         .isEqualTo("40001");
     assertThat(((Outcome.Aborted) completions.get(2L).outcome()).error().sqlState())
@@ -138,7 +138,7 @@ class ReplicaAgentTest {
   void staysOutOfServiceWhileAWritesetCannotBeApplied() {
     engine.failsApply = true;
     certifier.commit("seats", false);
-    settle();
+    runOneSecond();
     assertThat(agent.getStatus().isUp()).isFalse();
     assertThat(agent.getStatus().detail()).contains("row is missing");
     assertThat(agent.getStatus().appliedVersion()).isZero();
@@ -157,7 +157,7 @@ class ReplicaAgentTest {
     link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), true));
   }
 
-  private void settle() {
+  private void runOneSecond() {
     network.runFor(Duration.ofSeconds(1));
   }
 }

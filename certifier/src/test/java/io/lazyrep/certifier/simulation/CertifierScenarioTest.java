@@ -85,7 +85,7 @@ class CertifierScenarioTest {
 
   @Test
   void deposedLeaderCannotAnswerBarrierAlone() {
-    network.block("certifier-2", "client");
+    network.blockLink("certifier-2", "client");
     certifiers.consensus.elect("certifier-2", List.of("certifier-2", "certifier-3"));
     List<Barrier> barriers = new ArrayList<>();
     client.requestBarrier(0, barriers::add);
@@ -97,7 +97,7 @@ class CertifierScenarioTest {
   @CsvSource({"certifier-1, client", "client, certifier-1"})
   void clientReachesLeaderThroughFollowerAndKeepsItsLock(String senderId, String receiverId) {
     assertThat(tryLock(client, SESSION)).isEqualTo(1);
-    network.block(senderId, receiverId);
+    network.blockLink(senderId, receiverId);
     List<Object> answers = new ArrayList<>();
     client.requestBarrier(0, answers::add);
     submit(10, List.of(), List.of(), answers::add);
@@ -134,7 +134,7 @@ class CertifierScenarioTest {
   void streamLeavesSilentSourceWithin100Milliseconds() {
     RecordingSubscriber subscriber = subscribe("replica", LogPosition.START);
     network.runFor(Duration.ofSeconds(2));
-    network.block("certifier-1", "replica");
+    network.blockLink("certifier-1", "replica");
     commit(1, 10);
     certifiers.waitUntil(() -> subscriber.position.version() == 2, Duration.ofMillis(100));
   }

@@ -134,32 +134,32 @@ class CertifierSimulationTest {
     List<String> others = new ArrayList<>(certifiers.nodeIds);
     Collections.shuffle(others, random);
     String leaderId = certifiers.consensus.getLeaderId();
-    String victim = random.nextBoolean() ? leaderId : others.get(0);
-    others.remove(victim);
+    String targetId = random.nextBoolean() ? leaderId : others.get(0);
+    others.remove(targetId);
     int kind = random.nextInt(7);
     switch (kind) {
-      case 0 -> certifiers.cutPower(victim);
+      case 0 -> certifiers.cutPower(targetId);
       case 1 -> {
         waitUntilStoresAreComplete();
-        certifiers.wipeDisk(victim);
+        certifiers.wipeDisk(targetId);
       }
-      case 2 -> network.getNode(victim).setPaused(true);
-      case 3 -> network.isolate(victim);
-      case 4 -> network.block(victim, CLIENT_NAMES.get(0));
+      case 2 -> network.getNode(targetId).setPaused(true);
+      case 3 -> network.isolate(targetId);
+      case 4 -> network.blockLink(targetId, CLIENT_NAMES.get(0));
       case 5 -> network.getNode(CLIENT_NAMES.get(random.nextInt(3))).breakLinks();
-      // The victim is deposed without being told, and stays reachable.
+      // The node is deposed without being told, and stays reachable.
       default -> {}
     }
     network.runFor(Duration.ofMillis(random.nextInt(30)));
-    if (victim.equals(leaderId)) {
+    if (targetId.equals(leaderId)) {
       certifiers.consensus.elect(
           others.get(0), others.subList(0, certifiers.nodeIds.size() / 2 + 1));
     }
     network.runFor(Duration.ofMillis(random.nextInt(300)));
     network.heal();
-    network.getNode(victim).setPaused(false);
-    if (network.getNode(victim).isCrashed()) {
-      certifiers.startNode(victim);
+    network.getNode(targetId).setPaused(false);
+    if (network.getNode(targetId).isCrashed()) {
+      certifiers.startNode(targetId);
     }
     network.runFor(Duration.ofMillis(random.nextInt(30)));
     certifiers.consensus.spreadTerm();

@@ -63,15 +63,15 @@ public final class SimulatedNetwork {
   }
 
   /** Stalls what {@code sourceId} sends to {@code targetId} until {@link #heal}. */
-  public void block(String sourceId, String targetId) {
+  public void blockLink(String sourceId, String targetId) {
     blockedRoutes.add(List.of(sourceId, targetId));
   }
 
   /** Blocks all traffic from and to {@code nodeId}. */
   public void isolate(String nodeId) {
     for (String otherId : reactors.keySet()) {
-      block(nodeId, otherId);
-      block(otherId, nodeId);
+      blockLink(nodeId, otherId);
+      blockLink(otherId, nodeId);
     }
   }
 

@@ -14,7 +14,7 @@ final class ClientInput {
   private final ClientSocket socket;
   private final InputBudget budget;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-  private int chargedBytes;
+  private int reservedBytes;
 
   /** Whether the session has asked for a message that the buffer does not hold completely. */
   private boolean isStarved;
@@ -76,9 +76,9 @@ final class ClientInput {
       isReading = shouldRead;
       socket.setReading(shouldRead);
     }
-    int previousBytes = chargedBytes;
-    charge(isStarved && buffer.readableBytes() > MAX_QUEUED_BYTES ? buffer.readableBytes() : 0);
-    if (chargedBytes > previousBytes && budget.availableBytes < 0) {
+    int previousBytes = reservedBytes;
+    reserveBytes(isStarved && buffer.readableBytes() > MAX_QUEUED_BYTES ? buffer.readableBytes() : 0);
+    if (reservedBytes > previousBytes && budget.availableBytes < 0) {
       throw new SqlErrorException(
           SqlError.CANNOT_CONNECT_NOW, "too many clients are sending large messages at once");
     }
@@ -87,12 +87,12 @@ final class ClientInput {
   void release() {
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
-    charge(0);
+    reserveBytes(0);
   }
 
-  private void charge(int byteCount) {
-    budget.availableBytes += chargedBytes - byteCount;
-    chargedBytes = byteCount;
+  private void reserveBytes(int byteCount) {
+    budget.availableBytes += reservedBytes - byteCount;
+    reservedBytes = byteCount;
   }
 
   private boolean hasMessage(int typeBytes, int maxBodyBytes) {

@@ -117,17 +117,17 @@ final class ClusterSimulation {
 
   private void injectFault() throws IOException {
     String leaderId = certifiers.consensus.getLeaderId();
-    String victimId = random.nextInt(4) == 0 ? leaderId : selectNode(nodeIds);
-    SimulatedReactor victim = network.getNode(victimId);
+    String targetId = random.nextInt(4) == 0 ? leaderId : selectNode(nodeIds);
+    SimulatedReactor target = network.getNode(targetId);
     switch (random.nextInt(7)) {
-      case 0 -> crashNode(victimId);
-      case 1 -> victim.setPaused(true);
-      case 2 -> network.isolate(victimId);
-      case 3 -> network.block(victimId, selectNode(nodeIds));
-      case 4 -> victim.breakLinks();
+      case 0 -> crashNode(targetId);
+      case 1 -> target.setPaused(true);
+      case 2 -> network.isolate(targetId);
+      case 3 -> network.blockLink(targetId, selectNode(nodeIds));
+      case 4 -> target.breakLinks();
       case 5 -> {
         // The leader stays in office, and only its clients lose it.
-        DISPATCHER_IDS.forEach(id -> network.block(id, leaderId));
+        DISPATCHER_IDS.forEach(id -> network.blockLink(id, leaderId));
         return;
       }
       default -> {
@@ -136,7 +136,7 @@ final class ClusterSimulation {
         network.getNode(replicaId).execute(() -> agent.onEngineFailure(new EngineCrash()));
       }
     }
-    if (victimId.equals(leaderId)) {
+    if (targetId.equals(leaderId)) {
       List<String> voterIds = new ArrayList<>(certifiers.nodeIds);
       voterIds.removeIf(id -> id.equals(leaderId) || network.getNode(id).isCrashed());
       Collections.shuffle(voterIds, random);

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * count, so neither delays short transactions.
  */
 final class BackendPool {
-
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
   private static final Duration DISPATCH_INTERVAL = Duration.ofMillis(5);
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
@@ -44,29 +43,17 @@ final class BackendPool {
   /** Interactive transactions and pinned sessions leave this fraction to autocommit statements. */
   private static final int RESERVE_DIVISOR = 10;
 
-  /** Defaults that a role or database setting must not override. */
-  private static final Map<String, String> STARTUP_SETTINGS =
-      Map.of(
-          SessionSettings.IS_AGENT,
-          "on",
-          "default_transaction_isolation",
-          "repeatable read",
-          "standard_conforming_strings",
-          "on");
-
   private record Waiter(Borrower borrower, long arrivalNanos) {}
 
-  private final Connector connector;
+  private final BackendConnector connector;
   private final ReplicatedDatabase database;
   private final ServerMonitor monitor;
   private final Scheduler scheduler;
-  private final Consumer<Throwable> failureHandler;
   private final int maxCount;
   private final int maxInteractiveCount;
   private final int maxActiveCount;
   private final Duration waitTimeout;
   private final Duration maxTransactionAge;
-  private final Duration responseTimeout;
   private final Cancellable sweepTimer;
   private final Map<Integer, PooledBackend> backends = new LinkedHashMap<>();
 
@@ -80,7 +67,6 @@ final class BackendPool {
   /** Borrowers whose pinned backend is still rolling its previous transaction back. */
   private final Map<PooledBackend, Borrower> pinnedWaiters = new HashMap<>();
 
-  private Set<String> readOnlyRoles = Set.of();
   private int openingCount;
   private long loginEpoch;
   private boolean isDispatchScheduled;
@@ -94,17 +80,15 @@ final class BackendPool {
       Scheduler scheduler,
       ClusterConfig cluster,
       Consumer<Throwable> failureHandler) {
-    this.connector = connector;
+    this.connector = new BackendConnector(connector, scheduler, cluster.get(PostgresSettings.RESPONSE_TIMEOUT), failureHandler);
     this.database = database;
     this.monitor = monitor;
     this.scheduler = scheduler;
-    this.failureHandler = failureHandler;
     maxCount = cluster.get(PostgresSettings.MAX_CONNECTIONS);
     maxInteractiveCount = maxCount - Math.max(1, maxCount / RESERVE_DIVISOR);
     maxActiveCount = cluster.get(PostgresSettings.ACTIVE_CONNECTIONS);
     waitTimeout = cluster.get(PostgresSettings.CONNECTION_WAIT_TIMEOUT);
     maxTransactionAge = cluster.get(PostgresSettings.MAX_TRANSACTION_AGE);
-    responseTimeout = cluster.get(PostgresSettings.RESPONSE_TIMEOUT);
     sweepTimer = scheduler.scheduleRepeating(SWEEP_INTERVAL, this::sweep);
   }
 
@@ -160,8 +144,8 @@ final class BackendPool {
   }
 
   /** Replaces all backends that are not pinned, because roles or their defaults have changed. */
-  void updateLogins(Set<String> newReadOnlyRoles) {
-    readOnlyRoles = newReadOnlyRoles;
+  void updateLogins(Set<String> readOnlyRoles) {
+    connector.setReadOnlyRoles(readOnlyRoles);
     loginEpoch++;
     getBackends().forEach(this::retire);
   }
@@ -334,20 +318,7 @@ final class BackendPool {
   private void openBackend(String user) {
     openingCount++;
     long startEpoch = loginEpoch;
-    // A paused postmaster accepts no connection while its backends still answer.
-    Cancellable timeout =
-        ServerMonitor.scheduleTimeout(
-            scheduler,
-            responseTimeout,
-            () -> failureHandler.accept(new IOException("PostgreSQL accepts no connections")));
-    Map<String, String> settings = new HashMap<>(STARTUP_SETTINGS);
-    // The connector's own value, which lifts the server's default, would hide the role's.
-    settings.put("default_transaction_read_only", readOnlyRoles.contains(user) ? "on" : "off");
-    connector
-        .connect(user, settings)
-        .whenCompleteAsync(
-            (connection, failure) -> {
-              timeout.cancel();
+    connector.connect(user, (connection, failure) -> {
               openingCount--;
               if (failure != null) {
                 abortWaiters(
@@ -362,8 +333,7 @@ final class BackendPool {
               if (connection.isOpen()) {
                 onReleased(backend);
               }
-            },
-            scheduler);
+            });
   }
 
   private void onClosed(PooledBackend backend, PostgresException cause) {
@@ -399,11 +369,11 @@ final class BackendPool {
         backend.borrower.abortWith(ExecutionErrors.createTooOld(maxTransactionAge));
       }
     }
-    PooledBackend coldest = idleBackends.peekLast();
+    PooledBackend leastRecentlyUsed = idleBackends.peekLast();
     if (idleBackends.size() > maxActiveCount
-        && coldest != null
-        && now - coldest.ownerChangeNanos > IDLE_TIMEOUT_NANOS) {
-      retire(coldest);
+        && leastRecentlyUsed != null
+        && now - leastRecentlyUsed.ownerChangeNanos > IDLE_TIMEOUT_NANOS) {
+      retire(leastRecentlyUsed);
     }
   }
 

@@ -41,7 +41,7 @@ final class OperationWriter {
 
   private final TransactionExecutor executor;
   private final TransactionStart start;
-  private final SessionContext context;
+  private final AnalysisContext context;
   private final PooledBackend backend;
   private final BackendConnection connection;
   private final ReplyCollector replies;
@@ -58,7 +58,7 @@ final class OperationWriter {
   OperationWriter(
       TransactionExecutor executor,
       TransactionStart start,
-      SessionContext context,
+      AnalysisContext context,
       PooledBackend backend,
       ReplyCollector replies,
       SessionVariables variables) {

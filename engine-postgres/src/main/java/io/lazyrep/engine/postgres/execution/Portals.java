@@ -70,7 +70,7 @@ final class Portals {
       return handler;
     }
     awaitsLockedRows = true;
-    return new LockColumnFilter(
+    return new AppendedColumnFilter(
         handler, column -> Objects.requireNonNull(effects.getCapture()).onLockedRow(column));
   }
 
@@ -80,7 +80,7 @@ final class Portals {
     if (clause != null) {
       return ReturnedRowFilter.adaptArguments(clause, arguments);
     }
-    return hasLockColumn ? LockColumnFilter.extendArguments(arguments) : arguments;
+    return hasLockColumn ? AppendedColumnFilter.extendArguments(arguments) : arguments;
   }
 
   /** Whether the requests since the previous call can return rows that the capture must know. */

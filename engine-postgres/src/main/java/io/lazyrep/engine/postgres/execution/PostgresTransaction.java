@@ -136,7 +136,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   }
 
   private void beginTransaction(PooledBackend acquired) {
-    SessionContext context = new SessionContext(settings, executor.getPool());
+    AnalysisContext context = new AnalysisContext(settings, executor.getPool());
     writer = new OperationWriter(executor, start, context, acquired, replies, variables);
     // The server takes the snapshot later, so it includes at least this version.
     snapshotVersion = executor.getAppliedVersion();

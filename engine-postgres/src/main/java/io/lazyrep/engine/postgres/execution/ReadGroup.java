@@ -64,7 +64,7 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   }
 
   private void writeMembers(PooledBackend acquired) {
-    SessionContext context = new SessionContext(settings, executor.getPool());
+    AnalysisContext context = new AnalysisContext(settings, executor.getPool());
     snapshotVersion = executor.getAppliedVersion();
     acquired.runsUnwrappedReads = true;
     acquired.connection.setNoticeListener(notice -> dissolveAsSlow());

@@ -44,7 +44,7 @@ final class ReadGrouper {
 
     SessionState state = read.start.state();
     ClientSettings settings = executor.findSettings(state, state.settings());
-    if (!canJoinGroup(read, new SessionContext(settings, executor.getPool()))) {
+    if (!canJoinGroup(read, new AnalysisContext(settings, executor.getPool()))) {
       return false;
     }
     Lane lane = lanes.computeIfAbsent(settings, key -> new Lane());
@@ -59,7 +59,7 @@ final class ReadGrouper {
   }
 
   /** The answer can change with the schema, so a group asks again before it writes. */
-  boolean canJoinGroup(GroupableTransaction read, SessionContext context) {
+  boolean canJoinGroup(GroupableTransaction read, AnalysisContext context) {
     for (ProfileCache.Entry entry : read.entries) {
       if (entry != null
           && !(entry.speed.isShort()

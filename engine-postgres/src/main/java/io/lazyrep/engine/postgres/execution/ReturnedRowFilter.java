@@ -27,7 +27,7 @@ record ReturnedRowFilter(ReplyHandler next, Consumer<byte[]> imageConsumer)
   static ReplyHandler create(
       ReturningClause clause, ReplyHandler next, Consumer<byte[]> imageConsumer) {
     return clause.extendsResult()
-        ? new LockColumnFilter(
+        ? new AppendedColumnFilter(
             next,
             column ->
                 imageConsumer.accept(
@@ -38,7 +38,7 @@ record ReturnedRowFilter(ReplyHandler next, Consumer<byte[]> imageConsumer)
   /** Returns the Bind {@code arguments} with the result formats that {@code clause} needs. */
   static byte[] adaptArguments(ReturningClause clause, byte[] arguments) {
     if (clause.extendsResult()) {
-      return LockColumnFilter.extendArguments(arguments);
+      return AppendedColumnFilter.extendArguments(arguments);
     }
     ByteBuf input = Unpooled.wrappedBuffer(arguments);
     input.skipBytes(Short.BYTES * input.readUnsignedShort());

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 /** Tells whether the statements of one run can have read a table that their snapshot lacks. */
 final class SnapshotCheck {
   private final TransactionExecutor executor;
-  private final SessionContext context;
+  private final AnalysisContext context;
   private final PooledBackend backend;
 
   /** What the statements of the current run can touch. */
@@ -20,7 +20,7 @@ final class SnapshotCheck {
   /** The other statements of the current run: those whose analysis had not completed. */
   private final List<StatementProfile> unanalyzedStatements = new ArrayList<>(0);
 
-  SnapshotCheck(TransactionExecutor executor, SessionContext context, PooledBackend backend) {
+  SnapshotCheck(TransactionExecutor executor, AnalysisContext context, PooledBackend backend) {
     this.executor = executor;
     this.context = context;
     this.backend = backend;

@@ -136,7 +136,7 @@ public final class TransactionExecutor {
       return CompletableFuture.completedFuture(Analysis.UNKNOWN);
     }
     return analyzer
-        .analyze(profile, new SessionContext(findSettings(state, state.settings()), pool))
+        .analyze(profile, new AnalysisContext(findSettings(state, state.settings()), pool))
         .thenApply(StatementFacts::analysis);
   }
 

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lends the analyzer a backend that has the role and the settings of a session. */
-record SessionContext(ClientSettings settings, BackendPool pool)
+record AnalysisContext(ClientSettings settings, BackendPool pool)
     implements StatementAnalyzer.Context {
   @Override
   public String getParsingKey() {

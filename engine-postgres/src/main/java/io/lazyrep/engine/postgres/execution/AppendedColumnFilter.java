@@ -13,18 +13,18 @@ import java.util.function.Consumer;
  * Removes the column that {@code LockingSelect} or {@code ReturningClause} appends from the
  * replies, and passes it on.
  */
-final class LockColumnFilter implements ReplyHandler {
+final class AppendedColumnFilter implements ReplyHandler {
   /** The bytes of a field description after its name. */
   private static final int FIELD_ATTRIBUTE_BYTES = 18;
 
   private static final int COUNT_END = WireFormat.HEADER_BYTES + Short.BYTES;
 
   private final ReplyHandler next;
-  private final Consumer<byte[]> lockColumnConsumer;
+  private final Consumer<byte[]> columnConsumer;
 
-  LockColumnFilter(ReplyHandler next, Consumer<byte[]> lockColumnConsumer) {
+  AppendedColumnFilter(ReplyHandler next, Consumer<byte[]> columnConsumer) {
     this.next = next;
-    this.lockColumnConsumer = lockColumnConsumer;
+    this.columnConsumer = columnConsumer;
   }
 
   /** Adds a result format for the column, if the Bind {@code arguments} have one for each. */
@@ -56,7 +56,7 @@ final class LockColumnFilter implements ReplyHandler {
                     + FIELD_ATTRIBUTE_BYTES;
       }
       if (type == 'D') {
-        lockColumnConsumer.accept(
+        columnConsumer.accept(
             ByteBufUtil.getBytes(message, end + Integer.BYTES, message.getInt(end)));
       }
       message.setInt(start + 1, end - start - 1);
