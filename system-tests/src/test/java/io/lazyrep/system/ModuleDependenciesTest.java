@@ -1,8 +1,13 @@
 package io.lazyrep.system;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
+import io.lazyrep.replica.Replica;
+import io.lazyrep.dispatcher.Dispatcher;
+import io.lazyrep.certifier.Certifier;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -21,14 +26,14 @@ class ModuleDependenciesTest {
   private static final Map<String, List<String>> ALLOWED_DEPENDENCIES =
       Map.ofEntries(
           Map.entry("core", List.of()),
-          Map.entry("sql", List.of("core")),
+          Map.entry("sql", List.of()),
           Map.entry("transport", List.of("core")),
           Map.entry("pgwire", List.of("core")),
           Map.entry("certifier", List.of("core", "transport")),
           Map.entry("dispatcher", List.of("core", "transport", "pgwire", "sql")),
           Map.entry("replica", List.of("core", "transport")),
-          Map.entry("engine.postgres", List.of("core", "transport", "pgwire", "sql", "replica")),
-          Map.entry("engine.h2", List.of("core", "transport", "pgwire", "sql", "replica")),
+          Map.entry("engine.postgres", List.of("core", "pgwire", "sql", "replica")),
+          Map.entry("engine.h2", List.of("core", "pgwire", "sql", "replica")),
           Map.entry("bench", List.of()),
           Map.entry("check", List.of("bench")));
 
@@ -56,6 +61,25 @@ class ModuleDependenciesTest {
   void h2AndTheRaftLibraryEachStayInOneModule() {
     assertOnlyUser("io.lazyrep.engine.h2..", "org.h2..");
     assertOnlyUser("io.lazyrep.certifier..", "com.alipay..");
+  }
+
+  /** A simulation replaces the network and the clock, so protocol classes get both from a Reactor. */
+  @Test
+  void protocolClassesUseNeitherTheTransportNorTheSystemClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.lazyrep.certifier..", "io.lazyrep.dispatcher..", "io.lazyrep.replica")
+        .and()
+        .resideOutsideOfPackage("io.lazyrep.certifier.consensus..")
+        .and(not(belongToAnyOf(Certifier.class, Dispatcher.class, Replica.class)))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.lazyrep.transport..")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
   }
 
   private static void assertOnlyUser(String userPackage, String libraryPackage) {
