@@ -1,9 +1,9 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;

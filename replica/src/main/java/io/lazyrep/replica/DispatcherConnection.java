@@ -1,6 +1,5 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.Completion;
@@ -9,6 +8,7 @@ import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageDownload;
@@ -11,6 +10,7 @@ import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.replica.engine.Engine;

@@ -1,6 +1,5 @@
 package io.lazyrep.replica;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.certification.CertifierClient;
@@ -8,6 +7,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
@@ -19,7 +19,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -202,7 +201,8 @@ public final class ReplicaAgent {
     RecoveryPolicy.Restart restart = recovery.recordFailure(appliedVersion.get());
     LOG.error("out of service; restarting the engine in {} ms", restart.delay().toMillis(), cause);
     lastFailure = String.valueOf(cause.getMessage());
-    reactor.schedule(restart.delay(), restart.suspectsData() ? this::rebuildIfHelpful : this::startEngine);
+    reactor.schedule(
+        restart.delay(), restart.suspectsData() ? this::rebuildIfHelpful : this::startEngine);
   }
 
   private void startApplier(LogPosition position) {
@@ -224,7 +224,10 @@ public final class ReplicaAgent {
     applier.start(certifier, position);
   }
 
-  /** Waits for the committed version repeatedly, until one round takes less than {@link #CATCH_UP_LAG}. */
+  /**
+   * Waits for the committed version repeatedly, until one round takes less than {@link
+   * #CATCH_UP_LAG}.
+   */
   private void awaitCatchUp() {
     catchUp =
         certifier.requestBarrier(

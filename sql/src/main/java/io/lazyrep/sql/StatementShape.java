@@ -20,8 +20,7 @@ public record StatementShape(String text) {
         case STRING -> shape.append("''");
         case BIT_STRING -> shape.append("b''");
         case NUMBER -> shape.append(getTypeExample(token.value()));
-        case QUOTED_IDENTIFIER ->
-            shape.append(SqlText.quoteIdentifier(token.value()));
+        case QUOTED_IDENTIFIER -> shape.append(SqlText.quoteIdentifier(token.value()));
         default -> shape.append(token.value());
       }
     }

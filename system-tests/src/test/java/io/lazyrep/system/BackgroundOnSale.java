@@ -57,8 +57,7 @@ final class BackgroundOnSale {
   }
 
   private void run(Target target, BenchSettings settings) {
-    BenchListener listener =
-        BenchListener.runAtStart(() -> measurementStart.complete(null));
+    BenchListener listener = BenchListener.runAtStart(() -> measurementStart.complete(null));
     try {
       report.complete(Benchmark.run(target, settings, listener));
     } catch (SQLException | IOException | InterruptedException | RuntimeException exception) {

@@ -41,8 +41,7 @@ final class FaultHistory {
     settings.durationSeconds = 500;
     CompletableFuture<Void> loadStart = new CompletableFuture<>();
     CompletableFuture<Void> faultsEnd = loadStart.thenRunAsync(() -> injectFaults(cluster, faults));
-    BenchListener listener =
-        BenchListener.runAtStart(() -> loadStart.complete(null));
+    BenchListener listener = BenchListener.runAtStart(() -> loadStart.complete(null));
     try {
       return HistoryCheck.run(cluster.getTarget(), settings, listener, faultsEnd::isDone);
     } finally {

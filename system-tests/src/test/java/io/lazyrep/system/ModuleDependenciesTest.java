@@ -5,12 +5,12 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyO
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
-import io.lazyrep.replica.Replica;
-import io.lazyrep.dispatcher.Dispatcher;
-import io.lazyrep.certifier.Certifier;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.lazyrep.certifier.Certifier;
+import io.lazyrep.dispatcher.Dispatcher;
+import io.lazyrep.replica.Replica;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -63,12 +63,15 @@ class ModuleDependenciesTest {
     assertOnlyUser("io.lazyrep.certifier..", "com.alipay..");
   }
 
-  /** A simulation replaces the network and the clock, so protocol classes get both from a Reactor. */
+  /**
+   * A simulation replaces the network and the clock, so protocol classes get both from a Reactor.
+   */
   @Test
   void protocolClassesUseNeitherTheTransportNorTheSystemClock() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.lazyrep.certifier..", "io.lazyrep.dispatcher..", "io.lazyrep.replica")
+        .resideInAnyPackage(
+            "io.lazyrep.certifier..", "io.lazyrep.dispatcher..", "io.lazyrep.replica")
         .and()
         .resideOutsideOfPackage("io.lazyrep.certifier.consensus..")
         .and(not(belongToAnyOf(Certifier.class, Dispatcher.class, Replica.class)))

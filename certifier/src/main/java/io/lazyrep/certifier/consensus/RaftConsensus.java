@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.consensus;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.certifier.consensus.jraft.DeliveryQueue;
 import io.lazyrep.certifier.consensus.jraft.RaftContext;
 import io.lazyrep.certifier.consensus.jraft.RaftNode;
@@ -12,6 +11,7 @@ import io.lazyrep.certifier.consensus.storage.StorageConfig;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NodeContext;
 import io.micrometer.core.instrument.Gauge;
@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

@@ -1,14 +1,13 @@
 package io.lazyrep.cli.config;
 
 import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -64,20 +63,12 @@ public final class TextFiles {
     replace(file, text, "rw-------");
   }
 
-  /** Makes the creation or renaming of an entry of {@code directory} durable. */
-  public static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
-  }
-
   private static void replace(Path file, String text, String permissions) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     // A temporary file has mode 0600 from its creation, so a secret is never exposed.
     Path temporary = Files.createTempFile(directory, file.getFileName().toString(), ".tmp");
     Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString(permissions));
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(directory);
+    RecordFiles.moveDurably(temporary, file);
   }
 }

@@ -1,11 +1,11 @@
 package io.lazyrep.cli.node;
 
 import io.lazyrep.cli.admin.Polling;
-import io.lazyrep.cli.config.TextFiles;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.FormatVersion;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -85,8 +85,8 @@ public final class DataDirectory implements AutoCloseable {
       Files.createFile(
           path.resolve(
               "identity_format=%s_cluster=%s_node=%s".formatted(formatVersion, clusterId, nodeId)));
-      TextFiles.syncDirectory(path);
-      TextFiles.syncDirectory(path.resolve(".."));
+      RecordFiles.syncPath(path);
+      RecordFiles.syncPath(path.resolve(".."));
       return;
     }
     List<Matcher> identities =

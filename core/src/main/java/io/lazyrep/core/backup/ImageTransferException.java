@@ -1,7 +1,6 @@
 package io.lazyrep.core.backup;
 
 import io.lazyrep.core.runtime.Futures;
-import java.util.concurrent.CompletionException;
 
 /** An expected failure of a backup or a rebuild, after which it is tried again. */
 public final class ImageTransferException extends RuntimeException {

@@ -1,9 +1,9 @@
 package io.lazyrep.core.runtime;
 
-import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Operations that {@link CompletableFuture} lacks. */
 public final class Futures {

@@ -77,7 +77,8 @@ final class ClientInput {
       socket.setReading(shouldRead);
     }
     int previousBytes = reservedBytes;
-    reserveBytes(isStarved && buffer.readableBytes() > MAX_QUEUED_BYTES ? buffer.readableBytes() : 0);
+    reserveBytes(
+        isStarved && buffer.readableBytes() > MAX_QUEUED_BYTES ? buffer.readableBytes() : 0);
     if (reservedBytes > previousBytes && budget.availableBytes < 0) {
       throw new SqlErrorException(
           SqlError.CANNOT_CONNECT_NOW, "too many clients are sending large messages at once");

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.h2.dialect.CopyPlan;
 import io.lazyrep.engine.h2.dialect.DmlPlan;
@@ -12,6 +11,7 @@ import io.lazyrep.engine.h2.dialect.TokenCursor;
 import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.util.HashMap;

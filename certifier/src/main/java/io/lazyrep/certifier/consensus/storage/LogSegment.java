@@ -1,6 +1,7 @@
 package io.lazyrep.certifier.consensus.storage;
 
 import io.lazyrep.certifier.consensus.restart.EntryId;
+import io.lazyrep.core.storage.RecordFiles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.IOException;
@@ -97,14 +98,14 @@ final class LogSegment implements Closeable {
     for (StoredEntry entry : entries) {
       int offset = buffer.position();
       buffer.putLong(salt).putInt(0);
-      buffer.putInt(FileOperations.computeChecksum(ByteBuffer.wrap(entry.data())));
+      buffer.putInt(RecordFiles.computeChecksum(ByteBuffer.wrap(entry.data())));
       buffer.putInt(entry.data().length).putInt(entry.type());
       buffer.putLong(entry.id().term()).putLong(entry.id().index()).putLong(syncedIndex);
       buffer.putInt(offset + HEADER_CHECKSUM_OFFSET, computeHeaderChecksum(buffer, offset));
       buffer.put(entry.data());
     }
     try {
-      FileOperations.writeFully(channel, buffer.flip(), startOffset);
+      RecordFiles.writeFully(channel, buffer.flip(), startOffset);
       FileOperations.syncData(channel);
     } catch (IOException exception) {
       // After a failed fsync the page cache still shows the entries, and a later fsync succeeds
@@ -158,7 +159,7 @@ final class LogSegment implements Closeable {
     return content.getLong(offset + INDEX_OFFSET) == expectedIndex
         && length <= availableBytes
         && content.getInt(offset + DATA_CHECKSUM_OFFSET)
-            == FileOperations.computeChecksum(content.slice(offset + HEADER_BYTES, length));
+            == RecordFiles.computeChecksum(content.slice(offset + HEADER_BYTES, length));
   }
 
   private boolean isValidHeader(ByteBuffer content, int offset) {
@@ -168,7 +169,7 @@ final class LogSegment implements Closeable {
   }
 
   private static int computeHeaderChecksum(ByteBuffer content, int offset) {
-    return FileOperations.computeChecksum(
+    return RecordFiles.computeChecksum(
         content.slice(offset + DATA_CHECKSUM_OFFSET, HEADER_BYTES - DATA_CHECKSUM_OFFSET));
   }
 }

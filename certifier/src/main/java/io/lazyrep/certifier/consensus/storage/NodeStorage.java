@@ -4,6 +4,7 @@ import io.lazyrep.certifier.consensus.restart.AcknowledgedState;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.Floor;
 import io.lazyrep.certifier.consensus.restart.VoterState;
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,7 +120,7 @@ public final class NodeStorage implements Closeable {
 
   public synchronized void endRebuild() throws IOException {
     Files.deleteIfExists(config.getRebuildMarker());
-    FileOperations.syncPath(config.getRaftDirectory());
+    RecordFiles.syncPath(config.getRaftDirectory());
     isRebuilding = false;
   }
 
@@ -213,7 +214,7 @@ public final class NodeStorage implements Closeable {
 
   /** Deletes the corrupt state that {@link #open} moved aside. */
   public void deleteQuarantine() throws IOException {
-    for (Path path : FileOperations.listSorted(config.dataDirectory())) {
+    for (Path path : RecordFiles.listDirectory(config.dataDirectory())) {
       if (path.getFileName().toString().startsWith(QUARANTINE_PREFIX)) {
         FileUtils.deleteDirectory(path.toFile());
       }
@@ -232,13 +233,13 @@ public final class NodeStorage implements Closeable {
     Files.createDirectories(config.getSnapshotDirectory());
     createRebuildMarker(config);
     VoterFile.writeState(config, VoterState.FORMATTED.withLostData());
-    FileOperations.syncPath(config.getRaftDirectory());
-    FileOperations.syncPath(config.dataDirectory());
+    RecordFiles.syncPath(config.getRaftDirectory());
+    RecordFiles.syncPath(config.dataDirectory());
   }
 
   private static void createRebuildMarker(StorageConfig config) throws IOException {
     Files.write(config.getRebuildMarker(), new byte[0]);
-    FileOperations.syncPath(config.getRaftDirectory());
+    RecordFiles.syncPath(config.getRaftDirectory());
   }
 
   private void checkCompleteness() throws IOException {
@@ -250,7 +251,7 @@ public final class NodeStorage implements Closeable {
     }
     lastLogId = readEntryId(log.getLastIndex());
     // A killed process may have left the voter state in the page cache only.
-    FileOperations.syncPath(config.getVoterFile());
+    RecordFiles.syncPath(config.getVoterFile());
     AcknowledgedState acknowledged = record.readState();
     if (acknowledged == null) {
       return;

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.storage;
 
+import io.lazyrep.core.storage.RecordFiles;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,7 +52,7 @@ final class SegmentAllocator implements Closeable {
     }
     Path file = directory.resolve(LogSegment.createFileName(firstIndex, random.nextLong()));
     Files.move(spareFile, file);
-    FileOperations.syncPath(directory);
+    RecordFiles.syncPath(directory);
     spare =
         CompletableFuture.runAsync(
             () -> {
@@ -75,7 +76,7 @@ final class SegmentAllocator implements Closeable {
     ByteBuffer zeros = ByteBuffer.allocate(Math.min(WRITE_BYTES, segmentBytes));
     try (FileChannel channel = opener.openFile(spareFile)) {
       for (long offset = channel.size(); offset < segmentBytes; offset += zeros.capacity()) {
-        FileOperations.writeFully(channel, zeros.clear(), offset);
+        RecordFiles.writeFully(channel, zeros.clear(), offset);
         if (offset % SYNC_INTERVAL_BYTES == 0) {
           FileOperations.syncData(channel);
         }

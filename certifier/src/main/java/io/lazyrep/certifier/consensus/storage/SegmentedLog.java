@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.storage;
 
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -166,7 +167,7 @@ final class SegmentedLog implements Closeable {
   }
 
   private void recoverSegments(FileOpener opener) throws IOException {
-    for (Path file : FileOperations.listSorted(directory)) {
+    for (Path file : RecordFiles.listDirectory(directory)) {
       if (file.toString().endsWith(LogSegment.SUFFIX)) {
         LogSegment segment = new LogSegment(file, opener);
         if (!segments.isEmpty() && segment.getFirstIndex() != lastIndex + 1) {
@@ -191,7 +192,7 @@ final class SegmentedLog implements Closeable {
   private void deleteSegment(LogSegment segment) throws IOException {
     runExclusively(() -> segments.remove(segment.getFirstIndex()));
     segment.delete();
-    FileOperations.syncPath(directory);
+    RecordFiles.syncPath(directory);
   }
 
   private void runExclusively(Runnable change) {

@@ -2,6 +2,7 @@ package io.lazyrep.certifier.consensus.storage;
 
 import io.lazyrep.certifier.consensus.restart.AcknowledgedState;
 import io.lazyrep.core.codec.Codec;
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -70,7 +71,7 @@ final class SharedMemoryRecord implements Closeable {
               OPEN_OPTIONS,
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
-    FileOperations.writeFully(channel, FileOperations.addChecksum(CODEC.encode(state)), 0);
+    RecordFiles.writeFully(channel, FileOperations.addChecksum(CODEC.encode(state)), 0);
   }
 
   @Override

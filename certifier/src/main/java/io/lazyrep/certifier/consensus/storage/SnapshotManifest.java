@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.core.codec.Codec;
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -32,14 +33,14 @@ public final class SnapshotManifest {
   public static void addFiles(SnapshotWriter writer) throws IOException {
     Path directory = Path.of(writer.getPath());
     Map<String, Long> checksums = new TreeMap<>();
-    for (Path file : FileOperations.listSorted(directory)) {
+    for (Path file : RecordFiles.listDirectory(directory)) {
       checksums.put(file.getFileName().toString(), computeChecksum(file));
     }
     Content content = new Content(writer.getCurrentMeta().toByteArray(), checksums);
     Files.write(
         directory.resolve(FILE_NAME), FileOperations.addChecksum(CODEC.encode(content)).array());
-    for (Path file : FileOperations.listSorted(directory)) {
-      FileOperations.syncPath(file);
+    for (Path file : RecordFiles.listDirectory(directory)) {
+      RecordFiles.syncPath(file);
       writer.addFile(file.getFileName().toString());
     }
   }
@@ -108,7 +109,7 @@ public final class SnapshotManifest {
   /** Returns 0 if there is no snapshot. */
   private static long findLatestIndex(Path root) throws IOException {
     String prefix = Snapshot.JRAFT_SNAPSHOT_PREFIX;
-    return FileOperations.listSorted(root).stream()
+    return RecordFiles.listDirectory(root).stream()
         .map(directory -> directory.getFileName().toString())
         .filter(name -> name.startsWith(prefix))
         .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))

@@ -3,6 +3,7 @@ package io.lazyrep.certifier.consensus.storage;
 import io.lazyrep.certifier.consensus.restart.VoterState;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.codec.Codec;
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.TreeSet;
@@ -32,7 +33,7 @@ final class VoterFile {
   static void writeState(StorageConfig config, VoterState state) throws IOException {
     Content content = new Content(config.nodeIds().size(), hashNodeIds(config), state);
     try (FileChannel channel = config.opener().openFile(config.getVoterFile())) {
-      FileOperations.writeFully(channel, FileOperations.addChecksum(CODEC.encode(content)), 0);
+      RecordFiles.writeFully(channel, FileOperations.addChecksum(CODEC.encode(content)), 0);
       FileOperations.syncData(channel);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.certifier.consensus.restart.EntryId;
+import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,7 +130,7 @@ public class SegmentedLogTest {
   }
 
   private List<Path> listSegments() throws IOException {
-    return FileOperations.listSorted(directory).stream()
+    return RecordFiles.listDirectory(directory).stream()
         .filter(file -> file.toString().endsWith(LogSegment.SUFFIX))
         .toList();
   }

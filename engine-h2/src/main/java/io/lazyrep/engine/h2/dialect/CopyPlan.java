@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.RowWriter;
 import io.lazyrep.engine.h2.storage.StoredTable;
@@ -8,6 +7,7 @@ import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.BinaryFormat;
 import io.lazyrep.engine.h2.types.TextOutput;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.AbstractList;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.engine.h2.storage.SchemaMigration;
@@ -8,6 +7,7 @@ import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.RowWriter;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,10 +118,7 @@ public final class DmlPlan implements Plan {
   }
 
   private String formatTarget() {
-    return table.getSQL(HasSQL.DEFAULT_SQL_FLAGS)
-        + " AS "
-        + SqlText.quoteIdentifier(alias)
-        + " ";
+    return table.getSQL(HasSQL.DEFAULT_SQL_FLAGS) + " AS " + SqlText.quoteIdentifier(alias) + " ";
   }
 
   private String translateInsert(TokenCursor cursor, List<Token> allTokens, int declaredCount) {

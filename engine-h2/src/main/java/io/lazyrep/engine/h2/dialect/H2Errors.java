@@ -1,8 +1,8 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.stream.Stream;

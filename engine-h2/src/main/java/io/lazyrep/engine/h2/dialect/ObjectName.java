@@ -1,7 +1,7 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import org.jspecify.annotations.Nullable;
 
 /** The name of a table, index, view or sequence, with its schema if the statement gave one. */

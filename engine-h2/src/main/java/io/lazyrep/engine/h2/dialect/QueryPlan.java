@@ -1,9 +1,9 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Objects;

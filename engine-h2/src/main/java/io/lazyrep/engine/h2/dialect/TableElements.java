@@ -1,10 +1,10 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;

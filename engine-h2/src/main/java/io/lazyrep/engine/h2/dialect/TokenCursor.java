@@ -1,12 +1,12 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.types.BinaryFormat;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.engine.h2.types.TextInput;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;

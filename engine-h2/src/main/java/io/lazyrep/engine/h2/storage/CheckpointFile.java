@@ -2,6 +2,7 @@ package io.lazyrep.engine.h2.storage;
 
 import io.lazyrep.core.FormatVersion;
 import io.lazyrep.core.codec.Codec;
+import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.core.writeset.LogPosition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -13,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -58,10 +58,7 @@ public final class CheckpointFile {
       writeBlocks(file, clusterId, state, true);
       file.force(true);
     }
-    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(path.toAbsolutePath().getParent())) {
-      directory.force(true);
-    }
+    RecordFiles.moveDurably(temporaryPath, path);
   }
 
   /** Writes the content of a checkpoint. It is durable only with {@code syncsBlocks}. */

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.analysis;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.lazyrep.engine.postgres.apply;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
+import io.lazyrep.sql.SqlText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;

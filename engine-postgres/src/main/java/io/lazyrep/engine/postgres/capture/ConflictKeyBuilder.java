@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.scope.ScopeSet;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.engine.postgres.catalog.Catalog;

@@ -1,16 +1,16 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.catalog.Catalog;
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.sql.SqlText;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

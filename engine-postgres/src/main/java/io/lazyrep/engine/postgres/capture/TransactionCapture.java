@@ -2,12 +2,12 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.catalog;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.ScopeType;
@@ -11,6 +10,7 @@ import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.Relation;
 import io.lazyrep.engine.postgres.catalog.KeyTypes.KeyForm;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
+import io.lazyrep.sql.SqlText;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

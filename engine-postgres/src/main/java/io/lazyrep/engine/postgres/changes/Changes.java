@@ -1,13 +1,13 @@
 package io.lazyrep.engine.postgres.changes;
 
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import io.lazyrep.core.codec.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** The content of {@code Writeset.changes}. */
 public record Changes(List<Step> steps) {

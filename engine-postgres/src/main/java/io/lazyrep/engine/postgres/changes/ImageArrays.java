@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.changes;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.sql.SqlText;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -32,7 +32,11 @@ final class BackendConnector {
   private Set<String> readOnlyRoles = Set.of();
 
   /** {@code failureHandler} is called if a login takes longer than {@code responseTimeout}. */
-  BackendConnector(Connector connector, Scheduler scheduler, Duration responseTimeout, Consumer<Throwable> failureHandler) {
+  BackendConnector(
+      Connector connector,
+      Scheduler scheduler,
+      Duration responseTimeout,
+      Consumer<Throwable> failureHandler) {
     this.connector = connector;
     this.scheduler = scheduler;
     this.responseTimeout = responseTimeout;

@@ -9,8 +9,6 @@ import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.schema.SessionSettings;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -80,7 +78,9 @@ final class BackendPool {
       Scheduler scheduler,
       ClusterConfig cluster,
       Consumer<Throwable> failureHandler) {
-    this.connector = new BackendConnector(connector, scheduler, cluster.get(PostgresSettings.RESPONSE_TIMEOUT), failureHandler);
+    this.connector =
+        new BackendConnector(
+            connector, scheduler, cluster.get(PostgresSettings.RESPONSE_TIMEOUT), failureHandler);
     this.database = database;
     this.monitor = monitor;
     this.scheduler = scheduler;
@@ -318,22 +318,24 @@ final class BackendPool {
   private void openBackend(String user) {
     openingCount++;
     long startEpoch = loginEpoch;
-    connector.connect(user, (connection, failure) -> {
-              openingCount--;
-              if (failure != null) {
-                abortWaiters(
-                    waiter -> waiter.borrower().getSettings().getUser().equals(user),
-                    ExecutionErrors.convertLoginFailure(failure));
-                return;
-              }
-              PooledBackend backend = new PooledBackend(connection, user, this, monitor, scheduler);
-              backend.isRetired = startEpoch != loginEpoch;
-              backends.put(connection.getProcessId(), backend);
-              connection.getCloseFuture().thenAccept(cause -> onClosed(backend, cause));
-              if (connection.isOpen()) {
-                onReleased(backend);
-              }
-            });
+    connector.connect(
+        user,
+        (connection, failure) -> {
+          openingCount--;
+          if (failure != null) {
+            abortWaiters(
+                waiter -> waiter.borrower().getSettings().getUser().equals(user),
+                ExecutionErrors.convertLoginFailure(failure));
+            return;
+          }
+          PooledBackend backend = new PooledBackend(connection, user, this, monitor, scheduler);
+          backend.isRetired = startEpoch != loginEpoch;
+          backends.put(connection.getProcessId(), backend);
+          connection.getCloseFuture().thenAccept(cause -> onClosed(backend, cause));
+          if (connection.isOpen()) {
+            onReleased(backend);
+          }
+        });
   }
 
   private void onClosed(PooledBackend backend, PostgresException cause) {

@@ -1,9 +1,9 @@
 package io.lazyrep.engine.postgres.execution;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.StatementKind;
 import java.util.HashSet;
 import java.util.List;

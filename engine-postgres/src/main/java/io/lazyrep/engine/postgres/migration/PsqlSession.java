@@ -1,8 +1,8 @@
 package io.lazyrep.engine.postgres.migration;
 
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
+import io.lazyrep.sql.SqlText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,9 +2,9 @@ package io.lazyrep.engine.postgres.migration;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.engine.postgres.PostgresInstallation;
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
+import io.lazyrep.sql.SqlText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

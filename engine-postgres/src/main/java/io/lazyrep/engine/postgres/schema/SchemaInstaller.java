@@ -1,10 +1,10 @@
 package io.lazyrep.engine.postgres.schema;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.sql.SqlText;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.sql.SqlText;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

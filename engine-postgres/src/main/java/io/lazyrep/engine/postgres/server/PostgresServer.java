@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.server;
 
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.engine.postgres.connection.Connector;
 import java.io.BufferedReader;
@@ -11,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -155,7 +155,7 @@ public final class PostgresServer implements DatabaseServer {
     try (Stream<Path> children = Files.list(directory)) {
       for (Path child : children.toList()) {
         if (child.getFileName().toString().startsWith(DATA)) {
-          deleteTree(child);
+          RecordFiles.deleteTree(child);
         }
       }
     }
@@ -179,14 +179,6 @@ public final class PostgresServer implements DatabaseServer {
       throw new IOException("initdb exited with code " + process.exitValue() + ": " + output);
     }
     Files.move(directory.resolve(name), directory.resolve(DATA));
-  }
-
-  private static void deleteTree(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(path);
-      }
-    }
   }
 
   private void forwardLog(Process process) {
