@@ -32,8 +32,8 @@ class ModuleDependenciesTest {
           Map.entry("certifier", List.of("core", "transport")),
           Map.entry("dispatcher", List.of("core", "transport", "pgwire", "sql")),
           Map.entry("replica", List.of("core", "transport")),
-          Map.entry("engine.postgres", List.of("core", "pgwire", "sql", "replica")),
-          Map.entry("engine.h2", List.of("core", "pgwire", "sql", "replica")),
+          Map.entry("engine.postgres", List.of("core", "transport", "pgwire", "sql", "replica")),
+          Map.entry("engine.h2", List.of("core", "transport", "pgwire", "sql", "replica")),
           Map.entry("bench", List.of()),
           Map.entry("check", List.of("bench")));
 
