@@ -1,5 +1,6 @@
 package io.lazyrep.bench;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.lazyrep.bench.client.TargetOptions;
 import io.lazyrep.bench.report.BenchReport;
 import io.lazyrep.bench.report.Json;
@@ -54,13 +55,23 @@ public final class BenchCommand {
     protected Output createReport(BenchListener listener) throws IOException {
       var reports = new ArrayList<BenchReport>();
       for (Path file : files) {
-        BenchReport report = Json.MAPPER.readValue(file.toFile(), BenchReport.class);
-        if (report.steps() == null) {
-          throw new IllegalArgumentException(file + " is not a report of bench on-sale --json");
-        }
-        reports.add(report);
+        reports.add(readReport(file));
       }
       return createOutput(reports.stream().reduce(BenchReport::merge).orElseThrow());
+    }
+
+    private static BenchReport readReport(Path file) throws IOException {
+      String message = file + " is not a report of bench on-sale --json";
+      try {
+        BenchReport report = Json.MAPPER.readValue(file.toFile(), BenchReport.class);
+        if (report == null || report.steps() == null) {
+          throw new IllegalArgumentException(message);
+        }
+        return report;
+      } catch (JsonProcessingException exception) {
+        throw new IllegalArgumentException(
+            message + ": " + exception.getOriginalMessage(), exception);
+      }
     }
   }
 }

@@ -268,6 +268,15 @@ class BenchmarkTest {
   }
 
   @Test
+  void mergeNamesAFileThatIsNoReport(@TempDir Path directory) throws Exception {
+    for (String content : List.of("", "null", "{}", "{\"steps\": [")) {
+      Path file = Files.writeString(directory.resolve("1.json"), content);
+      assertThat(executeCommand(2, List.of("merge", file.toString())))
+          .contains(file + " is not a report");
+    }
+  }
+
+  @Test
   void refusesToDropAnApplicationsTable() {
     POSTGRES.execute("CREATE TABLE orders AS SELECT 1 AS id");
     assertThat(executeOnSale(2, "--scale 1")).contains("table orders has rows");
