@@ -8,6 +8,11 @@
   </parent>
   <artifactId>lazyrep-system-tests</artifactId>
 
+  <properties>
+    <!-- One test class at a time for every four cores, and at least one. -->
+    <system.fork_count>0.25C</system.fork_count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lazyrep</groupId>
@@ -70,8 +75,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One test class at a time for every five cores, and at least one. -->
-          <forkCount>0.2C</forkCount>
+          <forkCount>${system.fork_count}</forkCount>
+          <!-- The short classes of the package "applications" come last, and fill idle forks. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10 m</junit.jupiter.execution.timeout.default>
             <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>

@@ -3,10 +3,12 @@ package io.lazyrep.system.applications;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.system.Programs;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Clients in other languages. Their scripts hold the assertions. */
 class ScriptedClientsTest {
@@ -37,8 +39,10 @@ class ScriptedClientsTest {
   }
 
   @Test
-  void runsNodePostgres() {
-    var directory = ApplicationCluster.getResource("node").toFile();
+  void runsNodePostgres(@TempDir File directory) {
+    // A copy, because the suites of two PostgreSQL versions run at the same time.
+    String source = ApplicationCluster.getResource("node").toString();
+    Programs.run(new ProcessBuilder("cp", "-rT", source, directory.toString())).requireSuccess();
     Programs.run(
             new ProcessBuilder("npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit")
                 .directory(directory))
