@@ -74,7 +74,7 @@ public final class DispatcherSettings {
   public static final Setting<Integer> PACKING_MICROS =
       Setting.ofInt(
           "dispatcher.packing_us",
-          4000,
+          1500,
           0,
           "How much longer an expected wait may be before the next replica on a host is used. Fewer busy replicas batch more work. 0 spreads transactions evenly.");
 

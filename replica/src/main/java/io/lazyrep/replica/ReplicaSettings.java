@@ -15,7 +15,7 @@ public final class ReplicaSettings {
   static final Setting<Duration> IDLE_APPLY_INTERVAL =
       Setting.ofMillis(
           "replica.idle_apply_interval_ms",
-          25,
+          150,
           "The same interval on a replica that gets no transactions. Larger batches cost less CPU.");
 
   public static final List<Setting<?>> ALL = List.of(APPLY_INTERVAL, IDLE_APPLY_INTERVAL);

@@ -7,12 +7,14 @@ import io.lazyrep.cli.config.ConfigWriter;
 import io.lazyrep.cli.config.NewCluster;
 import io.lazyrep.cli.config.NodePorts;
 import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.cli.local.CpuPlacement;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Gives {@code bench} and {@code check} their {@code --dir} and {@code --config} options. */
 public final class ConfigClusterLocator implements ClusterLocator {
@@ -20,7 +22,13 @@ public final class ConfigClusterLocator implements ClusterLocator {
 
   @Override
   public ManagedCluster openDirectory(Path directory) throws IOException {
-    return openConfig(directory.resolve(ConfigWriter.FILE_NAME));
+    Path file = directory.resolve(ConfigWriter.FILE_NAME);
+    ManagedCluster cluster = openConfig(file);
+    Optional<CpuPlacement> placement = CpuPlacement.find(ConfigReader.read(file));
+    if (placement.isPresent()) {
+      placement.get().pinClient();
+    }
+    return cluster;
   }
 
   @Override

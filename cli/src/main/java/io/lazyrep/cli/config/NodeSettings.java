@@ -12,7 +12,13 @@ public final class NodeSettings {
           5000,
           "How long a dispatcher or replica lets open transactions finish after SIGTERM.");
 
-  static final List<Setting<?>> ALL = List.of(DRAIN_TIMEOUT);
+  public static final Setting<Boolean> PIN_LOCAL_CORES =
+      Setting.ofBoolean(
+          "node.pin_local_cores",
+          true,
+          "Whether a local cluster of 8 or more replicas divides a machine of 24 or more cores among its nodes.");
+
+  static final List<Setting<?>> ALL = List.of(PIN_LOCAL_CORES, DRAIN_TIMEOUT);
 
   private NodeSettings() {}
 }

@@ -111,6 +111,10 @@ public final class LocalCluster {
     }
     NewCluster.requireUnused(directory);
     NewCluster generated = NewCluster.generate(shape.engine(), nodes, settings);
+    Optional<CpuPlacement> placement = CpuPlacement.find(generated.config());
+    if (placement.isPresent()) {
+      generated = NewCluster.generate(shape.engine(), nodes, placement.get().addDefaults(settings));
+    }
     ClusterConfig cluster = generated.config();
     Roles.checkEngineInstalled(cluster);
     for (NodeConfig certifier : cluster.getNodes(Role.CERTIFIER)) {
@@ -132,7 +136,7 @@ public final class LocalCluster {
   }
 
   public LocalNode getNode(String nodeId) {
-    return new LocalNode(directory, config.engine(), NodeIds.findNode(config, nodeId));
+    return new LocalNode(directory, config, NodeIds.findNode(config, nodeId));
   }
 
   public List<LocalNode> getNodes() {

@@ -5,7 +5,7 @@ import io.lazyrep.cli.config.ConfigWriter;
 import io.lazyrep.cli.config.NewCluster;
 import io.lazyrep.cli.config.NodePorts;
 import io.lazyrep.cli.error.CommandException;
-import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -29,12 +29,12 @@ public final class LocalNode {
   private static final int LOG_TAIL_BYTES = 4000;
 
   private final Path directory;
-  private final EngineKind engine;
+  private final ClusterConfig cluster;
   private final NodeConfig config;
 
-  LocalNode(Path directory, EngineKind engine, NodeConfig config) {
+  LocalNode(Path directory, ClusterConfig cluster, NodeConfig config) {
     this.directory = directory;
-    this.engine = engine;
+    this.cluster = cluster;
     this.config = config;
   }
 
@@ -136,8 +136,10 @@ public final class LocalNode {
   private ProcessBuilder createProcessBuilder() {
     // A session of its own keeps the node alive when the caller's terminal or group is signalled.
     List<String> command = new ArrayList<>(List.of("setsid"));
+    CpuPlacement.find(cluster)
+        .ifPresent(placement -> command.addAll(placement.createCommandPrefix(config)));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmOptions.select(engine, config.role()));
+    command.addAll(JvmOptions.select(cluster.engine(), config.role()));
     command.addAll(getArguments());
     ProcessBuilder builder =
         new ProcessBuilder(command)

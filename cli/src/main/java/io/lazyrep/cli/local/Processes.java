@@ -4,12 +4,14 @@ import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.error.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Inspects and signals processes of this machine. */
@@ -32,6 +34,21 @@ public final class Processes {
   /** Whether the process has received SIGSTOP and no SIGCONT. */
   public static boolean isPaused(ProcessHandle process) {
     return readProcFile(process.pid(), "status").contains("State:\tT");
+  }
+
+  /** Returns the numbers of the cores that this process may run on. */
+  static List<Integer> listAllowedCores() {
+    String prefix = "Cpus_allowed:";
+    BigInteger mask =
+        readProcFile(ProcessHandle.current().pid(), "status")
+            .lines()
+            .filter(line -> line.startsWith(prefix))
+            .map(
+                line ->
+                    new BigInteger(line.substring(prefix.length()).strip().replace(",", ""), 16))
+            .findAny()
+            .orElse(BigInteger.ZERO);
+    return IntStream.range(0, mask.bitLength()).filter(mask::testBit).boxed().toList();
   }
 
   /** Sends {@code signal}, such as {@code CONT}. Processes that have exited are ignored. */
