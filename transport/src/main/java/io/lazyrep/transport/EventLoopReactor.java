@@ -38,15 +38,7 @@ final class EventLoopReactor implements NettyReactor {
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(threadName, true),
-            Epoll.isAvailable()
-                ? EpollIoHandler.newFactory(
-                    0,
-                    () ->
-                        new BusyPollStrategy(
-                            threadName.matches(System.getProperty("poll.threads", ""))
-                                ? 1000L * Integer.getInteger("poll.us", 0)
-                                : 0))
-                : NioIoHandler.newFactory());
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     loop = group.next();
   }
 
