@@ -40,6 +40,11 @@ class AttachedServerTest {
                       + "\"\n"));
       cluster.startNode(REPLICA_ID);
       waitForDetail(cluster, "start PostgreSQL on");
+      ProgramResult verification = cluster.runOnDirectory("verify", "--timeout", "1");
+      assertThat(verification.exitCode()).isOne();
+      assertThat(verification.stdout())
+          .contains(REPLICA_ID + " was not verified: it is recovering")
+          .doesNotContain("replica-1 was not verified");
       try {
         startServer(cluster, "-c fsync=off -c max_connections=20");
         waitForDetail(cluster, "fsync is \"off\", expected \"on\"");

@@ -31,8 +31,8 @@ public final class ReplicaVerifier {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterClient client;
-  private final long deadline;
-  private final Map<String, String> unreachableReplicas = new TreeMap<>();
+  private final Map<String, String> excludedReplicas = new TreeMap<>();
+  private long deadline;
 
   private ReplicaVerifier(ClusterClient client, Duration timeout) {
     this.client = client;
@@ -53,9 +53,15 @@ public final class ReplicaVerifier {
     Duration leadTime = Duration.ZERO;
     while (true) {
       ChecksumComparison result = attempt(version, leadTime);
-      boolean isComplete = result.failuresByReplica().keySet().equals(unreachableReplicas.keySet());
-      if (isComplete || getRemainingMillis() == 0) {
+      boolean isComplete = result.failuresByReplica().keySet().equals(excludedReplicas.keySet());
+      if (isComplete) {
         return result;
+      }
+      if (getRemainingMillis() == 0) {
+        if (!excludeRecovering()) {
+          return result;
+        }
+        deadline = System.nanoTime() + REPLY_TIMEOUT.toNanos();
       }
       leadTime = leadTime.isZero() ? FIRST_LEAD_TIME : leadTime.multipliedBy(2);
       leadTime = Collections.min(List.of(leadTime, MAX_LEAD_TIME));
@@ -70,13 +76,13 @@ public final class ReplicaVerifier {
     var request = new ReplicaAdminRequest.ComputeChecksums(version, getRemainingMillis());
     Map<String, CompletableFuture<ReplicaAdminResponse>> responses = new LinkedHashMap<>();
     for (NodeConfig node : client.getCluster().getNodes(Role.REPLICA)) {
-      if (!unreachableReplicas.containsKey(node.id())) {
+      if (!excludedReplicas.containsKey(node.id())) {
         responses.put(node.id(), client.call(ReplicaAdminRequest.PROTOCOL, node.id(), request));
       }
     }
     waitForResponses(responses, version, leadTime);
     Map<String, Map<String, String>> checksums = new LinkedHashMap<>();
-    Map<String, String> failures = new TreeMap<>(unreachableReplicas);
+    Map<String, String> failures = new TreeMap<>(excludedReplicas);
     responses.forEach(
         (id, future) -> {
           ReplicaAdminResponse response = Polling.takeResult(future).orElse(null);
@@ -131,9 +137,31 @@ public final class ReplicaVerifier {
         (id, report) -> {
           if (Polling.takeResult(report).isEmpty()
               && Objects.requireNonNull(responses.get(id)).cancel(false)) {
-            unreachableReplicas.put(id, "no reply within " + REPLY_TIMEOUT.toSeconds() + " s");
+            excludedReplicas.put(id, "no reply within " + REPLY_TIMEOUT.toSeconds() + " s");
           }
         });
+  }
+
+  /**
+   * Excludes the replicas that are out of service, because their refusals end each attempt before
+   * the others answer. Returns false if there are none.
+   */
+  private boolean excludeRecovering() {
+    Map<String, CompletableFuture<NodeReport>> reports = new LinkedHashMap<>();
+    for (NodeConfig node : client.getCluster().getNodes(Role.REPLICA)) {
+      if (!excludedReplicas.containsKey(node.id())) {
+        reports.put(node.id(), client.requestReport(node.id()));
+      }
+    }
+    Polling.waitForAll(REPLY_TIMEOUT, reports.values());
+    int previousCount = excludedReplicas.size();
+    reports.forEach(
+        (id, report) ->
+            Polling.takeResult(report)
+                .map(NodeReport::status)
+                .filter(status -> !status.isUp())
+                .ifPresent(status -> excludedReplicas.put(id, "it is recovering: " + status.detail())));
+    return excludedReplicas.size() > previousCount;
   }
 
   private long fetchCommittedVersion() {
