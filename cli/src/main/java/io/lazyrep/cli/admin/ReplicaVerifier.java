@@ -160,7 +160,8 @@ public final class ReplicaVerifier {
             Polling.takeResult(report)
                 .map(NodeReport::status)
                 .filter(status -> !status.isUp())
-                .ifPresent(status -> excludedReplicas.put(id, "it is recovering: " + status.detail())));
+                .ifPresent(
+                    status -> excludedReplicas.put(id, "it is recovering: " + status.detail())));
     return excludedReplicas.size() > previousCount;
   }
 
