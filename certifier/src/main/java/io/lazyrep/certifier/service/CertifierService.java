@@ -40,6 +40,13 @@ public final class CertifierService implements StateMachine {
       long committedVersion, long logBytes, StorageState storage, boolean isLeader) {}
 
   private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
+
+  /**
+   * How many bytes of entries are still applied above that limit. One large writeset exceeds it,
+   * and barriers would otherwise wait until the disk has taken all of that writeset.
+   */
+  private static final long MAX_EXCESS_ENTRY_BYTES = 16 << 20;
+
   private static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -53,6 +60,7 @@ public final class CertifierService implements StateMachine {
   private final long snapshotIntervalBytes;
   private CertifierState state = new CertifierState();
   private long bytesSinceSnapshot;
+  private long excessEntryBytes;
   private boolean isSnapshotRequested;
   private boolean isDeliveryPaused;
   private volatile @Nullable BackupInfo storedBackup;
@@ -103,6 +111,11 @@ public final class CertifierService implements StateMachine {
   @Override
   public void applyEntries(List<CommittedEntry> entries) {
     clients.onEntriesCommitted(entries.size());
+    if (stream.getUnwrittenBytes() <= MAX_UNWRITTEN_BYTES) {
+      excessEntryBytes = 0;
+    } else {
+      excessEntryBytes += entries.stream().mapToLong(entry -> entry.data().length).sum();
+    }
     List<WritesetList> lists = new ArrayList<>();
     for (CommittedEntry entry : entries) {
       List<LogEntry.Request> requests = LogEntry.CODEC.decode(entry.data()).requests();
@@ -129,13 +142,15 @@ public final class CertifierService implements StateMachine {
   }
 
   private void limitUnwrittenBytes() {
-    boolean isOverLimit = stream.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES;
+    IOException failure = stream.getWriteFailure();
+    boolean isOverLimit =
+        stream.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES
+            && (failure != null || excessEntryBytes > MAX_EXCESS_ENTRY_BYTES);
     if (isOverLimit != isDeliveryPaused) {
       isDeliveryPaused = isOverLimit;
       consensus.setDeliveryPaused(isOverLimit);
     }
     if (isOverLimit) {
-      IOException failure = stream.getWriteFailure();
       if (failure != null) {
         // A leader that cannot apply entries would stall the cluster.
         consensus.reportFailure(failure);

@@ -234,6 +234,22 @@ class CertifierScenarioTest {
   }
 
   @Test
+  void leaderServesWhileItWritesOneLargeWritesetButLimitsTheBacklog() {
+    certifiers.stallDisk("certifier-1");
+    commit(1, 68 << 20);
+    commit(3, 10);
+
+    List<Verdict> verdicts = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      submit(500_000, List.of(), List.of(), verdicts::add);
+      network.runFor(Duration.ofMillis(20));
+    }
+    assertThat(verdicts).hasSizeBetween(30, 36);
+    certifiers.resumeDisk("certifier-1");
+    certifiers.waitUntil(() -> verdicts.size() == 40, TIMEOUT);
+  }
+
+  @Test
   void revokesLocksOfSilentClientOnly() {
     assertThat(tryLock(client, SESSION)).isEqualTo(1);
     RemoteCertifierClient rival = certifiers.createClient("rival");

@@ -21,9 +21,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -38,6 +40,7 @@ public final class SimulatedCertifiers {
 
   private final ClusterConfig cluster;
   private final Map<String, FaultyDisk> disks = new HashMap<>();
+  private final Map<String, List<Runnable>> stalledTasks = new HashMap<>();
   private final Map<String, Node> nodes = new TreeMap<>();
 
   /** The length of each unsealed segment when a snapshot last relied on it. */
@@ -69,7 +72,9 @@ public final class SimulatedCertifiers {
     NodeConfig node = cluster.getNode(nodeId);
     try {
       WritesetStore store = new WritesetStore(getStoreDirectory(nodeId), 64 << 10, getDisk(nodeId));
-      StreamService stream = StreamService.start(reactor, cluster, node, store, reactor);
+      StreamService stream =
+          StreamService.start(
+              reactor, cluster, node, store, task -> runDiskTask(nodeId, reactor, task));
       CertifierService service =
           new CertifierService(
               reactor,
@@ -93,6 +98,24 @@ public final class SimulatedCertifiers {
       try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
         output.setLength(network.getRandom().nextLong(syncedLength, output.length() + 1));
       }
+    }
+  }
+
+  /** Delays the node's accesses to its writeset log until {@link #resumeDisk}. */
+  void stallDisk(String nodeId) {
+    stalledTasks.put(nodeId, new ArrayList<>());
+  }
+
+  void resumeDisk(String nodeId) {
+    Objects.requireNonNull(stalledTasks.remove(nodeId)).forEach(network.getNode(nodeId)::execute);
+  }
+
+  private void runDiskTask(String nodeId, SimulatedReactor reactor, Runnable task) {
+    List<Runnable> tasks = stalledTasks.get(nodeId);
+    if (tasks == null) {
+      reactor.execute(task);
+    } else {
+      tasks.add(task);
     }
   }
 
