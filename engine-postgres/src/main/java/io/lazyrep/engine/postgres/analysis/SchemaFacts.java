@@ -4,6 +4,7 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -29,10 +30,12 @@ public record SchemaFacts(
     String loginState,
     Set<String> readOnlyRoles) {
 
+  private static final long FIRST_USER_OID = 16_384;
+
   private static final String PURE_FUNCTIONS =
       """
       SELECT p.oid::int8 FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang
-      WHERE CASE WHEN p.oid >= 16384 THEN
+      WHERE p.oid >= $1::int8::oid AND CASE WHEN p.oid >= 16384 THEN
           p.provolatile = 'i' AND l.lanname IN ('c', 'internal') AND p.prokind = 'f'
         WHEN p.provolatile = 'v' THEN
           p.proname IN ('random', 'random_normal', 'gen_random_uuid', 'uuidv4', 'uuidv7',
@@ -102,8 +105,23 @@ public record SchemaFacts(
 
   /** Reads the catalogs in one round trip on a superuser's {@code connection}. */
   public static CompletableFuture<SchemaFacts> load(BackendConnection connection) {
-    CompletableFuture<QueryResult> functions = connection.enqueue(PURE_FUNCTIONS);
-    CompletableFuture<QueryResult> immutables = connection.enqueue(IMMUTABLE_FUNCTIONS);
+    return connection
+        .query(IMMUTABLE_FUNCTIONS)
+        .thenCompose(result -> loadFrom(connection, 0, Set.of(), collectOids(result)));
+  }
+
+  /** Like {@link #load}, but keeps the facts of the built-in functions, which cannot change. */
+  public CompletableFuture<SchemaFacts> reload(BackendConnection connection) {
+    return loadFrom(connection, FIRST_USER_OID, pureFunctions, immutableFunctions);
+  }
+
+  /** The pure functions below {@code firstOid} are those among {@code knownPureFunctions}. */
+  private static CompletableFuture<SchemaFacts> loadFrom(
+      BackendConnection connection,
+      long firstOid,
+      Set<Long> knownPureFunctions,
+      Set<Long> immutableFunctions) {
+    CompletableFuture<QueryResult> functions = connection.enqueue(PURE_FUNCTIONS, firstOid);
     CompletableFuture<QueryResult> relations = connection.enqueue(RELATIONS_WITH_CODE);
     CompletableFuture<QueryResult> typeCode = connection.enqueue(TYPE_CODE);
     CompletableFuture<QueryResult> bodies = connection.enqueue(ROUTINE_BODIES);
@@ -113,12 +131,14 @@ public record SchemaFacts(
         .sync()
         .thenApply(
             ignored -> {
-              Set<Long> pureFunctions = collectOids(functions.join());
+              Set<Long> pureFunctions = new HashSet<>(knownPureFunctions);
+              pureFunctions.removeIf(oid -> oid >= firstOid);
+              pureFunctions.addAll(collectOids(functions.join()));
               QueryTree typeTree = new QueryTree();
               typeCode.join().rows().forEach(row -> typeTree.scan(row.getString(0)));
               return new SchemaFacts(
                   pureFunctions,
-                  collectOids(immutables.join()),
+                  immutableFunctions,
                   collectOids(relations.join()),
                   !pureFunctions.containsAll(typeTree.functions),
                   SessionEffects.ofRoutines(

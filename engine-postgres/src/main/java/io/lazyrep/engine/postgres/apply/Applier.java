@@ -129,7 +129,7 @@ public final class Applier {
 
   /** Makes the applier usable again after a statement of a schema change has failed. */
   public CompletableFuture<Void> rollBack() {
-    connection.clearStatementCache();
+    discardRowStatements();
     return connection.executeScript("ROLLBACK").thenAccept(result -> {});
   }
 
@@ -179,21 +179,19 @@ public final class Applier {
               return connection
                   .query("BEGIN")
                   .thenCompose(begun -> runSteps(steps, byteCount))
-                  .thenCompose(done -> CatalogLoader.load(connection))
+                  .thenCompose(done -> CatalogLoader.reload(connection, getCatalog()))
                   .thenAccept(changedCatalog::complete)
                   .thenCompose(
-                      done ->
-                          connection.query(
-                              "SELECT lazyrep_internal.hash_object_names()"
-                                  + " || lazyrep_internal.hash_own_expressions()"))
+                      done -> connection.query("SELECT lazyrep_internal.hash_own_expressions()"))
                   .handle(
                       (result, failure) ->
                           failure == null
-                              ? compareSchemas(result.getOnlyRow(), schemaHash)
+                              ? compareSchemas(
+                                  changedCatalog.join(), result.getOnlyRow(), schemaHash)
                               : Optional.of(convertTrialFailure(failure, snapshotVersion)))
                   .thenCompose(
                       error -> {
-                        connection.clearStatementCache();
+                        discardRowStatements();
                         return connection
                             .executeScript("ROLLBACK")
                             .thenRun(
@@ -207,8 +205,9 @@ public final class Applier {
     return trial.thenCompose(passed -> changedCatalog);
   }
 
-  private static Optional<SqlError> compareSchemas(Row trialHash, String expectedHash) {
-    return trialHash.getString(0).equals(expectedHash)
+  private static Optional<SqlError> compareSchemas(
+      Catalog catalog, Row expressionsHash, String expectedHash) {
+    return expectedHash.equals(catalog.getObjectNamesHash() + expressionsHash.getString(0))
         ? Optional.empty()
         : Optional.of(
             SqlError.ofUnsupported(
@@ -302,8 +301,12 @@ public final class Applier {
   }
 
   private CompletableFuture<RowPlanner> reloadPlanner() {
-    connection.clearStatementCache();
-    return CatalogLoader.load(connection).thenApply(RowPlanner::new);
+    discardRowStatements();
+    return CatalogLoader.reload(connection, getCatalog()).thenApply(RowPlanner::new);
+  }
+
+  private void discardRowStatements() {
+    connection.retainStatements(CatalogLoader.getQueries());
   }
 
   /** Runs the steps inside the open transaction. Row steps after DDL need the new catalog. */

@@ -29,8 +29,7 @@ public final class Catalog {
   private final Map<Long, TableName> relationNames;
   private final Map<String, Tree> trees;
   private final Set<String> plainTableNames;
-  private final boolean hasDeferrableTriggers;
-  private final String objectNamesHash;
+  private final CatalogRows rows;
 
   Catalog(
       List<Table> tables,
@@ -38,8 +37,7 @@ public final class Catalog {
       Map<Long, TableName> relationNames,
       Map<String, Tree> trees,
       Set<String> plainTableNames,
-      boolean hasDeferrableTriggers,
-      String objectNamesHash) {
+      CatalogRows rows) {
     for (Table table : tables) {
       tablesByOid.put(table.oid(), table);
       tablesByName.put(table.name(), table);
@@ -48,8 +46,11 @@ public final class Catalog {
     this.relationNames = relationNames;
     this.trees = trees;
     this.plainTableNames = plainTableNames;
-    this.hasDeferrableTriggers = hasDeferrableTriggers;
-    this.objectNamesHash = objectNamesHash;
+    this.rows = rows;
+  }
+
+  CatalogRows getRows() {
+    return rows;
   }
 
   public Collection<Table> getTables() {
@@ -120,12 +121,12 @@ public final class Catalog {
 
   /** Whether a constraint or trigger can be pending at the end of a transaction. */
   public boolean hasDeferrableTriggers() {
-    return hasDeferrableTriggers;
+    return rows.hasDeferrableTriggers();
   }
 
   /** The result of {@code lazyrep_internal.hash_object_names()}. */
   public String getObjectNamesHash() {
-    return objectNamesHash;
+    return rows.objectNamesHash();
   }
 
   /**

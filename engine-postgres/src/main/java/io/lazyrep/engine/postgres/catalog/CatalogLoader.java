@@ -35,7 +35,17 @@ public final class CatalogLoader {
 
   /** Reads the schema that the superuser's {@code connection} sees. */
   public static CompletableFuture<Catalog> load(BackendConnection connection) {
-    return CatalogRows.load(connection).thenApply(rows -> new CatalogLoader(rows).build());
+    return CatalogRows.NONE.reload(connection).thenApply(rows -> new CatalogLoader(rows).build());
+  }
+
+  /** Like {@link #load}, but reads only what differs from {@code previous}, of the same server. */
+  public static CompletableFuture<Catalog> reload(BackendConnection connection, Catalog previous) {
+    return previous.getRows().reload(connection).thenApply(rows -> new CatalogLoader(rows).build());
+  }
+
+  /** Returns the loader's statements, whose types no schema change can alter. */
+  public static Set<String> getQueries() {
+    return CatalogRows.QUERIES;
   }
 
   private Catalog build() {
@@ -58,8 +68,7 @@ public final class CatalogLoader {
             .collect(Collectors.toMap(Relation::oid, Relation::name)),
         buildTrees(),
         plainTableNames,
-        rows.hasDeferrableTriggers(),
-        rows.objectNamesHash());
+        rows);
   }
 
   /** Multiple inheritance can give a tree several roots. The first name then stands for all. */
@@ -73,8 +82,14 @@ public final class CatalogLoader {
         neighbors.computeIfAbsent(edge.parentOid(), oid -> new ArrayList<>()).add(edge.childOid());
       }
     }
+    for (Relation table : userTables.values()) {
+      if (!neighbors.containsKey(table.oid())) {
+        rootNames.put(table.oid(), table.name().toString());
+      }
+    }
     List<Relation> roots =
         userTables.values().stream()
+            .filter(table -> neighbors.containsKey(table.oid()))
             .filter(table -> !children.contains(table.oid()))
             .sorted(Comparator.comparing(table -> table.name().toSql()))
             .toList();

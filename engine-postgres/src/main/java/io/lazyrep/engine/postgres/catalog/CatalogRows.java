@@ -2,14 +2,23 @@ package io.lazyrep.engine.postgres.catalog;
 
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Row;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of PostgreSQL's system catalogs from which a {@link Catalog} is built. */
+/**
+ * The rows of PostgreSQL's system catalogs from which a {@link Catalog} is built. The queries with
+ * a parameter read only the relations that have changed, so {@link RelationVersions} must cover
+ * every catalog row that their results depend on.
+ */
 record CatalogRows(
+    RelationVersions versions,
     List<Relation> relations,
     List<Attribute> attributes,
     List<Inheritance> inheritances,
@@ -18,6 +27,32 @@ record CatalogRows(
     List<DataType> types,
     boolean hasDeferrableTriggers,
     String objectNamesHash) {
+  static final CatalogRows NONE =
+      new CatalogRows(
+          RelationVersions.NONE,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          "");
+
+  private static final String SUMMARY_QUERY =
+      "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable), lazyrep_internal.hash_object_names()";
+
+  /** They name only system catalogs, so they can stay prepared across schema changes. */
+  static final Set<String> QUERIES =
+      Set.of(
+          RelationVersions.QUERY,
+          Relation.QUERY,
+          Attribute.QUERY,
+          Inheritance.QUERY,
+          IndexColumn.QUERY,
+          ForeignKey.QUERY,
+          DataType.QUERY,
+          SUMMARY_QUERY);
 
   /**
    * @param kind the relkind
@@ -39,7 +74,7 @@ record CatalogRows(
         """
         WITH columns AS (
           SELECT attrelid, atttypid FROM pg_attribute
-          WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped),
+          WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped),
         text_types AS MATERIALIZED (
           SELECT * FROM (SELECT DISTINCT atttypid FROM columns OFFSET 0) types
           WHERE NOT lazyrep_internal.has_portable_binary_form(atttypid))
@@ -47,20 +82,21 @@ record CatalogRows(
           is_user_table AND c.oid IN (SELECT attrelid FROM columns WHERE atttypid IN (TABLE text_types)),
           c.oid IN (
             SELECT table_id FROM lazyrep_internal.row_expressions
-            WHERE expression::text ~ '\\{COERCE(TODOMAIN|VIAIO) ' OR EXISTS (
-              SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384)
-            UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgenabled IN ('A', 'R')
-            UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')),
-          c.oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal
-            UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_type <> '1'),
-          c.oid IN (SELECT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND attacl IS NOT NULL),
+            WHERE table_id = ANY ($1) AND (expression::text ~ '\\{COERCE(TODOMAIN|VIAIO) ' OR EXISTS (
+              SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384))
+            UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgenabled IN ('A', 'R')
+            UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_enabled IN ('A', 'R')),
+          c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND NOT tgisinternal
+            UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_type <> '1'),
+          c.oid >= 16384 AND c.oid IN (
+            SELECT attrelid FROM pg_attribute WHERE attrelid = ANY ($1) AND attacl IS NOT NULL),
           relhasrules,
           array_to_string(ARRAY(
             SELECT indkey[0] FROM pg_index WHERE is_user_table AND indrelid = c.oid), ' ')
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
           LATERAL (SELECT relkind IN ('r', 'p', 'm')
             AND n.oid IN (SELECT oid FROM lazyrep_internal.user_schemas)) flag (is_user_table)
-        WHERE relpersistence <> 't'
+        WHERE c.oid = ANY ($1) AND relpersistence <> 't'
         """;
 
     private static Relation read(Row row) {
@@ -94,8 +130,10 @@ record CatalogRows(
           attgenerated <> '' AND attnum <> ALL (lazyrep_internal.list_copied_columns(attrelid)),
           attidentity = 'a',
           coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true)
-        FROM pg_attribute JOIN lazyrep_internal.user_relations r ON r.oid = attrelid
-        WHERE relkind IN ('r', 'p', 'm') AND attnum > 0 AND NOT attisdropped
+        FROM pg_attribute
+        WHERE attnum > 0 AND NOT attisdropped AND attrelid = ANY (ARRAY(
+          SELECT oid FROM lazyrep_internal.user_relations
+          WHERE oid = ANY ($1::oid[]) AND relkind IN ('r', 'p', 'm')))
         ORDER BY attrelid, attnum
         """;
 
@@ -166,7 +204,6 @@ record CatalogRows(
           CASE oprname WHEN '=' THEN format('OPERATOR(%s.=)', oprnamespace::regnamespace) END,
           coalesce(oprleft, 0)::int8
         FROM pg_index
-        JOIN lazyrep_internal.user_relations r ON r.oid = indrelid
         CROSS JOIN generate_series(1, indnkeyatts) k
         LEFT JOIN pg_collation coll ON coll.oid = indcollation[k - 1]
         LEFT JOIN pg_operator op ON op.oid = CASE WHEN indisexclusion
@@ -175,7 +212,8 @@ record CatalogRows(
           ELSE (SELECT amopopr FROM pg_opclass class JOIN pg_amop ON amopfamily = opcfamily
               AND amoplefttype = opcintype AND amoprighttype = opcintype AND amopstrategy = 3
             WHERE class.oid = indclass[k - 1]) END
-        WHERE indisunique OR indisexclusion
+        WHERE (indisunique OR indisexclusion) AND indrelid = ANY (ARRAY(
+          SELECT oid FROM lazyrep_internal.user_relations WHERE oid = ANY ($1::oid[])))
         ORDER BY indrelid, indisprimary DESC, 3, k
         """;
 
@@ -229,7 +267,7 @@ record CatalogRows(
   }
 
   /**
-   * A type of a key column, or a part of one.
+   * A type of a column or of a key's operand, or a part of one.
    *
    * @param kind the typtype
    * @param components the base, element, bound or attribute types
@@ -244,8 +282,7 @@ record CatalogRows(
     private static final String QUERY =
         """
         WITH RECURSIVE key_types (type_id) AS (
-          SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND atttypid <> 0
-          UNION SELECT opcintype FROM pg_opclass
+          SELECT unnest($1::oid[])
           UNION SELECT unnest(lazyrep_internal.list_component_types(type_id)) FROM key_types)
         SELECT t.oid::int8, format('%s.%I', typnamespace::regnamespace, typname), typtype,
           t.oid < 10000 AND typname ~ '^(reg|aclitem)',
@@ -268,38 +305,92 @@ record CatalogRows(
     }
   }
 
-  /** Reads the catalogs in one round trip. Inside a transaction, it sees that transaction's DDL. */
-  static CompletableFuture<CatalogRows> load(BackendConnection connection) {
+  /**
+   * Reads the current rows, and reuses those of the relations that have not changed. Inside a
+   * transaction, it sees that transaction's DDL.
+   */
+  CompletableFuture<CatalogRows> reload(BackendConnection connection) {
     connection.enqueue("SET enable_seqscan = on");
-    var relations = enqueueQuery(connection, Relation.QUERY, Relation::read);
-    var attributes = enqueueQuery(connection, Attribute.QUERY, Attribute::read);
-    var inheritances = enqueueQuery(connection, Inheritance.QUERY, Inheritance::read);
-    var indexColumns = enqueueQuery(connection, IndexColumn.QUERY, IndexColumn::read);
-    var foreignKeys = enqueueQuery(connection, ForeignKey.QUERY, ForeignKey::read);
-    var types = enqueueQuery(connection, DataType.QUERY, DataType::read);
-    var summary =
-        connection.enqueue(
-            "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable),"
-                + " lazyrep_internal.hash_object_names()");
+    var newVersions = connection.enqueue(RelationVersions.QUERY).thenApply(RelationVersions::read);
+    var newInheritances = enqueueQuery(connection, Inheritance.QUERY, Inheritance::read);
+    var newForeignKeys = enqueueQuery(connection, ForeignKey.QUERY, ForeignKey::read);
+    var summary = connection.enqueue(SUMMARY_QUERY).thenApply(result -> result.getOnlyRow());
     connection.enqueue("RESET enable_seqscan");
     return connection
         .sync()
-        .thenApply(
-            synced ->
-                new CatalogRows(
-                    relations.join(),
-                    attributes.join(),
-                    inheritances.join(),
-                    indexColumns.join(),
-                    foreignKeys.join(),
-                    types.join(),
-                    summary.join().getOnlyRow().getBoolean(0),
-                    summary.join().getOnlyRow().getString(1)));
+        .thenCompose(
+            synced -> {
+              Set<Long> unchangedOids = newVersions.join().listUnchangedOids(versions);
+              String changedOids =
+                  formatArray(
+                      newVersions.join().hashes().keySet().stream()
+                          .filter(oid -> !unchangedOids.contains(oid)));
+              var newRelations =
+                  enqueueQuery(connection, Relation.QUERY, Relation::read, changedOids)
+                      .thenApply(rows -> mergeRows(rows, relations, Relation::oid, unchangedOids));
+              var newAttributes =
+                  enqueueQuery(connection, Attribute.QUERY, Attribute::read, changedOids)
+                      .thenApply(
+                          rows -> mergeRows(rows, attributes, Attribute::tableOid, unchangedOids));
+              var newIndexColumns =
+                  enqueueQuery(connection, IndexColumn.QUERY, IndexColumn::read, changedOids)
+                      .thenApply(
+                          rows ->
+                              mergeRows(
+                                  rows,
+                                  indexColumns,
+                                  column -> column.index().tableOid(),
+                                  unchangedOids));
+              return connection
+                  .sync()
+                  .thenCompose(
+                      done -> loadTypes(connection, newAttributes.join(), newIndexColumns.join()))
+                  .thenApply(
+                      newTypes ->
+                          new CatalogRows(
+                              newVersions.join(),
+                              newRelations.join(),
+                              newAttributes.join(),
+                              newInheritances.join(),
+                              newIndexColumns.join(),
+                              newForeignKeys.join(),
+                              newTypes,
+                              summary.join().getBoolean(0),
+                              summary.join().getString(1)));
+            });
+  }
+
+  private static CompletableFuture<List<DataType>> loadTypes(
+      BackendConnection connection, List<Attribute> attributes, List<IndexColumn> indexColumns) {
+    Stream<Long> oids =
+        Stream.concat(
+            attributes.stream().map(Attribute::typeOid),
+            indexColumns.stream()
+                .flatMap(column -> Stream.of(column.typeOid(), column.operandTypeOid())));
+    var types = enqueueQuery(connection, DataType.QUERY, DataType::read, formatArray(oids));
+    return connection.sync().thenCompose(synced -> types);
+  }
+
+  private static <T> List<T> mergeRows(
+      List<T> changedRows,
+      List<T> previousRows,
+      ToLongFunction<T> getOid,
+      Set<Long> unchangedOids) {
+    List<T> rows = new ArrayList<>(previousRows);
+    rows.removeIf(row -> !unchangedOids.contains(getOid.applyAsLong(row)));
+    rows.addAll(changedRows);
+    return rows;
   }
 
   private static <T> CompletableFuture<List<T>> enqueueQuery(
-      BackendConnection connection, String sql, Function<Row, T> reader) {
-    return connection.enqueue(sql).thenApply(result -> result.rows().stream().map(reader).toList());
+      BackendConnection connection, String sql, Function<Row, T> reader, Object... parameters) {
+    return connection
+        .enqueue(sql, parameters)
+        .thenApply(result -> result.rows().stream().map(reader).toList());
+  }
+
+  private static String formatArray(Stream<Long> oids) {
+    return oids.distinct().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }
 
   private static List<Long> parseNumbers(String text) {

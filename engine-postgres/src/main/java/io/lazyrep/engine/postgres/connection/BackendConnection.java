@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -194,7 +195,12 @@ public final class BackendConnection {
 
   /** Discards the cached statements, whose parameter and result types a schema change can alter. */
   public void clearStatementCache() {
-    statements.clear();
+    retainStatements(Set.of());
+  }
+
+  /** Like {@link #clearStatementCache}, but keeps the internal statements {@code sqlTexts}. */
+  public void retainStatements(Set<String> sqlTexts) {
+    statements.retainKeys(sqlTexts);
   }
 
   /** Closes the statement {@code name} at the start of the next segment. */

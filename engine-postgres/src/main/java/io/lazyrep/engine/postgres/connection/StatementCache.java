@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +70,14 @@ final class StatementCache {
     return text.contains(namePrefix);
   }
 
-  void clear() {
-    entries.values().forEach(entry -> evictedNames.add(entry.name));
-    entries.clear();
+  void retainKeys(Set<?> keys) {
+    entries.forEach(
+        (key, entry) -> {
+          if (!keys.contains(key)) {
+            evictedNames.add(entry.name);
+          }
+        });
+    entries.keySet().retainAll(keys);
   }
 
   /** Passes on the names of the statements that the connection must close. */

@@ -169,7 +169,7 @@ public final class TransactionExecutor {
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
         .thenCompose(ignored -> schemaChanges.apply(batch))
-        .thenCompose(ignored -> SchemaFacts.load(catalogConnection))
+        .thenCompose(ignored -> schemaFacts.reload(catalogConnection))
         .thenAccept(
             facts -> {
               if (!facts.loginState().equals(schemaFacts.loginState())) {

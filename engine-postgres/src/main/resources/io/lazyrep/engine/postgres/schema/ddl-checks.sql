@@ -121,19 +121,22 @@ BEGIN
     WHERE NOT has_function_privilege(relowner, function_id, 'EXECUTE');
 END $$;
 
--- The names and owners of the schema's objects.
+-- A hash of the names and owners of the schema's objects. A sum needs no sort.
 CREATE OR REPLACE FUNCTION lazyrep_internal.hash_object_names() RETURNS text
 LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$
 BEGIN
-    RETURN (SELECT md5(coalesce(string_agg(line, ' ' ORDER BY line COLLATE "C"), '')) FROM (
-        SELECT (nspname, nspowner::regrole)::text FROM lazyrep_internal.user_schemas
-        UNION ALL SELECT (nspname, relname, relkind, relowner::regrole)::text
-            FROM lazyrep_internal.user_relations
-        UNION ALL SELECT (p.oid::regprocedure, proowner::regrole)::text
-            FROM pg_proc p JOIN lazyrep_internal.user_schemas n ON n.oid = pronamespace
-        UNION ALL SELECT (nspname, typname, typowner::regrole)::text
-            FROM pg_type JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
-    ) lines (line));
+    RETURN (
+        WITH schemas AS MATERIALIZED (
+            SELECT oid, nspowner, hashnameextended(nspname, 0) AS seed FROM lazyrep_internal.user_schemas)
+        SELECT coalesce(sum(hashnameextended(pg_get_userbyid(owner_id), name_hash)), 0) || ' ' FROM (
+            SELECT nspowner, seed FROM schemas
+            UNION ALL SELECT relowner, hashnameextended(relname, seed # relkind::integer)
+                FROM pg_class c JOIN schemas n ON n.oid = relnamespace WHERE c.oid >= 16384
+            UNION ALL SELECT proowner, hashtextextended(p.oid::regprocedure::text, seed # 1)
+                FROM pg_proc p JOIN schemas n ON n.oid = pronamespace WHERE p.oid >= 16384
+            UNION ALL SELECT typowner, hashnameextended(typname, seed # 2)
+                FROM pg_type t JOIN schemas n ON n.oid = typnamespace WHERE t.oid >= 16384
+        ) objects (owner_id, name_hash));
 END $$;
 
 -- Whether this transaction has written a catalog row that hash_object_names reads.

@@ -278,7 +278,10 @@ BEGIN
             OR (e.kind = ']' AND e.first_value <> lazyrep_internal.encode_fields('skip', '')));
     END IF;
     IF changes_schema THEN
-        PERFORM lazyrep_internal.drop_transaction_tables();
+        -- The call changes session_replication_role, which discards all plans of the backend.
+        IF current_setting('lazyrep_internal.transaction_tables', true) <> '' THEN
+            PERFORM lazyrep_internal.drop_transaction_tables();
+        END IF;
         PERFORM lazyrep_internal.check_final_definitions();
         IF NOT current_setting('transaction_read_only')::boolean THEN
             PERFORM lazyrep_internal.record_table_names();

@@ -54,7 +54,8 @@ DECLARE
     alteration text := substring(code FROM '\malter\s+table\M.*\m(?:add|using)\M.*');
 BEGIN
     RETURN ARRAY(
-        SELECT f.oid FROM lazyrep_internal.user_functions f
+        -- OFFSET keeps the conditions from being tested for the functions of the agent.
+        SELECT f.oid FROM (SELECT * FROM lazyrep_internal.user_functions OFFSET 0) f
         WHERE lazyrep_internal.mentions_name(bounds, proname)
             OR (provolatile <> 'v' AND lazyrep_internal.mentions_name(alteration, proname))
             OR EXISTS (
