@@ -102,7 +102,7 @@ PostgreSQL 15 with two replicas, at a load average above 100 on 20 cores, so the
 |---|---|
 | An insert of 500 MB | Committed in 37 s. The next read waited 20 s for its apply. |
 | An insert of 540 MB; of 1,500 MB | `54000` after 17 s; after 45 s. |
-| An insert of 250 MB beside 20 reads and writes per second | The other clients ended with `57P03`: a writer for lack of a fresh replica, and readers because the only certifier did not answer for 5 s. The cause of the latter was not isolated. |
+| An insert of 250 MB beside 20 reads and writes per second | The other clients ended with `57P03`: a writer for lack of a fresh replica, and readers because the only certifier did not answer for 5 s. See `bulk-copy.md` for the latter. |
 | A statement of 65 MB | libpq saw a reset and no error, because the dispatcher closed the socket with unread input. The simulated client could not show that. It now discards the input first. Ending only the output at once satisfied pgjdbc, but not libpq. |
 
 ## Time in the number of tables
@@ -112,7 +112,7 @@ tested each column's type in PL/pgSQL. Testing each distinct type once took it f
 (four alternating runs on the same busy machine), and the origin runs it twice. The applier also scanned
 `pg_class` twice for each statement to find new tables, and now reads the range of OIDs that the
 statement used; that gain was not measured alone. The reload is still linear in the number of tables,
-and a transaction's DDL still walks its locks for each statement. An incremental reload was not built.
+and a transaction's DDL still walks its locks for each statement. See `catalog-reload.md` for the sequel.
 
 A profile of `DROP TABLE IF EXISTS`, `CREATE TABLE` and `INSERT` at 450 tables (PostgreSQL 18, 20 rounds,
 load average 145) put 434 ms of server time in each round on the origin. About 165 ms were the two catalog

@@ -165,6 +165,11 @@ public final class TransactionCapture {
     return callEffects;
   }
 
+  /** Returns the capture of the {@code COPY FROM STDIN} with {@code text}, if it can have one. */
+  public @Nullable BulkCopy findBulkCopy(String text) {
+    return BulkCopy.parse(text, context.secret());
+  }
+
   /** Must follow a DDL statement in its pipeline segment. */
   public void enqueueAfterStatement(BackendConnection connection) {
     if (unrecordedDdl != null) {

@@ -9,6 +9,7 @@ import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.engine.postgres.capture.BulkCopy;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -53,6 +54,7 @@ final class OperationWriter {
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
   private ReplyCollector.@Nullable OperationHandler copyHandler;
+  private @Nullable BulkCopy bulkCopy;
   private boolean reportsAllParameters;
 
   OperationWriter(
@@ -127,10 +129,6 @@ final class OperationWriter {
         captureMode == null
             ? null
             : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
-    if (profile.kind() == StatementKind.COPY_IN) {
-      // COPY FREEZE fails while any other portal is open.
-      connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
-    }
     if (profile.preparedName() != null) {
       unnamedStatement = null;
       getSqlStatements()
@@ -208,6 +206,9 @@ final class OperationWriter {
       } else {
         connection.writeWithoutReply(FrontendMessages::writeCopyDone);
         copyHandler = null;
+        if (bulkCopy != null) {
+          bulkCopy.writeEnd(connection, createHiddenHandler(index));
+        }
       }
     }
   }
@@ -249,6 +250,10 @@ final class OperationWriter {
   private void writeExecute(
       int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
     TransactionCapture capture = effects.getCapture();
+    StatementProfile profile = portals.findSpecialStatement(portal);
+    if (profile != null && profile.readsStandardInput()) {
+      beginCopy(index, portal, profile);
+    }
     ReturningClause clause = portals.findReturningClause(portal);
     // A row limit has no effect on a statement without a result.
     int rowLimit = clause == null || clause.extendsResult() ? maxRows : 0;
@@ -265,7 +270,6 @@ final class OperationWriter {
       connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
     }
     unnamedStatement = null;
-    StatementProfile profile = portals.findSpecialStatement(portal);
     if (profile == null) {
       return;
     }
@@ -293,6 +297,21 @@ final class OperationWriter {
       // If those statements fail, the skipped Close attributes the error to this operation.
       connection.writeClose('P', "lazyrep:none", createHiddenHandler(index));
     }
+  }
+
+  private void beginCopy(int index, String portal, StatementProfile profile) {
+    TransactionCapture capture = effects.getCapture();
+    RowCaptureMode captureMode = effects.getCaptureMode();
+    // A cursor can take over the name of any other portal.
+    bulkCopy =
+        capture == null || captureMode == null || !portal.isEmpty()
+            ? null
+            : capture.findBulkCopy(profile.statement().text());
+    if (bulkCopy != null) {
+      bulkCopy.writeBegin(connection, createHiddenHandler(index));
+    }
+    // COPY FREEZE fails while any other portal is open.
+    connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
   }
 
   /** Whether the backend is in, or about to enter, {@code COPY FROM STDIN}. */

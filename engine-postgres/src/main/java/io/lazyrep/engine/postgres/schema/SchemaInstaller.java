@@ -26,6 +26,7 @@ public final class SchemaInstaller {
           "capture.sql",
           "roles.sql",
           "ddl-checks.sql",
+          "bulk-copy.sql",
           "side-effects.sql",
           "ddl-capture.sql",
           "extract.sql",

@@ -1,0 +1,61 @@
+package io.lazyrep.engine.postgres.capture;
+
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.Token;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Surrounds a {@code COPY FROM STDIN} with the calls of {@code bulk-copy.sql}. */
+public final class BulkCopy {
+  private static final String ARGUMENTS =
+      "($1::pg_catalog.bytea, pg_catalog.to_regclass($2::pg_catalog.text)::pg_catalog.oid)";
+
+  /** A name without Unicode escapes, which {@code to_regclass} reads like the parser. */
+  private static final Pattern PLAIN_NAME =
+      Pattern.compile("(\\w++|\"[^\"]++\")(\\.(\\w++|\"[^\"]++\"))?");
+
+  private final byte[] secret;
+  private final byte[] tableName;
+
+  private BulkCopy(byte[] secret, String tableName) {
+    this.secret = secret;
+    this.tableName = tableName.getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  /**
+   * Returns null if the statement needs the row triggers. A WHERE clause can call client code.
+   *
+   * @param text one char for each byte
+   */
+  static @Nullable BulkCopy parse(String text, byte[] secret) {
+    List<Token> tokens = SqlLexer.tokenize(text);
+    int endIndex = tokens.size() > 2 && tokens.get(2).isSymbol(".") ? 4 : 2;
+    if (tokens.size() <= endIndex
+        || !tokens.get(0).isWord("copy")
+        || !(tokens.get(endIndex).isWord("from") || tokens.get(endIndex).isSymbol("("))
+        || tokens.stream().anyMatch(token -> token.isWord("where"))) {
+      return null;
+    }
+    String name = text.substring(tokens.get(1).start(), tokens.get(endIndex - 1).end());
+    return PLAIN_NAME.matcher(name).matches() ? new BulkCopy(secret, name) : null;
+  }
+
+  /** Must directly precede the Execute of the statement. */
+  public void writeBegin(BackendConnection connection, ReplyHandler handler) {
+    writeCall("begin_bulk_copy", connection, handler);
+  }
+
+  /** Must directly follow its CopyDone. */
+  public void writeEnd(BackendConnection connection, ReplyHandler handler) {
+    writeCall("end_bulk_copy", connection, handler);
+  }
+
+  private void writeCall(String function, BackendConnection connection, ReplyHandler handler) {
+    connection.writeInternalStatement(
+        "SELECT lazyrep_internal." + function + ARGUMENTS, handler, secret, tableName);
+  }
+}
