@@ -61,8 +61,9 @@ benchmark's variants, two drivers with `bench merge`, `init` and `certificates`;
 archive `format` and `node`. The systemd units and the `measure-*` scripts were not run.
 
 `.ci/run`, in its sequential form, passed the linters and the tests of every module but `system-tests` in
-11 minutes. The system tests then got only a part of the two cores, and I stopped them 26 minutes after
-the start, with three classes passed and none failed. So the whole run is not verified on two cores.
+11 minutes. The system tests then got only a part of the two cores, and I stopped them 30 minutes after
+the start, with four classes passed and none failed. `CertifierFaultTest` alone took 696 s. So the whole
+run is not verified on two cores.
 
 | found | fix |
 |---|---|
