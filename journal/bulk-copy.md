@@ -27,7 +27,9 @@ Old and new code ran at the same time, three times, at load averages of 21 to 29
 In another run the `COPY` itself took 2.7 s, storing the images in the events table 2.1 s, and reading
 them back at `COMMIT` 2.1 s. Streaming them to the agent would save most of the last two, but a
 savepoint would then have to remove them there. The apply repeats the load once more, because the origin
-rolls back.
+rolls back. In one run of `scripts/measure-workloads` at load averages of 40 to 57, the `COPY` and a read
+took 14.2 s against 2.9 s on a plain server, and `pgbench -i -s 20` took 54 s against 3.5 s. The latter
+shows no gain over the earlier 47 s, and was not profiled.
 
 ## The certifier's silence after a large writeset
 

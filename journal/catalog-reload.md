@@ -51,3 +51,6 @@ hashing, so the reload is still linear, with a third of the constant. Building a
 takes about 12 ms more; reusing them was not built. The larger part of a round is now fixed: the
 statement runs three times, and the DDL and the `INSERT` are each certified and applied in sequence.
 A plain server is still far faster.
+
+In one run of `scripts/measure-workloads`, the 1,000 rounds took 183 s while the load average fell from 46
+to 14. A plain server took 8.7 s at load average 39.
