@@ -81,4 +81,5 @@ that, about 10 s after the table starts to grow. Clients' cached plans have the 
 The origin of a bulk insertion holds only rolled-back rows until the applier commits. An autovacuum
 in between records an empty table, with the same delay. On a plain server with such statistics,
 `UPDATE … WHERE id IN (SELECT … LIMIT 2 FOR UPDATE SKIP LOCKED)` repeated its subquery and updated
-every row. That is the likely cause of one test run that took 195 s. `ANALYZE` after a load avoids it.
+every row. That is the likely cause of one test run that took 195 s. The applier now
+analyzes such a table ([audit](audit.md#statistics-after-a-bulk-insertion)).

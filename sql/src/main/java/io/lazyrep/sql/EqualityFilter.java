@@ -64,6 +64,12 @@ public final class EqualityFilter {
       return;
     }
     int whereIndex = whereIndexes.get(0);
+    // After these tokens, the word is the name of a column.
+    if (whereIndex == 0
+        || tokens.get(whereIndex - 1).isSymbol(".")
+        || tokens.get(whereIndex - 1).isWord("as")) {
+      return;
+    }
     boolean hasOneTable =
         tokens.get(0).isWord("update")
             ? fromIndexes.isEmpty()

@@ -32,6 +32,8 @@ class EqualityFilterTest {
       SELECT x FROM t WHERE a = 1 UNION TABLE t                          | {}
       SELECT count(*) FILTER (WHERE a = 1) FROM t                        | {}
       UPDATE t SET x = u.x FROM t u WHERE t.a = 1                        | {}
+      SELECT x FROM t ORDER BY t.where AND a = 1                         | {}
+      UPDATE t SET x = 1 RETURNING x AS where, p AND a = 1               | {}
       DELETE FROM t WHERE a = 1                                          | {}
       """)
   void findsOnlyConditionsThatEveryRowMustMeet(String text, String expected) {

@@ -259,8 +259,6 @@ class PostgresCornerCasesTest {
     execute(
         first,
         "INSERT INTO jobs SELECT n, 'new', repeat('x', 1500) FROM generate_series(1, 14000) n");
-    // If autovacuum has counted no rows, PostgreSQL repeats the subquery and claims every row.
-    execute(first, "ANALYZE jobs");
     execute(
         first,
         "BEGIN; UPDATE jobs SET state = 'taken' WHERE id IN (SELECT id FROM jobs WHERE state = 'new' ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING id");

@@ -156,6 +156,27 @@ class ScopesAndCachingTest {
     }
   }
 
+  @Test
+  void theObjectIdsOfACachedResultAreLookedUpOnItsReplica() throws Exception {
+    TestCluster cluster = createTable(EngineKind.POSTGRES);
+    String query = "SELECT label FROM seats WHERE event = 1";
+    for (String replica : List.of("replica-1", "replica-2")) {
+      try (Connection connection = cluster.connect(1);
+          PreparedStatement read = connection.prepareStatement(query)) {
+        for (int round = 0; round < 20; round++) {
+          queryValue(read);
+        }
+        Sql.execute(connection, "SET lazyrep.replica = '" + replica + "'");
+        queryValue(read);
+        Sql.execute(connection, "RESET lazyrep.replica");
+        try (ResultSet rows = read.executeQuery()) {
+          // The driver reads the catalog, with the table's object id from the RowDescription.
+          assertThat(rows.getMetaData().getTableName(1)).isEqualTo("seats");
+        }
+      }
+    }
+  }
+
   private static String queryValue(PreparedStatement statement, long... parameters)
       throws SQLException {
     for (int index = 0; index < parameters.length; index++) {

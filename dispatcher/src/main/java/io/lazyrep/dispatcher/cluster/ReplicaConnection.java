@@ -46,6 +46,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private @Nullable Link<ReplicaRequest> link;
   private long nextId = 1;
   private boolean isServing;
+  private long servingSinceNanos;
   private long appliedVersion;
   private long schemaVersion;
   private int inFlightCount;
@@ -85,6 +86,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   public boolean isServing() {
     return isServing;
+  }
+
+  /** Whether it has served without interruption since {@code timeNanos}, and so was not rebuilt. */
+  public boolean hasServedSince(long timeNanos) {
+    return isServing && timeNanos - servingSinceNanos >= 0;
   }
 
   public long getAppliedVersion() {
@@ -258,6 +264,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     boolean wasServing = isServing;
     silentCheckCount = 0;
     isServing = heartbeat.isServing();
+    if (!wasServing) {
+      servingSinceNanos = scheduler.getNanoTime();
+    }
     appliedVersion = heartbeat.appliedVersion();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
     long sampleNanos =

@@ -197,7 +197,7 @@ public final class BatchExecution
     transaction.freshness = freshness;
     cacheableRead =
         finish && !transaction.isExplicit()
-            ? CacheableRead.find(cluster.results(), session, freshness, batch)
+            ? CacheableRead.find(cluster, session, freshness, batch)
             : null;
     byte[] cachedResult = cacheableRead == null ? null : cacheableRead.findResult();
     if (cachedResult != null) {

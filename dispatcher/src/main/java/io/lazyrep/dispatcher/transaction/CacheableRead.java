@@ -7,6 +7,8 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.ReplicaConnection;
 import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
@@ -24,16 +26,25 @@ final class CacheableRead {
   /** Everything but the rows that the result depends on. */
   private record Key(SessionState state, List<Operation> operations) {}
 
+  /**
+   * The object ids in {@code messages} are those that {@code replicaId} had at {@code timeNanos}.
+   */
+  private record Result(String replicaId, long timeNanos, byte[] messages) {}
+
+  private static final Codec<Result> RESULT_CODEC = Codec.of(Result.class);
   private static final Codec<Key> KEY_CODEC = Codec.of(Key.class);
   private static final int MAX_BATCH_BYTES = ResultCache.MAX_ENTRY_BYTES / 4;
 
-  private final ResultCache cache;
+  private final ClusterAccess cluster;
+  private final SessionContext session;
   private final Freshness freshness;
   private final Batch batch;
   private final byte[] key;
 
-  private CacheableRead(ResultCache cache, Freshness freshness, Batch batch, byte[] key) {
-    this.cache = cache;
+  private CacheableRead(
+      ClusterAccess cluster, SessionContext session, Freshness freshness, Batch batch, byte[] key) {
+    this.cluster = cluster;
+    this.session = session;
     this.freshness = freshness;
     this.batch = batch;
     this.key = key;
@@ -41,9 +52,9 @@ final class CacheableRead {
 
   /** Returns null unless {@code batch}, which is a whole implicit transaction, is such a read. */
   static @Nullable CacheableRead find(
-      ResultCache cache, SessionContext session, Freshness freshness, Batch batch) {
+      ClusterAccess cluster, SessionContext session, Freshness freshness, Batch batch) {
     ParsedStatement statement = batch.findOnlyExecution();
-    if (!cache.isEnabled()
+    if (!cluster.results().isEnabled()
         || statement == null
         || statement.hasRelativeTime()
         || batch.getByteCount() > MAX_BATCH_BYTES
@@ -54,16 +65,30 @@ final class CacheableRead {
     Analysis analysis = freshness.findAnalysis(statement);
     return analysis != null && analysis.isDeterministic()
         ? new CacheableRead(
-            cache,
+            cluster,
+            session,
             freshness,
             batch,
             KEY_CODEC.encode(new Key(session.getState(), batch.getOperations())))
         : null;
   }
 
-  /** Returns the backend messages of a result that is current. */
+  /**
+   * Returns the backend messages of a result that is current. Its replica becomes the session's
+   * last one, where a driver then looks up the object ids of the RowDescription.
+   */
   byte @Nullable [] findResult() {
-    return cache.findResult(key, freshness.computeRequiredVersion(batch));
+    byte[] encoded = cluster.results().findResult(key, freshness.computeRequiredVersion(batch));
+    if (encoded == null) {
+      return null;
+    }
+    Result result = RESULT_CODEC.decode(encoded);
+    ReplicaConnection replica = cluster.replicas().find(result.replicaId());
+    if (replica == null || !replica.hasServedSince(result.timeNanos())) {
+      return null;
+    }
+    session.setLastReplicaId(replica.getId());
+    return result.messages();
   }
 
   /**
@@ -77,7 +102,8 @@ final class CacheableRead {
         && freshness.hasAnalyzedSchema(attempt)
         && (arguments == null
             || !RelativeTime.occursIn(new String(arguments, StandardCharsets.ISO_8859_1)))) {
-      cache.putResult(key, messages, freshness.getSnapshotVersion());
+      Result result = new Result(attempt.getReplica().getId(), cluster.getNanoTime(), messages);
+      cluster.results().putResult(key, RESULT_CODEC.encode(result), freshness.getSnapshotVersion());
     }
   }
 }

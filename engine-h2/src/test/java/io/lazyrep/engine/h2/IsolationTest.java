@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest extends EngineTest {
@@ -31,6 +32,20 @@ class IsolationTest extends EngineTest {
     database.runOnLoop(second.transaction::abort);
     assertThat(database.execute(lockAll + "; SELECT 1 / 0")).isEqualTo("ERROR 22012");
     assertThat(getRows(database.execute(lockAll))).containsExactly("1", "2");
+  }
+
+  @Test
+  void aLockingSubqueryHasOneResultWhileAnotherTransactionLocksRows() {
+    database.executeSuccessfully("INSERT INTO t SELECT i, 0 FROM generate_series(3, 8) i");
+    TestEngine.Client claimer = database.begin(false);
+    // H2 evaluates the subquery again for each row of the outer query.
+    CompletableFuture<Reply> claim =
+        claimer.startRun(
+            TestEngine.toQueries(
+                "SELECT id FROM t WHERE pg_sleep(0.03) IS NULL OR id IN (SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)"),
+            false);
+    database.begin(false).query("SELECT pg_sleep(0.1); SELECT id FROM t WHERE id < 8 FOR UPDATE");
+    assertThat(getRows(TestEngine.waitFor(claim).formatLastResult())).hasSize(1);
   }
 
   @Test

@@ -95,6 +95,7 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
         changes =
             server.await(
                 () -> {
+                  capture.enqueueDeferredChecks(client);
                   CompletableFuture<CapturedChanges> extraction = capture.enqueueExtraction(client);
                   return client
                       .sync()

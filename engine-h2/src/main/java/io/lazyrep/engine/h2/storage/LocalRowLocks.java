@@ -2,6 +2,7 @@ package io.lazyrep.engine.h2.storage;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,12 +30,21 @@ public final class LocalRowLocks {
   /** The locks of one transaction. Any thread may close it. */
   public final class Holder {
     private final List<RowKey> keys = new ArrayList<>();
+    private Map<RowKey, Boolean> observedLocks = new HashMap<>();
     private boolean isClosed;
 
     private Holder() {}
 
+    void beginStatement() {
+      if (!observedLocks.isEmpty()) {
+        observedLocks = new HashMap<>();
+      }
+    }
+
+    /** The result is constant within a statement, because H2 repeats a locking subquery. */
     boolean isLockedByOther(TableLayout layout, Value[] row) {
-      return !equals(holders.getOrDefault(RowKey.of(layout, row), this));
+      return observedLocks.computeIfAbsent(
+          RowKey.of(layout, row), key -> !equals(holders.getOrDefault(key, this)));
     }
 
     /** Returns false if another transaction has the lock. */

@@ -90,6 +90,7 @@ public final class Workspace {
   public RowWriter beginStatement(SessionLocal session, RowLockMode lockMode) {
     visibleTables = latestTables;
     rowLockMode = lockMode;
+    localLocks.beginStatement();
     // H2 reuses a subquery's result unless this id is newer. A table's own id would not suffice:
     // a view caches the ids of its tables across threads.
     SNAPSHOT_ID.set(session, session.getDatabase().getNextModificationDataId());

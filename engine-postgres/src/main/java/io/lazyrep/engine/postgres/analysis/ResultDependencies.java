@@ -28,7 +28,7 @@ final class ResultDependencies {
       return List.of();
     }
     Table table = catalog.findTable(tree.relations.iterator().next());
-    return table == null || (tree.writes && (dml == null || checksOtherRows(dml, table)))
+    return table == null || (tree.writes && (dml == null || checksOtherRows(dml, table, catalog)))
         ? List.of()
         : table.keys().scopeKeys();
   }
@@ -36,9 +36,11 @@ final class ResultDependencies {
   /**
    * Whether a constraint can make the outcome depend on rows of {@code table} that do not match.
    */
-  private static boolean checksOtherRows(SimpleDml dml, Table table) {
+  private static boolean checksOtherRows(SimpleDml dml, Table table, Catalog catalog) {
     return dml.command() != SimpleDml.Command.UPDATE
-        || table.keys().referenceKeys().stream()
+        || catalog.getTables().stream()
+            .filter(member -> member.rootName().equals(table.rootName()))
+            .flatMap(member -> member.keys().referenceKeys().stream())
             .anyMatch(key -> key.rootName().equals(table.rootName()))
         || Arrays.stream(table.fixedFields())
             .mapToObj(table.columns()::get)

@@ -5,6 +5,7 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ public final class RoutineRefusals {
           "Send them as statements of their own.");
   private static final SqlError COMPUTED_SET =
       SqlError.ofUnsupported(
-          "SET and RESET of a parameter whose name is computed cannot reach the session",
+          "SET and RESET of a parameter that the routine's source does not name cannot reach the session",
           "Call set_config(name, value, false).");
 
   private static final Set<String> CODE_WORDS = Set.of("do", "function", "procedure", "rule");
@@ -48,7 +49,27 @@ public final class RoutineRefusals {
 
   /** Returns the refusal of the DDL statement or DO block {@code text}, or null. */
   public static @Nullable SqlError findRefusal(String text) {
-    List<Token> tokens = SqlLexer.tokenize(text);
+    return findDefinitionRefusal(SqlLexer.tokenize(text));
+  }
+
+  /**
+   * Returns the refusal of one statement that a routine is about to execute, or null.
+   *
+   * @param acceptsChange whether the session will get the effect of a {@code SET} or {@code RESET}
+   */
+  public static @Nullable SqlError findNestedRefusal(
+      List<Token> tokens, Predicate<SettingChange> acceptsChange) {
+    if (tokens.isEmpty()) {
+      return null;
+    } else if (tokens.get(0).isWord("set") || tokens.get(0).isWord("reset")) {
+      SettingChange change = SettingChange.parse(tokens, 0);
+      return change == null || acceptsChange.test(change) ? null : COMPUTED_SET;
+    }
+    SqlError refusal = findCommandRefusal(tokens, 0);
+    return refusal == null ? findDefinitionRefusal(tokens) : refusal;
+  }
+
+  private static @Nullable SqlError findDefinitionRefusal(List<Token> tokens) {
     boolean definesCode =
         tokens.stream().limit(4).anyMatch(token -> CODE_WORDS.stream().anyMatch(token::isWord));
     return definesCode && !tokens.get(0).isWord("comment") ? scanTokens(tokens, 0) : null;

@@ -5,6 +5,7 @@ import io.lazyrep.sql.Token;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * What a statement or a routine body may do to its session, judged from its text. Instances are not
@@ -17,11 +18,17 @@ public final class SessionEffects {
   private static final Set<String> WORDS_BEFORE_STATEMENT = Set.of("begin", "then", "else", "loop");
   private static final Set<String> DEFINITION_WORDS = Set.of("create", "alter", "drop", "execute");
 
+  /** The start of dynamic SQL whose command is known, and has no effect on the session. */
+  private static final Pattern DML_PREFIX =
+      Pattern.compile(
+          "[\\s(]*+(select|with|insert|update|delete|merge)\\s", Pattern.CASE_INSENSITIVE);
+
   private final Set<SettingChange> nestedChanges = new HashSet<>();
   private final Set<String> customSettingNames = new HashSet<>();
   private boolean affectsParsing;
   private boolean mayPrepare;
   private boolean seedsRandom;
+  private boolean hasComputedCommand;
 
   private SessionEffects() {}
 
@@ -63,6 +70,13 @@ public final class SessionEffects {
     return seedsRandom;
   }
 
+  /**
+   * Whether a routine body can run a command whose effect on the session its text does not tell.
+   */
+  public boolean hasComputedCommand() {
+    return hasComputedCommand;
+  }
+
   private void scanTokens(List<Token> tokens, int depth, boolean hasCode) {
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
@@ -99,14 +113,33 @@ public final class SessionEffects {
         if (depth > 0 && !change.name().equals(SettingChange.ALL)) {
           nestedChanges.add(change);
         }
+        hasComputedCommand |= depth > 0 && change.name().equals(SettingChange.ALL);
       }
     } else if (depth > 0) {
       affectsParsing |= DEFINITION_WORDS.contains(word);
       mayPrepare |= word.equals("prepare");
+      hasComputedCommand =
+          hasComputedCommand || (word.equals("execute") && !executesDml(tokens, index));
     } else if (word.equals("into")) {
       // SELECT INTO creates a table.
       affectsParsing |= !previous.equals("insert") && !previous.equals("merge");
     }
+  }
+
+  /** Whether the {@code EXECUTE} at {@code index} begins with one literal query or DML command. */
+  private static boolean executesDml(List<Token> tokens, int index) {
+    int start =
+        index + 1 < tokens.size() && tokens.get(index + 1).isWord("format") ? index + 3 : index + 1;
+    for (int next = start; next < tokens.size() && !tokens.get(next).isSymbol(";"); next++) {
+      Token token = tokens.get(next);
+      if (token.isWord("execute")
+          || (token.type() == Token.Type.STRING && token.value().indexOf(';') >= 0)) {
+        return false;
+      }
+    }
+    return start < tokens.size()
+        && tokens.get(start).type() == Token.Type.STRING
+        && DML_PREFIX.matcher(tokens.get(start).value()).lookingAt();
   }
 
   private void addSetting(String name) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the row changes and truncations of consecutive steps into statements, for one schema. */
 final class RowPlanner {
+  private static final int MIN_ANALYZED_ROWS = 1000;
+
   private final Catalog catalog;
   private final Map<Long, RowStatements> statements = new ConcurrentHashMap<>();
 
@@ -62,6 +64,13 @@ final class RowPlanner {
       addCalls(calls, table, tableStatements.delete(), rows.deleted());
       addCalls(calls, table, tableStatements.update(), rows.updated());
       addCalls(calls, table, tableStatements.insert(), rows.inserted());
+      if (rows.inserted().size() >= MIN_ANALYZED_ROWS && !table.needsOwnerRights()) {
+        calls.add(
+            () ->
+                new Call(
+                    "SELECT lazyrep_internal.analyze_if_empty($1::int8::oid)",
+                    new Object[] {table.oid()}));
+      }
     }
     boundRanges.forEach(
         (counterName, range) ->

@@ -179,17 +179,20 @@ public final class TransactionCapture {
     }
   }
 
+  /** Must precede {@link #enqueueExtraction}, which is skipped with the error of a failed check. */
+  public void enqueueDeferredChecks(BackendConnection connection) {
+    if (mayHaveDeferredChecks()) {
+      connection.enqueue("SET CONSTRAINTS ALL IMMEDIATE");
+    }
+  }
+
   /**
-   * Adds the statements that end the transaction's work to the segment. The future fails with
-   * {@link PostgresException} if a deferred check fails or the segment was skipped, and with {@link
+   * Adds the query that ends the transaction's work to the segment. The future fails with {@link
+   * PostgresException} if a deferred check fails or the segment was skipped, and with {@link
    * SqlErrorException} if the transaction cannot be replicated. The context of the error must not
    * reach the client, because it can show the secret parameter.
    */
   public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
-    if (mayHaveDeferredChecks()) {
-      // If this fails, the extraction is skipped with the same error.
-      connection.enqueue("SET CONSTRAINTS ALL IMMEDIATE");
-    }
     CapturedChanges changes = new CapturedChanges(context, statementVersions, callEffects);
     Consumer<Row> consumer = row -> changes.addEvent(CaptureEvent.read(row));
     return enqueueQuery(connection, consumer).thenApply(done -> returnedRows.addTo(changes));

@@ -48,8 +48,23 @@ final class NoticeHandler implements TransactionCalls.Listener {
             && !"exec_stmt_raise".equals(notice.fields().get('R'));
     if (TransactionCalls.isCall(notice)) {
       handleCall(notice);
-    } else if (!isDebugOutput) {
+    } else if (isDebugOutput) {
+      checkNestedStatement(notice);
+    } else if (!effects.getTrace().hidesNotice(notice)) {
       replies.addNotice(message);
+    }
+  }
+
+  private void checkNestedStatement(ErrorFields notice) {
+    SqlError refusal =
+        isClosed
+            ? null
+            : effects
+                .getTrace()
+                .findRefusal(
+                    notice, change -> effects.getSettingTracker().acceptNestedChange(change));
+    if (refusal != null) {
+      transaction.abortWith(refusal);
     }
   }
 

@@ -160,6 +160,11 @@ final class OperationWriter {
         entry.upserts.forEach(Objects.requireNonNull(effects.getCapture())::onUnrecordedUpsert);
       }
     }
+    effects.getTrace().beforeStatement(profile, facts.isOpaque());
+    if (profile.kind() == StatementKind.COPY_IN) {
+      // COPY FREEZE fails while any other portal is open.
+      connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
+    }
     if (operation instanceof Operation.Bind bind) {
       portals.addPortal(bind.portal(), profile, hasLockColumn, clause);
       connection.writeBind(

@@ -93,6 +93,19 @@ final class SettingTracker {
     }
   }
 
+  /** Returns false if the probe would miss {@code change}, which a routine is about to execute. */
+  boolean acceptNestedChange(SettingChange change) {
+    if (SettingChange.isCustom(change.name())) {
+      addCustomName(change.name());
+    }
+    if (change.isLocal()) {
+      nestedLocalNames.add(change.name());
+    }
+    return change.isLocal()
+        || baselines.containsKey(change.name())
+        || ClientSettings.isTransient(change.name());
+  }
+
   /** Writes the statements that journal {@code change}, right behind its command. */
   void writeRecord(SettingChange change, ReplyHandler handler) {
     if (ClientSettings.isTransient(change.name())) {

@@ -16,6 +16,7 @@ final class TransactionEffects {
   private final TransactionStart start;
   private final PooledBackend backend;
   private final SessionVariables variables;
+  private final NestedStatementTrace trace;
 
   /** Null outside a transaction block, where statements have no replicated effect. */
   private @Nullable RowCaptureMode captureMode;
@@ -34,6 +35,7 @@ final class TransactionEffects {
     this.start = start;
     this.backend = backend;
     this.variables = variables;
+    trace = new NestedStatementTrace(backend);
     isParsingAltered = start.isPinned();
     hasPrivateSchema = start.isPinned();
   }
@@ -70,6 +72,13 @@ final class TransactionEffects {
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
       SessionEffects routineEffects = executor.getSchemaFacts().routineEffects();
       getSettingTracker().beforeStatement(profile, routineEffects);
+      // SchemaFacts does not cover the temporary functions of a pinned session.
+      if (profile.kind() != StatementKind.SET
+          && (profile.effects().hasComputedCommand()
+              || routineEffects.hasComputedCommand()
+              || start.isPinned())) {
+        trace.require();
+      }
       isParsingAltered |=
           profile.affectsParsing()
               || (profile.kind() != StatementKind.SET && routineEffects.affectsParsing());
@@ -84,6 +93,10 @@ final class TransactionEffects {
   /** Whether the session can have temporary objects or uncommitted DDL, which the catalog lacks. */
   boolean hasPrivateSchema() {
     return hasPrivateSchema;
+  }
+
+  NestedStatementTrace getTrace() {
+    return trace;
   }
 
   @Nullable RowCaptureMode getCaptureMode() {

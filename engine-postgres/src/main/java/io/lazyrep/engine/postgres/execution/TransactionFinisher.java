@@ -54,6 +54,9 @@ final class TransactionFinisher {
   void writeStatements(int operationCount) {
     TransactionCapture capture = effects.getCapture();
     if (capture != null && effects.needsExtraction()) {
+      effects.getTrace().start();
+      capture.enqueueDeferredChecks(backend.connection);
+      effects.getTrace().stop();
       extraction = capture.enqueueExtraction(backend.connection);
     }
     if (effects.hasSessionEffects()) {

@@ -30,6 +30,7 @@ public final class SchemaInstaller {
           "side-effects.sql",
           "ddl-capture.sql",
           "extract.sql",
+          "trace.sql",
           "apply.sql",
           "activate.sql");
 

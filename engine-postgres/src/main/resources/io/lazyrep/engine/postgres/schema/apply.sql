@@ -300,3 +300,16 @@ BEGIN
     INSERT INTO lazyrep_internal.applied_locking_sources
     SELECT * FROM lazyrep_internal.collect_locking_sql();
 END $$;
+
+-- Follows a bulk insertion. Its origin holds only rolled-back rows until the applier commits, so a
+-- vacuum can record the table as empty. The lock of ANALYZE cancels such a vacuum, and excludes
+-- another until the commit. Statistics objects and child tables could run client code.
+CREATE OR REPLACE FUNCTION lazyrep_internal.analyze_if_empty(table_id oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF (SELECT reltuples <= 0 AND NOT relhassubclass FROM pg_class WHERE oid = table_id)
+        AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = table_id)
+    THEN
+        EXECUTE format('ANALYZE %s', table_id::regclass);
+    END IF;
+END $$;

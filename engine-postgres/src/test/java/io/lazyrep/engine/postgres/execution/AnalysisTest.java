@@ -30,6 +30,15 @@ class AnalysisTest extends SharedReplica {
   }
 
   @Test
+  void givesNoScopeToAnUpdateThatChecksOtherRowsOfItsTree() {
+    String update = "UPDATE staff SET manager = 2 WHERE id = 1";
+    session.query("CREATE TABLE staff (id int PRIMARY KEY, manager int)");
+    assertThat(session.analyze(update).scopeKeys()).hasSize(1);
+    session.query("CREATE TABLE interns (FOREIGN KEY (manager) REFERENCES staff) INHERITS (staff)");
+    assertThat(session.analyze(update).scopeKeys()).isEmpty();
+  }
+
+  @Test
   void knowsNoTablesForTheStateOfASequence() {
     session.query("CREATE SEQUENCE counted");
     assertThat(session.analyze("SELECT last_value FROM counted").tables()).isNull();

@@ -29,6 +29,19 @@ class ExecutionTest extends SharedReplica {
   }
 
   @Test
+  void correctsTheStatisticsOfATableThatWasCountedBeforeItsBulkInsertion() {
+    String readStatistics = "SELECT reltuples, relpages > 0 FROM pg_class WHERE relname = 'loaded'";
+    session.query("CREATE TABLE loaded (id int PRIMARY KEY) WITH (autovacuum_enabled = off)");
+    TestSession.Transaction insertion = session.begin();
+    insertion.query("INSERT INTO loaded SELECT generate_series(1, 2000)");
+    Writeset writeset = insertion.finishWithoutCommit();
+    session.query("ANALYZE loaded");
+    assertThat(session.query(readStatistics)).containsExactly("0|t");
+    replica.commit(writeset, version -> {});
+    assertThat(session.query(readStatistics)).containsExactly("2000|t");
+  }
+
+  @Test
   void outputsExactlyTheRepliesOfEachOperation() {
     Statement statement = Statement.of("SELECT generate_series(1, 3)");
     for (int round = 0; round < 4; round++) {

@@ -51,7 +51,7 @@ class ReturningCaptureTest extends SharedReplica {
         "INSERT INTO t VALUES (1, 1, 'x'), (4, 4, 'd') ON CONFLICT (id) DO UPDATE SET v = 'x'",
         "UPDATE t SET v = 'x' WHERE id = 1 # SAVEPOINT s # UPDATE t SET v = 'y' # ROLLBACK TO s # INSERT INTO t VALUES (4)",
         "INSERT INTO t VALUES (4) # RESET ALL # INSERT INTO t VALUES (5)",
-        "INSERT INTO t VALUES (4) # DO $$ BEGIN RESET ALL; INSERT INTO t VALUES (5); END $$",
+        "INSERT INTO t VALUES (4) # DO $$ BEGIN INSERT INTO t VALUES (5); END $$",
         "UPDATE t SET v = 'x' # ALTER TABLE t ADD added int DEFAULT 7 # UPDATE t SET v = 'y' WHERE id = 1",
         "UPDATE child SET v = 1 # TRUNCATE child # INSERT INTO child VALUES (1, 1, 5)",
         "SELECT FROM t WHERE id = 1 FOR UPDATE # UPDATE t SET v = 'x' WHERE id = 1",

@@ -1,0 +1,35 @@
+-- Makes the server send a LOG message for each statement that a routine parses, with the statement's
+-- text as its context. See NestedStatementTrace.java.
+
+-- Returns the value of client_min_messages that the client expects.
+CREATE OR REPLACE FUNCTION lazyrep_internal.start_trace() RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    client_level text := current_setting('client_min_messages');
+BEGIN
+    IF client_level ~ '^(log|debug)' THEN
+        IF current_setting('log_parser_stats')::boolean THEN
+            RETURN current_setting('lazyrep_internal.client_level');
+        END IF;
+    ELSE
+        SET LOCAL client_min_messages = log;
+    END IF;
+    PERFORM lazyrep_set_config('lazyrep_internal.client_level', client_level, true);
+    SET LOCAL log_min_messages = fatal;
+    SET LOCAL log_parser_stats = on;
+    RETURN client_level;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.stop_trace() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('log_parser_stats')::boolean THEN
+        SET LOCAL log_parser_stats = off;
+        SET LOCAL log_min_messages TO DEFAULT;
+        -- Any other value is an assignment of the client.
+        IF current_setting('client_min_messages') = 'log' THEN
+            PERFORM lazyrep_set_config('client_min_messages',
+                current_setting('lazyrep_internal.client_level'), true);
+        END IF;
+    END IF;
+END $$;
