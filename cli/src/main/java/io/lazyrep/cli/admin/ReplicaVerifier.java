@@ -1,6 +1,7 @@
 package io.lazyrep.cli.admin;
 
 import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.admin.ReplicaAdminResponse.Checksums;
@@ -29,9 +30,14 @@ public final class ReplicaVerifier {
   private static final Duration MAX_LEAD_TIME = Duration.ofSeconds(2);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final String NO_REPLY = "no reply within " + REPLY_TIMEOUT.toSeconds() + " s";
 
   private final ClusterClient client;
+
+  /** The replicas that get no more requests, each with the reason. */
   private final Map<String, String> excludedReplicas = new TreeMap<>();
+
   private long deadline;
 
   private ReplicaVerifier(ClusterClient client, Duration timeout) {
@@ -49,36 +55,87 @@ public final class ReplicaVerifier {
   }
 
   private ChecksumComparison run() {
-    long version = fetchCommittedVersion();
+    // Without a quorum, fail now instead of waiting for replicas that cannot catch up.
+    fetchCommittedVersion();
     Duration leadTime = Duration.ZERO;
     while (true) {
-      ChecksumComparison result = attempt(version, leadTime);
+      waitForRecoveringReplicas();
+      ChecksumComparison result = attempt(predictVersion(leadTime), leadTime);
       boolean isComplete = result.failuresByReplica().keySet().equals(excludedReplicas.keySet());
-      if (isComplete) {
+      if (isComplete || getRemainingMillis() == 0) {
         return result;
-      }
-      if (getRemainingMillis() == 0) {
-        if (!excludeRecovering()) {
-          return result;
-        }
-        deadline = System.nanoTime() + REPLY_TIMEOUT.toNanos();
       }
       leadTime = leadTime.isZero() ? FIRST_LEAD_TIME : leadTime.multipliedBy(2);
       leadTime = Collections.min(List.of(leadTime, MAX_LEAD_TIME));
-      long before = fetchCommittedVersion();
-      Polling.sleep(leadTime);
-      long after = fetchCommittedVersion();
-      version = after + (after - before);
     }
+  }
+
+  private long predictVersion(Duration leadTime) {
+    long before = fetchCommittedVersion();
+    if (leadTime.isZero()) {
+      return before;
+    }
+    Polling.sleep(leadTime);
+    long after = fetchCommittedVersion();
+    return after + (after - before);
+  }
+
+  /**
+   * A recovering replica would refuse every attempt, and each attempt makes the others read all of
+   * their data. One that still recovers at the deadline is excluded, and the others are compared.
+   */
+  private void waitForRecoveringReplicas() {
+    while (true) {
+      Map<String, String> recoveringReplicas = new TreeMap<>();
+      List<String> replicaIds = listIncludedReplicas();
+      Map<String, NodeStatus> statuses = fetchStatuses(replicaIds);
+      for (String id : replicaIds) {
+        NodeStatus status = statuses.get(id);
+        if (status == null) {
+          excludedReplicas.put(id, NO_REPLY);
+        } else if (!status.isUp()) {
+          recoveringReplicas.put(id, "it is recovering: " + status.detail());
+        }
+      }
+      if (getRemainingMillis() == 0) {
+        excludedReplicas.putAll(recoveringReplicas);
+        if (!replicaIds.equals(listIncludedReplicas())) {
+          // The wait for the excluded replicas must not leave the others without time.
+          deadline = System.nanoTime() + REPLY_TIMEOUT.toNanos();
+        }
+        return;
+      }
+      if (recoveringReplicas.isEmpty()) {
+        return;
+      }
+      Polling.sleep(RECOVERY_POLL_INTERVAL);
+    }
+  }
+
+  private List<String> listIncludedReplicas() {
+    return client.getCluster().getNodes(Role.REPLICA).stream()
+        .map(NodeConfig::id)
+        .filter(id -> !excludedReplicas.containsKey(id))
+        .toList();
+  }
+
+  /** Omits the replicas that do not answer. */
+  private Map<String, NodeStatus> fetchStatuses(List<String> replicaIds) {
+    Map<String, CompletableFuture<NodeReport>> reports = new LinkedHashMap<>();
+    replicaIds.forEach(id -> reports.put(id, client.requestReport(id)));
+    Polling.waitForAll(REPLY_TIMEOUT, reports.values());
+    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+    reports.forEach(
+        (id, future) ->
+            Polling.takeResult(future).ifPresent(report -> statuses.put(id, report.status())));
+    return statuses;
   }
 
   private ChecksumComparison attempt(long version, Duration leadTime) {
     var request = new ReplicaAdminRequest.ComputeChecksums(version, getRemainingMillis());
     Map<String, CompletableFuture<ReplicaAdminResponse>> responses = new LinkedHashMap<>();
-    for (NodeConfig node : client.getCluster().getNodes(Role.REPLICA)) {
-      if (!excludedReplicas.containsKey(node.id())) {
-        responses.put(node.id(), client.call(ReplicaAdminRequest.PROTOCOL, node.id(), request));
-      }
+    for (String id : listIncludedReplicas()) {
+      responses.put(id, client.call(ReplicaAdminRequest.PROTOCOL, id, request));
     }
     waitForResponses(responses, version, leadTime);
     Map<String, Map<String, String>> checksums = new LinkedHashMap<>();
@@ -125,44 +182,17 @@ public final class ReplicaVerifier {
 
   /** A checksum of a large database has no time limit, so liveness is checked separately. */
   private void cancelUnreachable(Map<String, CompletableFuture<ReplicaAdminResponse>> responses) {
-    Map<String, CompletableFuture<NodeReport>> reports = new LinkedHashMap<>();
-    responses.forEach(
-        (id, response) -> {
-          if (!response.isDone()) {
-            reports.put(id, client.requestReport(id));
-          }
-        });
-    Polling.waitForAll(REPLY_TIMEOUT, reports.values());
-    reports.forEach(
-        (id, report) -> {
-          if (Polling.takeResult(report).isEmpty()
-              && Objects.requireNonNull(responses.get(id)).cancel(false)) {
-            excludedReplicas.put(id, "no reply within " + REPLY_TIMEOUT.toSeconds() + " s");
-          }
-        });
-  }
-
-  /**
-   * Excludes the replicas that are out of service, because their refusals end each attempt before
-   * the others answer. Returns false if there are none.
-   */
-  private boolean excludeRecovering() {
-    Map<String, CompletableFuture<NodeReport>> reports = new LinkedHashMap<>();
-    for (NodeConfig node : client.getCluster().getNodes(Role.REPLICA)) {
-      if (!excludedReplicas.containsKey(node.id())) {
-        reports.put(node.id(), client.requestReport(node.id()));
+    List<String> pendingIds =
+        responses.entrySet().stream()
+            .filter(entry -> !entry.getValue().isDone())
+            .map(Map.Entry::getKey)
+            .toList();
+    Map<String, NodeStatus> statuses = fetchStatuses(pendingIds);
+    for (String id : pendingIds) {
+      if (!statuses.containsKey(id) && Objects.requireNonNull(responses.get(id)).cancel(false)) {
+        excludedReplicas.put(id, NO_REPLY);
       }
     }
-    Polling.waitForAll(REPLY_TIMEOUT, reports.values());
-    int previousCount = excludedReplicas.size();
-    reports.forEach(
-        (id, report) ->
-            Polling.takeResult(report)
-                .map(NodeReport::status)
-                .filter(status -> !status.isUp())
-                .ifPresent(
-                    status -> excludedReplicas.put(id, "it is recovering: " + status.detail())));
-    return excludedReplicas.size() > previousCount;
   }
 
   private long fetchCommittedVersion() {
