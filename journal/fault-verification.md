@@ -96,3 +96,66 @@ that is merely slow keeps its connections.
 **One simulation for all roles.** `ClusterSimulation` found no violation in 400 seeds, nor in 200 after it covered scopes and cached results. Without the barrier, and
 without conflict keys, each of 5 seeds failed. Its first version appended to 16 fixed lists, and spent
 its time copying them; the keys in use now advance.
+
+## The audit with every optimization on
+
+The six runs above preceded scopes, the result cache, contention control and the relay, and offered
+2,000 transactions per second. Another model that wrote none of the system repeated them on
+`edc9fa7`. (Those runs also had 6 clock jumps, 9 full disks and flipped bits on each engine, and a
+rebuild of 7.7 GB at 64 and 79 MB/s, the second killed and resumed at 38%. These were not repeated.)
+
+| promise | what would show a violation in these rounds |
+|---|---|
+| Durable; versions are not reused or skipped | `lost_write`, `wrong_balance`, `wrong_final_order`, `wrong_counter`; an applier halts at a gap |
+| Fresh and never stale, also from a scope or the cache | `stale_read` in both programs, and the real-time cycles of `check` |
+| Isolated; constraints hold | The dependency cycles, `wrong_total`, `wrong_held_seats`, the unique and foreign-key models |
+| Convergent | `incompatible_order`; `verify` after each round |
+| Lazy; commits resume within 1 s | The commit gap of every second, in the rounds with single faults |
+| Only documented errors; `transaction_status` is final | `unexpected_error`, `G1a`, `wrong_status` |
+| Recovery needs no operator | Every node is up after the round; none exited by itself |
+
+Partitions, packet loss and power loss hit machines. Independently, a seeded schedule hit one
+process or disk of each cluster every 7 s. It replaced a certifier's disk only while all certifiers
+were up, because the promise covers a minority, and otherwise killed it. Cells are PostgreSQL, embedded.
+
+| round | certifiers | offered | also | faults | `check` commits | anomalies |
+|---|---|---|---|---|---|---|
+| Mixed | 3 | 12,000 | `transfers` | 75, 71 | 190,706, 230,764 | 0 |
+| Single kills and pauses | 3 | 10,000 | | 14, 14 | 249,840, 259,440 | 0 |
+| Mixed, with frequent backups and 13 rebuilds | 5 | 12,000 | `counter` | 81, 77 | 243,596, 213,947 | 0 |
+| Single partitions and power losses | 3 | 10,000 | | 18, 18 | 220,065, 214,575 | 0 |
+| Disks and packet loss | 3 | 18,000 | `transfers` | 71, 73 | 332,295, 177,259 | 0 |
+| Disks | 3 | 18,000 | `counter` | 34, 34 | 113,864, 138,075 | 0 |
+
+The cache answered about 30% of all transactions. `check` alone gets few hits, 450 in 24,000
+transactions, because its keys change all the time. So `on-sale` carries most of the evidence for
+cached reads, with 1.5 million freshness checks.
+
+**`verify` overloaded the healthy replicas during a rebuild.** I ran it by accident while the second
+of two replicas was being copied. It reported both as not verified, and the healthy one's log showed
+abandoned scans for another 90 s, where one scan takes 20 s. The rebuilding replica refused each attempt at
+once. The command took that for a missed version and retried, and every attempt started a full scan
+on every other replica. The daily timer would have done that to 15 replicas of 300 GB.
+
+| option | result |
+|---|---|
+| A replica cancels its scan when the request's connection closes | Not built: it needs cancellation in both engines, and scans would still start every 2 s. |
+| The command waits for recovering replicas, and at its timeout compares the others | Chosen. `AttachedServerTest` covers it. |
+
+**Still weak.** None of these gives a wrong result.
+
+- A certifier catches up slowly. With an old disk, one needed over 22 s for about 15,000 Raft
+  entries while the load continued. In the rounds with overlapping faults, the commit gaps of 4 to 16 s
+  that I traced were a second failure during such a catch-up. The cause was not isolated.
+- The source of a copy keeps all of its WAL. A bulk load during a backup at 32 MB/s grew one replica to
+  15.5 GB while its peer had 7.3 GB. The disk, which a certifier shared, then ran low: updates got 57P03 until
+  there was space again. A limit would have to abort the backup, which is what truncates the log.
+- After a dispatcher is killed, throughput needs about 5 s to return. I assume that this is the
+  SCRAM and TLS handshakes of 400 to 800 connections, but did not profile it.
+- Contended workloads are slow at a 3 ms round trip: 16 clients committed 35 to 70 transfers or 70 to
+  105 increments per second, outages included.
+
+**What the numbers do not show.** `on-sale` called every round with overlapping faults invalid as a
+speed measurement, because timeouts during outages left under 18% of its transactions as updates. Its
+checks ran all the same. In the fifth round, PostgreSQL's `on-sale` missed its start time and did
+not run, which is why there is a sixth.
