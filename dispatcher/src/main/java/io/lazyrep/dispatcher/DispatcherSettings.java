@@ -53,8 +53,8 @@ public final class DispatcherSettings {
   public static final Setting<Duration> TARGET_LAG =
       Setting.ofMillis(
           "dispatcher.target_lag_ms",
-          8,
-          "The apply lag of the serving replicas above which updates are delayed. Three round trips to the certifiers are added to it.");
+          20,
+          "The apply lag of the serving replicas above which updates are delayed. It is at least five round trips to the certifiers.");
   public static final Setting<Duration> ADMISSION_TIMEOUT =
       Setting.ofMillis(
           "dispatcher.admission_timeout_ms",

@@ -103,8 +103,12 @@ class ReplicaFaultTest {
     cluster.startNode(REPLICA_ID);
     cluster.waitUntilUp();
 
-    // With its peer paused, the read goes to the corrupt replica, which has no source to copy.
+    // With its peer paused, the corrupt replica has no source to copy. The read is a transaction's
+    // second statement, so the dispatcher reports its error instead of retrying it elsewhere.
     try (Connection connection = cluster.connect()) {
+      Sql.execute(connection, "SET lazyrep.replica = '" + REPLICA_ID + "'");
+      connection.setAutoCommit(false);
+      Sql.execute(connection, "SELECT 1");
       cluster.pause("replica-2");
       Sql.assertFails(connection, "SELECT note FROM flipped", "40001");
       cluster.resume("replica-2");

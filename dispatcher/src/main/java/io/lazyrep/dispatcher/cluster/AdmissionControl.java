@@ -29,7 +29,7 @@ public final class AdmissionControl {
    * The measured lag includes the stream's and the heartbeat's way through the network, and commits
    * arrive in batches of one round trip. A lower rate would shorten none of that.
    */
-  private static final int ROUND_TRIPS_OF_LAG = 3;
+  private static final int ROUND_TRIPS_OF_LAG = 5;
 
   /** An admitted update shows in the lag after its barrier, execution, commit and apply. */
   private static final int ROUND_TRIPS_OF_FEEDBACK = 6;
@@ -133,7 +133,7 @@ public final class AdmissionControl {
             && versions.getCommittedVersion() - reference.getAppliedVersion()
                 >= MIN_BACKLOG_VERSIONS;
     long lagNanos = reference != null && hasBacklog ? reference.getLagNanos() : 0;
-    long allowedNanos = targetLagNanos + ROUND_TRIPS_OF_LAG * barriers.getRoundTripNanos();
+    long allowedNanos = Math.max(targetLagNanos, ROUND_TRIPS_OF_LAG * barriers.getRoundTripNanos());
     if (lagNanos <= allowedNanos) {
       rate =
           waiters.isEmpty() && rate > 2 * admittedRate

@@ -46,6 +46,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private @Nullable Link<ReplicaRequest> link;
   private long nextId = 1;
   private boolean isServing;
+  private boolean isUnused;
   private long servingSinceNanos;
   private long appliedVersion;
   private long schemaVersion;
@@ -105,6 +106,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** The smoothed time by which the replica trails the commits. */
   public long getLagNanos() {
     return lagNanos;
+  }
+
+  /** Whether no dispatcher has recently sent it a transaction, so that it delays its apply. */
+  boolean isUnused() {
+    return isUnused;
   }
 
   /** How long the next message has been overdue, or 0. */
@@ -264,6 +270,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     boolean wasServing = isServing;
     silentCheckCount = 0;
     isServing = heartbeat.isServing();
+    isUnused = heartbeat.idleDelayNanos() > 0;
     if (!wasServing) {
       servingSinceNanos = scheduler.getNanoTime();
     }

@@ -148,7 +148,7 @@ public final class ReplicaPool {
 
   /**
    * Returns the responsive replica at the first quartile of lag. Slower replicas do not matter,
-   * because routing avoids them.
+   * because routing avoids them, and neither do unused ones, whose lag is deliberate.
    */
   @Nullable ReplicaConnection findLagReference() {
     long nowNanos = reactor.getNanoTime();
@@ -157,7 +157,10 @@ public final class ReplicaPool {
             .filter(member -> member.isServing() && member.getOverdueNanos(nowNanos) == 0)
             .sorted(Comparator.comparingLong(ReplicaConnection::getLagNanos))
             .toList();
-    return responsive.isEmpty() ? null : responsive.get(responsive.size() / 4);
+    List<ReplicaConnection> used =
+        responsive.stream().filter(member -> !member.isUnused()).toList();
+    List<ReplicaConnection> candidates = used.isEmpty() ? responsive : used;
+    return candidates.isEmpty() ? null : candidates.get(candidates.size() / 4);
   }
 
   /**
