@@ -126,10 +126,12 @@ were up, because the promise covers a minority, and otherwise killed it. Cells a
 | Single partitions and power losses | 3 | 10,000 | | 18, 18 | 220,065, 214,575 | 0 |
 | Disks and packet loss | 3 | 18,000 | `transfers` | 71, 73 | 332,295, 177,259 | 0 |
 | Disks | 3 | 18,000 | `counter` | 34, 34 | 113,864, 138,075 | 0 |
+| On `30de7e7`: mixed | 3 | 12,000 | `transfers` | 57, 59 | 180,108, 176,241 | 0 |
+| On `30de7e7`: disks, with frequent backups and 12 rebuilds | 5 | 12,000 | `counter` | 33, 32 | 106,770, 111,153 | 0 |
 
 The cache answered about 30% of all transactions. `check` alone gets few hits, 450 in 24,000
 transactions, because its keys change all the time. So `on-sale` carries most of the evidence for
-cached reads, with 1.5 million freshness checks.
+cached reads, with 1.9 million freshness checks of cached and other reads.
 
 **`verify` overloaded the healthy replicas during a rebuild.** I ran it by accident while the second
 of two replicas was being copied. It reported both as not verified, and the healthy one's log showed
@@ -140,7 +142,9 @@ on every other replica. The daily timer would have done that to 15 replicas of 3
 | option | result |
 |---|---|
 | A replica cancels its scan when the request's connection closes | Not built: it needs cancellation in both engines, and scans would still start every 2 s. |
-| The command waits for recovering replicas, and at its timeout compares the others | Chosen. `AttachedServerTest` covers it. |
+| The command waits for recovering replicas, and at its timeout compares the others | Chosen. During another rebuild it verified the healthy replica, which the old build again did not. |
+
+`AttachedServerTest` covers the report. No test counts the scans.
 
 **Still weak.** None of these gives a wrong result.
 
@@ -151,7 +155,8 @@ on every other replica. The daily timer would have done that to 15 replicas of 3
   15.5 GB while its peer had 7.3 GB. The disk, which a certifier shared, then ran low: updates got 57P03 until
   there was space again. A limit would have to abort the backup, which is what truncates the log.
 - After a dispatcher is killed, throughput needs about 5 s to return. I assume that this is the
-  SCRAM and TLS handshakes of 400 to 800 connections, but did not profile it.
+  SCRAM and TLS handshakes of 400 to 800 connections, but did not profile it. In the last round,
+  PostgreSQL's stayed near 8,000 of 12,000 for 50 s after one such kill, among other faults.
 - Contended workloads are slow at a 3 ms round trip: 16 clients committed 35 to 70 transfers or 70 to
   105 increments per second, outages included.
 
