@@ -132,14 +132,19 @@ public final class ReplicaPool {
     return best;
   }
 
-  /** Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. */
+  /**
+   * Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. The
+   * first replicas of each host are preferred, as in {@link #choose}, because the others are cold.
+   */
   @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
     ReplicaConnection best = null;
     long bestScore = Long.MIN_VALUE;
-    for (ReplicaConnection member : members) {
-      long score = Hashing.combine(key, member.getId().hashCode());
-      if (score >= bestScore && member.isHealthy(nowNanos)) {
-        best = member;
+    for (int index = 0; index < members.length; index++) {
+      long hash = Hashing.combine(key, members[index].getId().hashCode());
+      long score =
+          handicapNanos[index] < 2 * packingNanos ? hash & Long.MAX_VALUE : hash | Long.MIN_VALUE;
+      if (score >= bestScore && members[index].isHealthy(nowNanos)) {
+        best = members[index];
         bestScore = score;
       }
     }
