@@ -44,7 +44,5 @@ Closed loop, 16 PostgreSQL replicas, scale 50, 512 connections, 32 cores. Each r
   queue per wake-up, and its kernel has a setting that packs tasks on few processors. A read makes
   about ten such hops. This cause is likely but not proven.
 
-## Not tried
-
-Executing while the barrier is in flight, versions by key prefix, result caching, parallel apply and
-routing by key. The first removes hops, and is the next thing to measure.
+The work continues in [scopes and the result cache](scopes-and-result-cache.md) and in
+[sixteen replicas on one machine](one-machine-tuning.md), which changed the packing and the idle interval.

@@ -60,8 +60,30 @@ core that something else occupies. That is why it has a switch, and applies only
   accessors into one method handle. The second change alone cut a request and its reply from 1.8 to
   3.1 µs to 1.3 in a hot loop, and adds 50 to 100 ms to a JVM's start.
 
+## Admission followed the wrong replicas
+
+Admission took the lag of the fifth best of 16 replicas. While the 11 idle ones kept up, that was one of
+theirs, near 0, so nothing was ever limited. On a slower host they filled their four cores and fell
+behind, and admission then delayed 44% of all updates on account of the worst busy replica: 32,579 per
+second in a closed loop. It now looks only at replicas that get transactions.
+
+| on that host, closed loop, one run each | per second | updates delayed |
+|---|---|---|
+| Replicas in use, target of 8 ms plus three round trips | 38,258; 40,572 | 55%, with the next two rows |
+| The same, and idle replicas may also use the fifth replica's cores | 33,691; 34,108 | |
+| The same, and they may use all replicas' cores | 27,515; 28,618 | |
+| Replicas in use, target of 20 ms (chosen) | 40,678; 39,654 | under 0.1% |
+
+The target is now the larger of 20 ms and five round trips, about 25 ms where the runs on separate
+machines had 23. Those runs, and the goodput in the docs (commit `f1f3afe`), precede this change. So does
+the only `burst` here, at 36,000 per second on the slower host: read p99 was 35 to 139 ms in the overload,
+and updates had not recovered 10 s later.
+
 ## Wrong guesses
 
+- The peer would be near the 15,200 per second that the project's research gave it. With the same driver
+  and machine, `remote_apply` reached 58,300 to 59,600, ahead of lazyrep. I did not find out why the two
+  figures differ. On one machine its round trips are nearly free, and a read is one hop, not six.
 - Busy polling for 200 µs in dispatchers and agents (commit "Poll before an event loop sleeps") would save the wake-ups. It used
   one more core and showed no gain in its one run: the loops that matter seldom sleep.
 - Packing harder would save apply CPU. It saves about one core, but `pay` queues on the packed replica
