@@ -64,8 +64,10 @@ core that something else occupies. That is why it has a switch, and applies only
 
 Admission took the lag of the fifth best of 16 replicas. While the 11 idle ones kept up, that was one of
 theirs, near 0, so nothing was ever limited. On a slower host they filled their four cores and fell
-behind, and admission then delayed 44% of all updates on account of the worst busy replica: 32,579 per
-second in a closed loop. It now looks only at replicas that get transactions.
+behind, and admission then delayed updates on account of the worst busy replica: 32,579 per second in a
+closed loop, with a median of 39 ms for updates and 8 for reads. It now looks only at replicas that get
+transactions. If all of them are slow, as when one hot row is the only traffic, it throttles although
+idle ones are healthy. That ends once any transaction runs on one of those.
 
 | on that host, closed loop, one run each | per second | updates delayed |
 |---|---|---|
