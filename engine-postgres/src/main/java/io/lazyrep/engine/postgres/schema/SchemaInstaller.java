@@ -32,11 +32,10 @@ public final class SchemaInstaller {
           "extract.sql",
           "trace.sql",
           "apply.sql",
+          "session.sql",
+          "agent-calls.sql",
+          "sequences.sql",
           "activate.sql");
-
-  /** They rename built-in functions, so they run once for each database. */
-  private static final List<String> BUILT_IN_REPLACEMENTS =
-      List.of("session.sql", "agent-calls.sql", "sequences.sql");
 
   /** The events table is mostly dead rows, so its statistics would suggest a sequential scan. */
   private static final String EVENT_PLANNER_SETTINGS = "SET enable_seqscan = off SET jit = off";
@@ -95,15 +94,7 @@ public final class SchemaInstaller {
                 "@EVENT_PLANNER_SETTINGS@",
                 EVENT_PLANNER_SETTINGS + (canRestrictViews ? ALLOW_VIEWS : ""))
             .replace("'@SECRET_HASH@'", "pg_catalog.decode('" + hashSecret(secret) + "', 'hex')");
-    return connection
-        .executeScript(script)
-        .thenCompose(result -> connection.query("SELECT to_regproc('lazyrep_raise') IS NULL"))
-        .thenCompose(
-            result ->
-                result.getOnlyRow().getBoolean(0)
-                    ? connection.executeScript(readScripts(BUILT_IN_REPLACEMENTS))
-                    : CompletableFuture.completedFuture(result))
-        .thenAccept(result -> {});
+    return connection.executeScript(script).thenAccept(result -> {});
   }
 
   private static String hashSecret(byte[] secret) {

@@ -3,13 +3,13 @@
 -- send_to_agent. The reply is a file in the private socket directory, because a snapshot would hide
 -- a row.
 
-CREATE FUNCTION lazyrep_internal.send_to_agent(request text, reply_token text DEFAULT '')
+CREATE OR REPLACE FUNCTION lazyrep_internal.send_to_agent(request text, reply_token text DEFAULT '')
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RAISE INFO USING ERRCODE = 'LZ100', MESSAGE = request, DETAIL = reply_token;
 END $$;
 
-CREATE FUNCTION lazyrep_internal.call_agent(request text) RETURNS text
+CREATE OR REPLACE FUNCTION lazyrep_internal.call_agent(request text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   token text := gen_random_uuid();
@@ -44,7 +44,7 @@ BEGIN
 END $$;
 
 -- Names travel as hexadecimal UTF-8, which no client encoding changes.
-CREATE FUNCTION lazyrep_internal.encode_name(relation regclass) RETURNS text LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION lazyrep_internal.encode_name(relation regclass) RETURNS text LANGUAGE sql STABLE
 RETURN (SELECT encode(convert_to(nspname || '.' || relname, 'UTF8'), 'hex')
         FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE pg_class.oid = relation);
 
@@ -52,7 +52,7 @@ REVOKE ALL ON FUNCTION lazyrep_internal.send_to_agent, lazyrep_internal.call_age
 
 -- Advisory locks --------------------------------------------------------------------------------
 
-CREATE FUNCTION pg_catalog.lazyrep_call_lock(
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_lock(
   is_release boolean, is_shared boolean, is_transaction_level boolean, waits boolean,
   is_pair boolean, key bigint)
 RETURNS boolean LANGUAGE sql STRICT SECURITY DEFINER
@@ -65,15 +65,14 @@ DECLARE
   target record;
 BEGIN
   FOR target IN
-    SELECT oid::regprocedure::text AS signature, proname, pronargs = 2 AS is_pair,
+    SELECT regexp_replace(proname, '^lazyrep_', '') AS proname, pronargs = 2 AS is_pair,
            pg_get_function_arguments(oid) AS arguments, pg_get_function_result(oid) AS result
     FROM pg_proc
-    WHERE proname ~ '^pg_(try_)?advisory_' AND pronargs > 0
-      AND pronamespace = 'pg_catalog'::regnamespace
+    WHERE proname ~ '^(lazyrep_)?pg_(try_)?advisory_' AND pronargs > 0 AND oid < 10000
   LOOP
-    EXECUTE format('ALTER FUNCTION %s RENAME TO %I', target.signature, 'lazyrep_' || target.proname);
+    PERFORM lazyrep_internal.rename_built_in(target.proname);
     EXECUTE format(
-      'CREATE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql STRICT'
+      'CREATE OR REPLACE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql STRICT'
       ' SET search_path = pg_catalog, pg_temp AS %L',
       target.proname, target.arguments, target.result,
       format('BEGIN %s lazyrep_call_lock(%L, %L, %L, %L, %L, %s); END',
@@ -84,8 +83,8 @@ BEGIN
   END LOOP;
 END $$;
 
-ALTER FUNCTION pg_catalog.pg_advisory_unlock_all() RENAME TO lazyrep_pg_advisory_unlock_all;
-CREATE FUNCTION pg_catalog.pg_advisory_unlock_all() RETURNS void
+SELECT lazyrep_internal.rename_built_in('pg_advisory_unlock_all');
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_all() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM lazyrep_internal.call_agent('unlock_all');
@@ -93,8 +92,8 @@ END $$;
 
 -- Notifications ---------------------------------------------------------------------------------
 
-ALTER FUNCTION pg_catalog.pg_notify(text, text) RENAME TO lazyrep_pg_notify;
-CREATE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
+SELECT lazyrep_internal.rename_built_in('pg_notify');
+CREATE OR REPLACE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- The original validates the arguments. No backend listens.

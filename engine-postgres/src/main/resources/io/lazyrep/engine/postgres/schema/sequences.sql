@@ -5,7 +5,7 @@
 -- Until that commits, the sequence is private and works natively, as temporary ones always do. The
 -- commit registers its final state as the origin of a new counter.
 
-CREATE TABLE lazyrep_internal.sequences (
+CREATE TABLE IF NOT EXISTS lazyrep_internal.sequences (
   sequence_id oid PRIMARY KEY,
   filenode oid NOT NULL,
   counter_name text NOT NULL,
@@ -16,24 +16,23 @@ CREATE TABLE lazyrep_internal.sequences (
 
 -- Identifies a sequence in a session's state. Unlike its OID, the key is the same on all replicas,
 -- and unlike its name and its counter, it never changes. The creator's replica derives it.
-CREATE FUNCTION lazyrep_internal.get_sequence_key(sequence regclass) RETURNS text LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_sequence_key(sequence regclass) RETURNS text LANGUAGE sql STABLE
 RETURN coalesce(
   (SELECT sequence_key FROM lazyrep_internal.sequences WHERE sequence_id = sequence),
   md5(concat_ws(' ', current_setting('unix_socket_directories'),
                 extract(epoch FROM pg_postmaster_start_time()), sequence::oid)));
 
-ALTER FUNCTION pg_catalog.nextval(regclass) RENAME TO lazyrep_nextval;
-ALTER FUNCTION pg_catalog.currval(regclass) RENAME TO lazyrep_currval;
-ALTER FUNCTION pg_catalog.lastval() RENAME TO lazyrep_lastval;
-ALTER FUNCTION pg_catalog.setval(regclass, bigint) RENAME TO lazyrep_setval;
-ALTER FUNCTION pg_catalog.setval(regclass, bigint, boolean) RENAME TO lazyrep_setval;
+SELECT lazyrep_internal.rename_built_in('nextval');
+SELECT lazyrep_internal.rename_built_in('currval');
+SELECT lazyrep_internal.rename_built_in('lastval');
+SELECT lazyrep_internal.rename_built_in('setval');
 
 -- A transaction keeps its leased values in a setting. A savepoint rollback restores an older lease,
 -- whose values were already returned. The backend's currval of this sequence is not restored, so a
 -- lease is valid only while it names that value.
-CREATE UNLOGGED SEQUENCE lazyrep_internal.draw_tickets CACHE 1000;
+CREATE UNLOGGED SEQUENCE IF NOT EXISTS lazyrep_internal.draw_tickets CACHE 1000;
 
-CREATE FUNCTION lazyrep_internal.is_shared(sequence regclass) RETURNS boolean
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_shared(sequence regclass) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class
@@ -46,7 +45,7 @@ BEGIN
 END $$;
 
 -- Returns the next value of a shared sequence, or null if the sequence is private.
-CREATE FUNCTION lazyrep_internal.draw_value(sequence regclass) RETURNS bigint
+CREATE OR REPLACE FUNCTION lazyrep_internal.draw_value(sequence regclass) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
   leases jsonb := nullif(current_setting('lazyrep_internal.sequence_leases', true), '');
@@ -95,13 +94,13 @@ END $$;
 
 -- A SECURITY DEFINER function cannot tell who called it. A column default can, and clients may not
 -- assign this column.
-CREATE VIEW lazyrep_internal.sequence_calls AS
+CREATE OR REPLACE VIEW lazyrep_internal.sequence_calls AS
 SELECT NULL::name AS caller, NULL::regclass AS sequence, NULL::bigint AS value, NULL::boolean AS is_called;
 ALTER VIEW lazyrep_internal.sequence_calls ALTER caller SET DEFAULT current_user;
 GRANT SELECT, INSERT (sequence, value, is_called) ON lazyrep_internal.sequence_calls TO PUBLIC;
 
 -- A row without a value is nextval, and one with a value is setval.
-CREATE FUNCTION lazyrep_internal.run_sequence_call() RETURNS trigger
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_sequence_call() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT has_sequence_privilege(NEW.caller, NEW.sequence,
@@ -129,22 +128,22 @@ BEGIN
   RETURN NEW;
 END $$;
 
-CREATE TRIGGER run INSTEAD OF INSERT ON lazyrep_internal.sequence_calls
+CREATE OR REPLACE TRIGGER run INSTEAD OF INSERT ON lazyrep_internal.sequence_calls
 FOR EACH ROW EXECUTE FUNCTION lazyrep_internal.run_sequence_call();
 
-CREATE FUNCTION lazyrep_internal.replace_storage(sequence regclass) RETURNS void
+CREATE OR REPLACE FUNCTION lazyrep_internal.replace_storage(sequence regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
 BEGIN
   EXECUTE format('ALTER SEQUENCE %s RESTART', sequence);
 END $$;
 
-CREATE FUNCTION pg_catalog.lazyrep_call_sequence(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_sequence(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql
 BEGIN ATOMIC
   INSERT INTO lazyrep_internal.sequence_calls (sequence, value, is_called) VALUES ($1, $2, $3)
   RETURNING value;
 END;
 
-CREATE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE plpgsql STRICT AS $$
+CREATE OR REPLACE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE plpgsql STRICT AS $$
 BEGIN
   RETURN pg_catalog.lazyrep_call_sequence($1, NULL, NULL);
 END $$;
@@ -154,14 +153,14 @@ END $$;
 DELETE FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = 'pg_catalog.nextval'::regproc;
 UPDATE pg_proc SET oid = 9574 WHERE oid = 'pg_catalog.nextval'::regproc;
 
-CREATE FUNCTION pg_catalog.setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql STRICT
+CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql STRICT
 RETURN lazyrep_call_sequence($1, $2, $3);
 
-CREATE FUNCTION pg_catalog.setval(regclass, bigint) RETURNS bigint LANGUAGE sql STRICT
+CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint) RETURNS bigint LANGUAGE sql STRICT
 RETURN lazyrep_call_sequence($1, $2, true);
 
 -- The agent keeps the last values of each session, which shows a session only what it drew itself.
-CREATE FUNCTION lazyrep_internal.get_current_value(request text, message text) RETURNS bigint
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_current_value(request text, message text) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   reply text := lazyrep_internal.call_agent(request);
@@ -172,13 +171,13 @@ BEGIN
   RETURN reply;
 END $$;
 
-CREATE FUNCTION pg_catalog.currval(regclass) RETURNS bigint LANGUAGE sql STRICT SECURITY DEFINER
+CREATE OR REPLACE FUNCTION pg_catalog.currval(regclass) RETURNS bigint LANGUAGE sql STRICT SECURITY DEFINER
 RETURN lazyrep_internal.get_current_value(
   concat('currval ', lazyrep_internal.get_sequence_key($1)),
   format('currval of sequence "%s" is not yet defined in this session',
          (SELECT relname FROM pg_class WHERE oid = $1)));
 
-CREATE FUNCTION pg_catalog.lastval() RETURNS bigint LANGUAGE sql SECURITY DEFINER
+CREATE OR REPLACE FUNCTION pg_catalog.lastval() RETURNS bigint LANGUAGE sql SECURITY DEFINER
 RETURN lazyrep_internal.get_current_value('lastval', 'lastval is not yet defined in this session');
 
 -- Identity columns ------------------------------------------------------------------------------
@@ -191,7 +190,7 @@ RETURN lazyrep_internal.get_current_value('lastval', 'lastval is not yet defined
 -- yet, by the greatest call depth of such a row.
 
 -- The identity columns of a table and of the tables that it is a partition of.
-CREATE FUNCTION lazyrep_internal.list_identity_columns(table_id oid)
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_identity_columns(table_id oid)
 RETURNS TABLE (sequence oid, column_name name, is_inherited boolean) LANGUAGE sql STABLE AS $$
   SELECT objid, attname, id <> table_id
   FROM (SELECT table_id UNION SELECT pg_catalog.pg_partition_ancestors(table_id)::oid) tables (id)
@@ -200,13 +199,13 @@ RETURNS TABLE (sequence oid, column_name name, is_inherited boolean) LANGUAGE sq
     AND refobjsubid = attnum AND classid = refclassid AND deptype = 'i'
 $$;
 
-CREATE FUNCTION lazyrep_internal.extend_gap(state jsonb, depth int, first bigint, last bigint)
+CREATE OR REPLACE FUNCTION lazyrep_internal.extend_gap(state jsonb, depth int, first bigint, last bigint)
 RETURNS jsonb LANGUAGE sql IMMUTABLE
 RETURN jsonb_set(state, ARRAY['gaps', depth::text],
   jsonb_build_array(coalesce((state -> 'gaps' -> depth::text -> 0)::bigint, first), last));
 
 -- Returns the state for a statement at call depth "depth". pending_value was drawn by its caller.
-CREATE FUNCTION lazyrep_internal.begin_identity_statement(
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_identity_statement(
   state jsonb, sequence regclass, pending_value bigint, depth int)
 RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
@@ -223,7 +222,7 @@ BEGIN
 END $$;
 
 -- Returns the value of a row's column if it lies in a gap.
-CREATE FUNCTION lazyrep_internal.find_pending_value(
+CREATE OR REPLACE FUNCTION lazyrep_internal.find_pending_value(
   state jsonb, new_row anyelement, column_name text, depth int)
 RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
@@ -242,7 +241,7 @@ END $$;
 
 -- A row was routed by its native value, and cannot move. Returns a shared value that belongs to the
 -- same hash partition. For other strategies, the next attempt is routed by a nearby value.
-CREATE FUNCTION lazyrep_internal.fit_partition(
+CREATE OR REPLACE FUNCTION lazyrep_internal.fit_partition(
   table_id oid, new_row anyelement, column_name text, sequence regclass, value bigint)
 RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
@@ -272,7 +271,7 @@ BEGIN
   RETURN value;
 END $$;
 
-CREATE FUNCTION lazyrep_internal.replace_identity() RETURNS trigger
+CREATE OR REPLACE FUNCTION lazyrep_internal.replace_identity() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
@@ -340,7 +339,7 @@ BEGIN
 END $$;
 
 -- The names sort before those of the client's triggers, which must see the final value.
-CREATE FUNCTION lazyrep_internal.install_identity_triggers(table_id oid, has_rows boolean) RETURNS void
+CREATE OR REPLACE FUNCTION lazyrep_internal.install_identity_triggers(table_id oid, has_rows boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
   firing_clause text := (
@@ -363,7 +362,7 @@ BEGIN
 END $$;
 
 -- to_jsonb would run the casts that clients define on other columns with this function's rights.
-CREATE FUNCTION lazyrep_internal.has_value(new_row anyelement, column_name text, value bigint)
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_value(new_row anyelement, column_name text, value bigint)
 RETURNS boolean LANGUAGE sql
 AS $$ SELECT pg_catalog.record_image_eq(
   $1, pg_catalog.jsonb_populate_record($1, pg_catalog.jsonb_build_object($2, $3))) $$;
@@ -371,7 +370,7 @@ AS $$ SELECT pg_catalog.record_image_eq(
 -- Commit and apply ------------------------------------------------------------------------------
 
 -- Records the final state of each sequence that this transaction has created or reset.
-CREATE FUNCTION lazyrep_internal.capture_private_sequences() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION lazyrep_internal.capture_private_sequences() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   private record;
   state record;
@@ -394,7 +393,7 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION lazyrep_internal.register_sequence(
+CREATE OR REPLACE FUNCTION lazyrep_internal.register_sequence(
   sequence regclass, counter text, value bigint, is_called boolean, key text DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -411,7 +410,7 @@ BEGIN
 END $$;
 
 -- Raises the stored bound of the sequence behind a counter, if that counter is still in use.
-CREATE FUNCTION lazyrep_internal.advance_sequence(counter text, lowest bigint, highest bigint)
+CREATE OR REPLACE FUNCTION lazyrep_internal.advance_sequence(counter text, lowest bigint, highest bigint)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
   PERFORM lazyrep_setval(sequence_id, value)
@@ -421,12 +420,10 @@ BEGIN
     AND (seqcycle OR coalesce((value > pg_sequence_last_value(sequence_id)) = (seqincrement > 0), true));
 END $$;
 
-CREATE INDEX ON lazyrep_internal.sequences (counter_name);
+CREATE INDEX IF NOT EXISTS sequences_counter_name_idx ON lazyrep_internal.sequences (counter_name);
 
 REVOKE ALL ON FUNCTION
   lazyrep_internal.draw_value, lazyrep_internal.replace_storage, lazyrep_internal.get_current_value,
   lazyrep_internal.register_sequence, lazyrep_internal.advance_sequence,
   lazyrep_internal.run_sequence_call, lazyrep_internal.replace_identity
 FROM PUBLIC;
-
-SELECT lazyrep_internal.hide_objects();

@@ -2,7 +2,22 @@
 -- which pg_dump skips. These functions run with the caller's rights and search path, so their
 -- bodies are either bound at creation or fully qualified.
 
-CREATE FUNCTION pg_catalog.lazyrep_raise(sql_state text, message text, hint text) RETURNS void
+-- Adds the prefix "lazyrep_" to each built-in function called function_name, unless an earlier
+-- engine start has done so.
+CREATE OR REPLACE FUNCTION lazyrep_internal.rename_built_in(function_name name) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  signature text;
+BEGIN
+  FOR signature IN
+    SELECT p.oid::regprocedure FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE proname = function_name AND p.oid < 10000 AND lanname <> 'plpgsql'
+  LOOP
+    EXECUTE format('ALTER FUNCTION %s RENAME TO %I', signature, 'lazyrep_' || function_name);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_raise(sql_state text, message text, hint text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   RAISE USING ERRCODE = sql_state, MESSAGE = message, HINT = hint;
@@ -15,13 +30,13 @@ END $$;
 -- the last assigned value, and "S*" marks RESET ALL. A client that forges it changes only its own
 -- settings, with its own rights.
 
-ALTER FUNCTION pg_catalog.set_config(text, text, boolean) RENAME TO lazyrep_set_config;
+SELECT lazyrep_internal.rename_built_in('set_config');
 
-CREATE FUNCTION pg_catalog.lazyrep_get_setting_journal() RETURNS jsonb LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_setting_journal() RETURNS jsonb LANGUAGE sql STABLE
 RETURN coalesce(nullif(current_setting('lazyrep_internal.setting_journal', true), ''), '{}')::jsonb;
 
 -- Refuses the values under which the dispatcher and the server would read a statement differently.
-CREATE FUNCTION pg_catalog.lazyrep_check_settings() RETURNS void LANGUAGE sql
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_check_settings() RETURNS void LANGUAGE sql
 RETURN CASE
   WHEN current_setting('standard_conforming_strings') = 'off' THEN
     lazyrep_raise('0A000', 'standard_conforming_strings = off is not supported',
@@ -35,7 +50,7 @@ RETURN CASE
                   'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')
 END;
 
-CREATE FUNCTION pg_catalog.lazyrep_add_journal_entry(name text, is_local boolean, is_reset boolean)
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_add_journal_entry(name text, is_local boolean, is_reset boolean)
 RETURNS jsonb LANGUAGE sql STABLE
 RETURN lazyrep_get_setting_journal()
   || jsonb_build_object('L' || lower(name), current_setting(name, true))
@@ -43,7 +58,7 @@ RETURN lazyrep_get_setting_journal()
           ELSE jsonb_build_object('S' || lower(name),
                                   CASE WHEN NOT is_reset THEN current_setting(name, true) END) END;
 
-CREATE FUNCTION pg_catalog.lazyrep_record_setting(name text, is_local boolean, is_reset boolean)
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_record_setting(name text, is_local boolean, is_reset boolean)
 RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_catalog.lazyrep_check_settings(),
@@ -53,7 +68,7 @@ BEGIN
   RETURN pg_catalog.current_setting(name, true);
 END $$;
 
-CREATE FUNCTION pg_catalog.set_config(setting_name text, new_value text, is_local boolean)
+CREATE OR REPLACE FUNCTION pg_catalog.set_config(setting_name text, new_value text, is_local boolean)
 RETURNS text LANGUAGE sql
 RETURN CASE
   WHEN starts_with(setting_name, 'lazyrep') THEN lazyrep_set_config(setting_name, new_value, is_local)
@@ -70,7 +85,7 @@ END;
 CREATE OR REPLACE RULE pg_settings_u AS ON UPDATE TO pg_catalog.pg_settings
 WHERE new.name = old.name DO SELECT set_config(old.name, new.setting, false);
 
-CREATE FUNCTION pg_catalog.lazyrep_wrote_temporary_table() RETURNS boolean LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_wrote_temporary_table() RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (
   SELECT FROM pg_locks JOIN pg_class ON pg_class.oid = relation
   WHERE pid = pg_backend_pid() AND relnamespace = pg_my_temp_schema() AND mode <> 'AccessShareLock');
@@ -78,7 +93,7 @@ RETURN EXISTS (
 -- Returns the journal, "C<name>" with the current value of each of the comma-separated names, "I"
 -- if the isolation level was lowered, "P" with a list of the held cursors and temporary objects,
 -- and "T" if the transaction has written a temporary table.
-CREATE FUNCTION pg_catalog.lazyrep_get_session_state(names bytea)
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_session_state(names bytea)
 RETURNS TABLE (key bytea, value bytea) LANGUAGE sql STABLE
 BEGIN ATOMIC
   SELECT convert_to(entry.key, 'UTF8'), convert_to(entry.value, 'UTF8')
@@ -108,7 +123,7 @@ SELECT * FROM pg_cursor() WHERE name NOT IN ('', 'lazyrep:internal');
 -- Statement analysis ----------------------------------------------------------------------------
 
 -- Sends each rewritten query tree of this transaction to the client, and not to the server log.
-CREATE FUNCTION pg_catalog.lazyrep_report_query_trees() RETURNS void
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_report_query_trees() RETURNS void
 LANGUAGE sql SECURITY DEFINER
 BEGIN ATOMIC
   SELECT lazyrep_set_config(name, value, true)
@@ -124,7 +139,8 @@ DECLARE
   target record;
 BEGIN
   FOR target IN
-    SELECT p.oid::regprocedure::text AS signature, p.proname, refusal.message, refusal.hint,
+    SELECT pg_get_function_identity_arguments(p.oid) AS argument_types, original.name AS proname,
+           refusal.message, refusal.hint,
            pg_get_function_arguments(p.oid) AS arguments, pg_get_function_result(p.oid) AS result,
            (SELECT string_agg('$' || n, ', ') FROM generate_series(1, p.pronargs) AS n) AS parameters
     FROM (VALUES
@@ -134,12 +150,14 @@ BEGIN
        'backends cannot be signaled, because sessions share them',
        'Send a cancel request from the client, or set statement_timeout.')
     ) AS refusal (names, message, hint)
-    JOIN pg_proc p ON p.proname = ANY (refusal.names) AND p.pronamespace = 'pg_catalog'::regnamespace
+    CROSS JOIN unnest(refusal.names) AS original (name)
+    JOIN pg_proc p ON p.proname IN (original.name, 'lazyrep_' || original.name) AND p.oid < 10000
   LOOP
-    EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', target.signature);
-    EXECUTE format('ALTER FUNCTION %s RENAME TO %I', target.signature, 'lazyrep_' || target.proname);
+    PERFORM lazyrep_internal.rename_built_in(target.proname);
+    EXECUTE format('REVOKE ALL ON FUNCTION pg_catalog.%I(%s) FROM PUBLIC',
+                   'lazyrep_' || target.proname, target.argument_types);
     EXECUTE format(
-      'CREATE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %L',
+      'CREATE OR REPLACE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %L',
       target.proname, target.arguments, target.result,
       format($body$BEGIN
                IF current_setting('is_superuser') = 'off' THEN
@@ -151,8 +169,8 @@ BEGIN
 END $$;
 
 -- No backend listens, so the original would return no row.
-ALTER FUNCTION pg_catalog.pg_listening_channels() RENAME TO lazyrep_pg_listening_channels;
-CREATE FUNCTION pg_catalog.pg_listening_channels() RETURNS SETOF text LANGUAGE plpgsql AS $$
+SELECT lazyrep_internal.rename_built_in('pg_listening_channels');
+CREATE OR REPLACE FUNCTION pg_catalog.pg_listening_channels() RETURNS SETOF text LANGUAGE plpgsql AS $$
 BEGIN
   RAISE feature_not_supported USING MESSAGE = 'only the dispatcher knows the channels of a session',
     HINT = 'Track the channels in the application.';
