@@ -4,6 +4,7 @@ import io.lazyrep.bench.BenchCommand;
 import io.lazyrep.check.CheckCommand;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.FormatVersion;
+import io.lazyrep.transport.MessageVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -98,8 +99,11 @@ public final class Main {
     public String[] getVersion() {
       String version = Main.class.getPackage().getImplementationVersion();
       return new String[] {
-        "lazyrep %s (format version %d)"
-            .formatted(Objects.requireNonNullElse(version, "unpackaged"), FormatVersion.CURRENT)
+        "lazyrep %s (format version %d, message version %d)"
+            .formatted(
+                Objects.requireNonNullElse(version, "unpackaged"),
+                FormatVersion.CURRENT,
+                MessageVersion.CURRENT)
       };
     }
   }

@@ -1,6 +1,5 @@
 package io.lazyrep.transport;
 
-import io.lazyrep.core.FormatVersion;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.runtime.Cancellable;
@@ -85,7 +84,7 @@ final class Connector<Q, R> implements Cancellable, LinkHandler<R, Q> {
     created.closeFuture().addListener(closed -> timeout.cancel());
     Handshake.Hello hello =
         new Handshake.Hello(
-            FormatVersion.CURRENT,
+            MessageVersion.CURRENT,
             cluster.clusterId(),
             protocol.name(),
             transport.getLocalId(),

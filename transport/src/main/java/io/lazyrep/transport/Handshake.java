@@ -1,6 +1,7 @@
 package io.lazyrep.transport;
 
 import io.lazyrep.core.codec.Codec;
+import io.lazyrep.core.codec.Tag;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
@@ -20,8 +21,9 @@ sealed interface Handshake {
   int MAX_MESSAGE_BYTES = 4096;
   Duration TIMEOUT = Duration.ofSeconds(10);
 
+  @Tag(0x9df8)
   record Hello(
-      int formatVersion,
+      int messageVersion,
       String clusterId,
       String protocol,
       String clientId,
@@ -29,8 +31,10 @@ sealed interface Handshake {
       byte[] nonce)
       implements Handshake {}
 
+  @Tag(0xca3a)
   record Challenge(byte[] nonce) implements Handshake {}
 
+  @Tag(0xc223)
   record Proof(byte[] mac) implements Handshake {}
 
   /**
@@ -38,6 +42,7 @@ sealed interface Handshake {
    *
    * @param isTransient whether the server is only starting
    */
+  @Tag(0xe570)
   record Rejected(String reason, boolean isTransient) implements Handshake {}
 
   /** What both proofs cover. */

@@ -1,6 +1,5 @@
 package io.lazyrep.transport;
 
-import io.lazyrep.core.FormatVersion;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +37,13 @@ final class ServerHandshake extends FrameDecoder<Handshake> {
   }
 
   private void onHello(ChannelHandlerContext context, Handshake.Hello received) {
-    if (received.formatVersion() != FormatVersion.CURRENT) {
+    if (received.messageVersion() != MessageVersion.CURRENT) {
       reject(
           context,
-          "it uses format version " + FormatVersion.CURRENT + ", not " + received.formatVersion(),
+          "it uses message version "
+              + MessageVersion.CURRENT
+              + ", not "
+              + received.messageVersion(),
           false);
     } else if (!received.clusterId().equals(transport.getCluster().clusterId())) {
       reject(context, "it belongs to another cluster", false);

@@ -80,11 +80,12 @@ public final class DataDirectory implements AutoCloseable {
 
   private static void checkIdentity(Path path, String clusterId, String nodeId) throws IOException {
     List<String> entries = listEntries(path);
-    String formatVersion = String.valueOf(FormatVersion.CURRENT);
+    Path identityFile =
+        path.resolve(
+            "identity_format=%d_cluster=%s_node=%s"
+                .formatted(FormatVersion.CURRENT, clusterId, nodeId));
     if (entries.isEmpty()) {
-      Files.createFile(
-          path.resolve(
-              "identity_format=%s_cluster=%s_node=%s".formatted(formatVersion, clusterId, nodeId)));
+      Files.createFile(identityFile);
       RecordFiles.syncPath(path);
       RecordFiles.syncPath(path.resolve(".."));
       return;
@@ -96,9 +97,13 @@ public final class DataDirectory implements AutoCloseable {
           "data directory " + path + " is neither empty nor a lazyrep data directory");
     }
     for (Matcher identity : identities) {
-      requireEqual(path, "format version", identity.group(1), formatVersion);
+      FormatVersion.requireReadable(path, Integer.parseInt(identity.group(1)));
       requireEqual(path, "cluster id", identity.group(2), clusterId);
       requireEqual(path, "node id", identity.group(3), nodeId);
+    }
+    if (!Files.exists(identityFile)) {
+      // From now on the directory gets records that the older release cannot read.
+      RecordFiles.moveDurably(path.resolve(identities.get(0).group()), identityFile);
     }
   }
 

@@ -1,9 +1,11 @@
 package io.lazyrep.cli.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.cli.TestConfigs;
 import io.lazyrep.cli.config.ConfigReader;
+import io.lazyrep.core.FormatVersion;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import java.io.IOException;
@@ -53,6 +55,18 @@ class DataDirectoryTest {
               identity.getFileName().toString().replaceFirst(pattern, replacement)));
     }
     assertOpenFails(expectedMessage);
+  }
+
+  @Test
+  void marksADirectoryOfAnOlderFormatSoThatItsReleaseRefusesIt() throws IOException {
+    String name = "identity_format=%d_cluster=" + cluster.clusterId() + "_node=replica-1";
+    Files.createDirectories(node.dataDirectory());
+    Path oldIdentity = Files.createFile(node.dataDirectory().resolve(name.replace("%d", "1")));
+
+    DataDirectory.open(cluster, node).close();
+
+    assertThat(oldIdentity).doesNotExist();
+    assertThat(oldIdentity.resolveSibling(name.replace("%d", "" + FormatVersion.CURRENT))).exists();
   }
 
   private void assertOpenFails(String expectedMessage) {

@@ -1,8 +1,11 @@
 package io.lazyrep.core.certification;
 
+import io.lazyrep.core.codec.Tag;
+
 /** The certifier's decision on a transaction id. */
 public sealed interface Verdict {
   /** Durable on a majority of certifiers. */
+  @Tag(0x13f1)
   record Committed(long version) implements Verdict {}
 
   /**
@@ -12,9 +15,11 @@ public sealed interface Verdict {
    * @param table the table of the conflict or fence, or empty
    * @param key the conflicting key, or 0
    */
+  @Tag(0x0a91)
   record Aborted(Cause cause, long retryVersion, String table, long key) implements Verdict {}
 
   /** The id is older than the certifier's window. This submission did not commit it. */
+  @Tag(0xfd75)
   record Expired() implements Verdict {}
 
   /** Why a transaction aborted. */

@@ -11,8 +11,9 @@ import io.netty.buffer.Unpooled;
  * {@code long}, {@code double} and their boxes, {@code String}, {@code byte[]}, {@code long[]},
  * {@code List}, {@code Map} and nullable record components. Types must not be recursive.
  *
- * <p>The form depends on the order of record components and of enum constants, and on the simple
- * names of a sealed interface's records. Adding a record, or a constant at the end, is compatible.
+ * <p>The form depends on the order of record components and of enum constants, and on the {@link
+ * Tag}s, or else the simple names, of a sealed interface's records. Adding a record, or a constant
+ * at the end, is compatible.
  */
 public interface Codec<T> {
   @SuppressWarnings("unchecked")

@@ -7,7 +7,10 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** Encodes a member of a sealed interface as a 16-bit hash of its simple name and its value. */
+/**
+ * Encodes a member of a sealed interface as a 16-bit tag and its value. Without a {@link Tag}, the
+ * tag is a hash of the simple name.
+ */
 final class SealedCodec implements Codec<Object> {
   private record Member(short tag, Codec<Object> codec) {}
 
@@ -18,6 +21,13 @@ final class SealedCodec implements Codec<Object> {
   SealedCodec(Class<?> type) {
     this.type = type;
     addMembers(type);
+    long taggedCount =
+        membersByClass.keySet().stream()
+            .filter(member -> member.isAnnotationPresent(Tag.class))
+            .count();
+    if (taggedCount > 0 && taggedCount < membersByClass.size()) {
+      throw new IllegalArgumentException("every member of " + type + " needs a @Tag, or none");
+    }
   }
 
   private void addMembers(Class<?> parent) {
@@ -25,14 +35,18 @@ final class SealedCodec implements Codec<Object> {
       if (subtype.isInterface() && subtype.isSealed()) {
         addMembers(subtype);
       } else if (!membersByClass.containsKey(subtype)) {
-        Member member =
-            new Member((short) Hashing.hash(0, subtype.getSimpleName()), Codecs.getCodec(subtype));
+        Member member = new Member(getTag(subtype), Codecs.getCodec(subtype));
         membersByClass.put(subtype, member);
         if (membersByTag.put(member.tag(), member) != null) {
-          throw new IllegalArgumentException("the tag of " + subtype + " is taken; rename it");
+          throw new IllegalArgumentException("the tag of " + subtype + " is taken");
         }
       }
     }
+  }
+
+  private static short getTag(Class<?> member) {
+    Tag declared = member.getAnnotation(Tag.class);
+    return (short) (declared == null ? Hashing.hash(0, member.getSimpleName()) : declared.value());
   }
 
   @Override

@@ -51,12 +51,7 @@ public final class RecordFiles {
         || content.readInt() != computeChecksum(content.nioBuffer())) {
       throw new CorruptFileException(file, 0);
     }
-    int formatVersion = content.readInt();
-    if (formatVersion != FormatVersion.CURRENT) {
-      throw new IOException(
-          "%s has format version %d, and this release reads version %d"
-              .formatted(file, formatVersion, FormatVersion.CURRENT));
-    }
+    FormatVersion.requireReadable(file, content.readInt());
     return Codec.of(type).read(content);
   }
 

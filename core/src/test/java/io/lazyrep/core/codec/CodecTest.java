@@ -27,6 +27,18 @@ class CodecTest {
         implements Shape {}
   }
 
+  sealed interface Tagged {
+    @Tag(0xbeef)
+    record Renamed() implements Tagged {}
+  }
+
+  sealed interface PartlyTagged {
+    @Tag(1)
+    record Old() implements PartlyTagged {}
+
+    record Added() implements PartlyTagged {}
+  }
+
   private static final Codec<Shape> CODEC = Codec.of(Shape.class);
 
   @Property
@@ -40,6 +52,16 @@ class CodecTest {
             hasNulls ? null : texture,
             Map.of("a", List.of(Role.REPLICA)));
     assertThat(CODEC.decode(CODEC.encode(shape))).usingRecursiveComparison().isEqualTo(shape);
+  }
+
+  @Test
+  void encodesTheDeclaredTagInsteadOfTheName() {
+    assertThat(Codec.of(Tagged.class).encode(new Tagged.Renamed())).asHexString().isEqualTo("BEEF");
+  }
+
+  @Test
+  void requiresATagOnEveryMemberOfATaggedInterface() {
+    assertThatThrownBy(() -> Codec.of(PartlyTagged.class)).hasMessageContaining("needs a @Tag");
   }
 
   @Test

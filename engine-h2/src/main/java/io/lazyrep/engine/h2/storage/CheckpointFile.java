@@ -93,12 +93,7 @@ public final class CheckpointFile {
     try (DataInputStream file =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
       ByteBuf block = readBlock(path, file);
-      int formatVersion = block.readInt();
-      if (formatVersion != FormatVersion.CURRENT) {
-        throw new IOException(
-            "checkpoint %s has format version %d, expected %d"
-                .formatted(path, formatVersion, FormatVersion.CURRENT));
-      }
+      FormatVersion.requireReadable(path, block.readInt());
       Header header = HEADER_CODEC.read(block);
       if (!header.clusterId().equals(clusterId)) {
         throw new IOException(

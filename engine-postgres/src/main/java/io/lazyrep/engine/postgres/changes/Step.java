@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.changes;
 
+import io.lazyrep.core.codec.Tag;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import java.util.List;
 
@@ -11,10 +12,12 @@ public sealed interface Step {
    *
    * @param updated the new images of rows whose {@code Table.fixedFields} are unchanged
    */
+  @Tag(0xa3d9)
   record Rows(TableName table, List<byte[]> deleted, List<byte[]> updated, List<byte[]> inserted)
       implements Step {}
 
   /** Empties tables. It lists every partition and every referencing table. */
+  @Tag(0xb988)
   record Truncate(List<TableName> tables) implements Step {}
 
   /**
@@ -22,17 +25,21 @@ public sealed interface Step {
    *
    * @param settings a JSON object with its role and the settings that it depends on
    */
+  @Tag(0x66b8)
   record Ddl(String settings, String sql) implements Step {}
 
   /**
    * Advances the OID counter, so that the new types get the same OIDs on every replica whose
    * counter is still below {@code nextOid}. Drivers cache type OIDs across connections.
    */
+  @Tag(0x41a6)
   record AlignOids(long nextOid) implements Step {}
 
   /** SQL that the capture functions generated, which runs as the superuser. */
+  @Tag(0x8292)
   record AgentStatement(String sql) implements Step {}
 
   /** The last value that was drawn from the certifier counter of a sequence. */
+  @Tag(0xb6e4)
   record SequenceBound(String counterName, long value) implements Step {}
 }
