@@ -13,6 +13,10 @@ public record SqlError(
   public static final String PROTOCOL_VIOLATION = "08P01";
   public static final String QUERY_CANCELED = "57014";
 
+  /** A schema change has altered the description of a prepared statement. */
+  public static final SqlError RESULT_TYPE_CHANGED =
+      of(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+
   public static SqlError of(String sqlState, String message) {
     return new SqlError(sqlState, message, null, null);
   }

@@ -25,6 +25,10 @@ public record ErrorFields(Map<Character, String> fields) {
     if (error.hint() != null) {
       fields.put('H', WireFormat.encodeUtf8(error.hint()));
     }
+    if (error.equals(SqlError.RESULT_TYPE_CHANGED)) {
+      // Drivers recognize this error by its routine, and then prepare the statement again.
+      fields.put('R', "RevalidateCachedQuery");
+    }
     return new ErrorFields(fields);
   }
 

@@ -12,7 +12,10 @@ public sealed interface Operation {
   /** One statement of a Query message. */
   record Query(Statement statement) implements Operation {}
 
-  /** Validates a statement. A {@link Bind} needs no earlier Parse on the same replica. */
+  /**
+   * Validates a statement, and may output a {@link ParseResult}. A {@link Bind} needs no earlier
+   * Parse on the same replica.
+   */
   record Parse(Statement statement) implements Operation {}
 
   record DescribeStatement(Statement statement) implements Operation {}

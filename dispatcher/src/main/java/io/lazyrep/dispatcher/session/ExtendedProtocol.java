@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.cluster.TransactionIds;
+import io.lazyrep.dispatcher.session.PortalTable.Portal;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -18,15 +19,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Turns Parse, Bind, Describe, Execute and Close messages into operations or local replies. */
 final class ExtendedProtocol {
-  private static final int MAX_PORTALS = 10_000;
   private static final int TEXT_OID = 25;
   private static final byte[] PARSE_COMPLETE =
       WireFormat.toBytes(BackendMessages::writeParseComplete);
@@ -36,37 +33,25 @@ final class ExtendedProtocol {
       WireFormat.toBytes(BackendMessages::writeCloseComplete);
   private static final byte[] NO_DATA = WireFormat.toBytes(BackendMessages::writeNoData);
 
-  /**
-   * A bound statement. {@code parameter} and {@code isResultBinary}, which tests a column index,
-   * are known for commands only.
-   */
-  private record Portal(
-      ParsedStatement statement, @Nullable String parameter, IntPredicate isResultBinary) {
-    Portal(ParsedStatement statement) {
-      this(statement, null, columnIndex -> false);
-    }
-  }
-
-  /**
-   * Stands for any portal that only the engine interprets, including a cursor of {@code DECLARE}.
-   */
-  private static final Portal ENGINE_PORTAL =
-      new Portal(ParsedStatement.parse(Statement.of("FETCH")));
-
   private final StatementCache cache;
   private final Pipeline pipeline;
   private final PreparedStatements statements;
   private final StatementRunner runner;
-  private final Map<String, Portal> portals = new HashMap<>();
+  private final PortalTable portals;
+
+  /** See {@link PreparedStatement#needsParseResult}. */
+  private long contextChangeCount;
 
   ExtendedProtocol(
       StatementCache cache,
       Pipeline pipeline,
       PreparedStatements statements,
+      PortalTable portals,
       StatementRunner runner) {
     this.cache = cache;
     this.pipeline = pipeline;
     this.statements = statements;
+    this.portals = portals;
     this.runner = runner;
   }
 
@@ -84,8 +69,9 @@ final class ExtendedProtocol {
 
     ParsedStatement statement = cache.parse(new Statement(text, List.copyOf(parameterTypes)));
     runner.checkRunnable(statement);
-    statements.add(name, statement);
-    pipeline.addUndoAction(() -> statements.replace(name, null));
+    PreparedStatement prepared = new PreparedStatement(statement, contextChangeCount);
+    statements.add(name, prepared);
+    pipeline.getUndoLog().addParse(() -> statements.replace(name, null), prepared::onParsed);
     if (statement.command() == null) {
       pipeline.forwardParse(statement);
     } else {
@@ -95,24 +81,34 @@ final class ExtendedProtocol {
 
   void handleBind(ByteBuf body) {
     String name = readName(body);
-    ParsedStatement statement = statements.get(readName(body));
+    PreparedStatement prepared = statements.get(readName(body));
     byte[] arguments = ByteBufUtil.getBytes(body);
-    runner.checkRunnable(statement);
-    if (portals.size() >= MAX_PORTALS) {
-      throw new SqlErrorException(
-          SqlError.PROGRAM_LIMIT_EXCEEDED,
-          "a transaction can have at most " + MAX_PORTALS + " portals");
-    }
-    if (statement.command() == null) {
-      portals.put(
-          name,
-          (statement.kind() == StatementKind.QUERY || statement.kind() == StatementKind.DML)
-              ? ENGINE_PORTAL
-              : new Portal(statement));
-      pipeline.forward(new Operation.Bind(name, statement.statement(), arguments), statement);
+    if (prepared.needsParseResult(contextChangeCount)) {
+      pipeline.runBatch(() -> bindPortal(name, prepared, arguments));
     } else {
-      portals.put(name, bindCommand(statement, BindArguments.decode(arguments)));
+      bindPortal(name, prepared, arguments);
+    }
+  }
+
+  private void bindPortal(String name, PreparedStatement prepared, byte[] arguments) {
+    ParsedStatement statement = prepared.getStatement(cache);
+    Portal portal = new Portal(statement, prepared.mayChangeContext());
+    if (portal.isCommand()) {
+      bindCommand(portal, BindArguments.decode(arguments));
+    }
+    if (statement.kind() == StatementKind.EMPTY) {
+      runner.checkNotFailed();
+    }
+    runner.checkRunnable(statement);
+    Portal replaced = portals.add(name, portal);
+    // Otherwise an error aborts every portal anyway.
+    if (portals.hasSavepoint()) {
+      pipeline.getUndoLog().addBind(() -> portals.replace(name, replaced));
+    }
+    if (portal.isCommand()) {
       pipeline.reply(BIND_COMPLETE);
+    } else {
+      pipeline.forward(new Operation.Bind(name, statement.statement(), arguments), statement);
     }
   }
 
@@ -120,46 +116,85 @@ final class ExtendedProtocol {
     boolean isStatement = readIsStatement(body);
     String name = readName(body);
     WireFormat.requireEnd(body);
-    Portal portal = isStatement ? new Portal(statements.get(name)) : getPortal(name);
-    ParsedStatement statement = portal.statement();
-    runner.checkRunnable(statement);
-    if (statement.command() == null) {
-      pipeline.forward(
-          isStatement
-              ? new Operation.DescribeStatement(statement.statement())
-              : new Operation.DescribePortal(name),
-          null);
-      return;
-    }
     if (isStatement) {
-      pipeline.reply(
-          WireFormat.toBytes(
-              buffer ->
-                  BackendMessages.writeParameterDescription(buffer, getParameterTypes(statement))));
-    }
-    if (statement.command() instanceof Command.ReadStatus query) {
-      pipeline.reply(StatusResult.encodeDescription(query, portal.isResultBinary()));
+      PreparedStatement prepared = statements.get(name);
+      if (prepared.needsParseResult(contextChangeCount)) {
+        pipeline.runBatch(() -> describeStatement(prepared.getStatement(cache)));
+      } else {
+        describeStatement(prepared.getStatement(cache));
+      }
       return;
     }
+    Portal portal = portals.get(name);
+    if (portal.isCommand()) {
+      pipeline.reply(describeCommand(portal.statement, portal.isResultBinary));
+    } else {
+      runner.checkNotFailed();
+      pipeline.forward(new Operation.DescribePortal(name), null);
+    }
+  }
+
+  private void describeStatement(ParsedStatement statement) {
+    if (statement.command() == null) {
+      runner.checkNotFailed();
+      pipeline.forward(new Operation.DescribeStatement(statement.statement()), null);
+      return;
+    }
+    byte[] description = describeCommand(statement, columnIndex -> false);
     pipeline.reply(
-        statement.command() instanceof Command.ReturnsValue query
-            ? StatementRunner.describeResult(query, portal.isResultBinary().test(0))
-            : NO_DATA);
+        WireFormat.toBytes(
+            buffer -> {
+              BackendMessages.writeParameterDescription(buffer, getParameterTypes(statement));
+              buffer.writeBytes(description);
+            }));
+  }
+
+  /** A failed transaction can still describe a command that returns no rows. */
+  private byte[] describeCommand(ParsedStatement statement, IntPredicate isResultBinary) {
+    if (statement.command() instanceof Command.ReadStatus query) {
+      runner.checkNotFailed();
+      return StatusResult.encodeDescription(query, isResultBinary);
+    } else if (statement.command() instanceof Command.ReturnsValue query) {
+      runner.checkNotFailed();
+      return StatementRunner.describeResult(query, isResultBinary.test(0));
+    }
+    return NO_DATA;
   }
 
   void handleExecute(ByteBuf body) {
     String name = readName(body);
     int maxRows = body.readInt();
     WireFormat.requireEnd(body);
-    Portal portal = getPortal(name);
-    runner.checkRunnable(portal.statement());
-    if (portal.statement().command() == null) {
+    Portal portal = portals.get(name);
+    if (portal.isAborted && portal.statement.kind() != StatementKind.EMPTY) {
+      runner.checkNotFailed();
+    }
+    runner.checkRunnable(portal.statement);
+    if (!portal.isCommand()) {
+      contextChangeCount += portal.mayChangeContext ? 1 : 0;
       runner.runAtEngine(
-          new Operation.Execute(name, Math.max(0, maxRows)), portal.statement(), false);
-    } else if (portal.statement().command() instanceof Command.ReadStatus query) {
-      runner.readStatus(query, portal.isResultBinary());
+          new Operation.Execute(name, Math.max(0, maxRows)), portal.statement, false);
+    } else if (portals.survivesError(portal)) {
+      // If an earlier operation fails, the portal must remain ready.
+      pipeline.runBatch(() -> executeCommand(name, portal));
     } else {
-      runner.runCommand(portal.statement(), portal.parameter());
+      executeCommand(name, portal);
+    }
+  }
+
+  private void executeCommand(String name, Portal portal) {
+    Command command = portal.statement.command();
+    boolean hasRun = portal.hasRun;
+    portal.hasRun = true;
+    if (!hasRun && command instanceof Command.ReadStatus query) {
+      runner.readStatus(query, portal.isResultBinary);
+    } else if (!hasRun || command instanceof Command.Empty) {
+      runner.runCommand(portal.statement, portal.parameter);
+    } else if (command instanceof Command.ReturnsValue || command instanceof Command.ReadStatus) {
+      pipeline.reply(
+          StatementRunner.encodeTag(command instanceof Command.Show ? "SHOW" : "SELECT 0"));
+    } else {
+      throw new SqlErrorException("55000", "portal " + Identifiers.quote(name) + " cannot be run");
     }
   }
 
@@ -168,33 +203,25 @@ final class ExtendedProtocol {
     String name = readName(body);
     WireFormat.requireEnd(body);
     if (isStatement) {
-      ParsedStatement closed = statements.replace(name, null);
-      pipeline.addUndoAction(() -> statements.replace(name, closed));
+      PreparedStatement closed = statements.replace(name, null);
+      pipeline.getUndoLog().addClose(() -> statements.replace(name, closed));
       pipeline.reply(CLOSE_COMPLETE);
       return;
     }
-    Portal closed = portals.remove(name);
+    Portal closed = portals.replace(name, null);
+    pipeline.getUndoLog().addClose(() -> portals.replace(name, closed));
     Transaction transaction = pipeline.getTransaction();
     boolean isAtEngine =
-        closed == null ? transaction.hasStarted() : closed.statement().command() == null;
-    pipeline.addUndoAction(() -> {});
-    if (isAtEngine && !transaction.isFailed()) {
+        closed == null ? transaction.hasStarted() : !closed.isCommand() && !closed.isAborted;
+    if (isAtEngine && (!transaction.isFailed() || transaction.canRecover())) {
       pipeline.forward(new Operation.ClosePortal(name), null);
     } else {
       pipeline.reply(CLOSE_COMPLETE);
     }
   }
 
-  void closePortals() {
-    portals.clear();
-  }
-
-  private Portal getPortal(String name) {
-    return portals.getOrDefault(name, ENGINE_PORTAL);
-  }
-
-  private static Portal bindCommand(ParsedStatement statement, BindArguments arguments) {
-    int requiredCount = getParameterTypes(statement).size();
+  private static void bindCommand(Portal portal, BindArguments arguments) {
+    int requiredCount = getParameterTypes(portal.statement).size();
     if (arguments.values().size() != requiredCount) {
       throw new SqlErrorException(
           SqlError.PROTOCOL_VIOLATION,
@@ -204,7 +231,7 @@ final class ExtendedProtocol {
               + requiredCount);
     }
     byte[] value = requiredCount == 0 ? null : arguments.values().get(0);
-    String parameter =
+    portal.parameter =
         value == null
             ? null
             : new String(
@@ -212,10 +239,8 @@ final class ExtendedProtocol {
                 0,
                 Math.min(value.length, TransactionIds.MAX_TEXT_LENGTH + 1),
                 StandardCharsets.ISO_8859_1);
-    return new Portal(
-        statement,
-        parameter,
-        new BindArguments(List.of(), List.of(), arguments.resultFormats())::isResultBinary);
+    portal.isResultBinary =
+        new BindArguments(List.of(), List.of(), arguments.resultFormats())::isResultBinary;
   }
 
   private static List<Integer> getParameterTypes(ParsedStatement statement) {

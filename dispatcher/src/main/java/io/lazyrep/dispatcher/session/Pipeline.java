@@ -155,11 +155,9 @@ final class Pipeline implements ResultListener {
     }
   }
 
-  /**
-   * Precedes each {@link #forward} or {@link #reply} that yields ParseComplete or CloseComplete.
-   */
-  void addUndoAction(Runnable action) {
-    undoLog.add(action);
+  /** An entry must precede the {@link #forward} or {@link #reply} that yields its reply. */
+  UndoLog getUndoLog() {
+    return undoLog;
   }
 
   void runBatch() {
@@ -295,8 +293,7 @@ final class Pipeline implements ResultListener {
   @Override
   public void onOutput(byte[] messages) {
     if (!discardsOutput) {
-      undoLog.confirm(messages);
-      output.getBuffer().writeBytes(messages);
+      undoLog.confirmAndCopy(messages, output.getBuffer());
     }
   }
 

@@ -3,8 +3,6 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.dispatcher.statement.Identifiers;
-import io.lazyrep.dispatcher.statement.ParsedStatement;
-import io.lazyrep.dispatcher.statement.StatementCache;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class PreparedStatements {
   private static final long MAX_NAMED_BYTES = 128 << 20;
 
-  private final Map<String, ParsedStatement> statements = new HashMap<>();
+  private final Map<String, PreparedStatement> statements = new HashMap<>();
   private long namedBytes;
 
-  ParsedStatement get(String name) {
-    ParsedStatement statement = statements.get(name);
+  PreparedStatement get(String name) {
+    PreparedStatement statement = statements.get(name);
     if (statement == null) {
       throw new SqlErrorException(
           "26000",
@@ -28,7 +26,7 @@ final class PreparedStatements {
     return statement;
   }
 
-  void add(String name, ParsedStatement statement) {
+  void add(String name, PreparedStatement statement) {
     if (!name.isEmpty() && statements.containsKey(name)) {
       throw new SqlErrorException(
           "42P05", "prepared statement " + Identifiers.quote(name) + " already exists");
@@ -42,8 +40,8 @@ final class PreparedStatements {
   }
 
   /** Sets or, for null, removes a statement. Returns the previous one. */
-  @Nullable ParsedStatement replace(String name, @Nullable ParsedStatement statement) {
-    ParsedStatement previous =
+  @Nullable PreparedStatement replace(String name, @Nullable PreparedStatement statement) {
+    PreparedStatement previous =
         statement == null ? statements.remove(name) : statements.put(name, statement);
     namedBytes += estimateNamedBytes(name, statement) - estimateNamedBytes(name, previous);
     return previous;
@@ -54,9 +52,7 @@ final class PreparedStatements {
     namedBytes = 0;
   }
 
-  private static long estimateNamedBytes(String name, @Nullable ParsedStatement statement) {
-    return name.isEmpty() || statement == null
-        ? 0
-        : StatementCache.estimateBytes(statement.statement());
+  private static long estimateNamedBytes(String name, @Nullable PreparedStatement statement) {
+    return name.isEmpty() || statement == null ? 0 : statement.getByteCount();
   }
 }

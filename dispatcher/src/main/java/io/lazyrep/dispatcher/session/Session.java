@@ -33,6 +33,7 @@ final class Session implements Pipeline.Owner {
   private final SessionContext context;
   private final Pipeline pipeline;
   private final PreparedStatements statements = new PreparedStatements();
+  private final PortalTable portals = new PortalTable();
   private final NotificationQueue notifications;
   private final StatementRunner runner;
   private final ExtendedProtocol extendedProtocol;
@@ -78,8 +79,9 @@ final class Session implements Pipeline.Owner {
     notifications = new NotificationQueue(cluster, context, connection);
     runner =
         new StatementRunner(
-            cluster, context, pipeline, statements, notifications, server.statusSource);
-    extendedProtocol = new ExtendedProtocol(server.statements, pipeline, statements, runner);
+            cluster, context, pipeline, statements, portals, notifications, server.statusSource);
+    extendedProtocol =
+        new ExtendedProtocol(server.statements, pipeline, statements, portals, runner);
     cancelKey = server.registry.register(() -> cluster.scheduler().execute(pipeline::cancel));
   }
 
@@ -135,6 +137,9 @@ final class Session implements Pipeline.Owner {
       return;
     }
     output.getBuffer().writeBytes(errorResponse);
+    if (!pipeline.getTransaction().isFailed()) {
+      portals.onFailure();
+    }
     if (script == null) {
       skipsUntilSync = true;
     } else {
@@ -148,7 +153,7 @@ final class Session implements Pipeline.Owner {
 
   @Override
   public void onTransactionEnd() {
-    extendedProtocol.closePortals();
+    portals.onTransactionEnd();
     notifications.onTransactionEnd();
   }
 
@@ -179,7 +184,9 @@ final class Session implements Pipeline.Owner {
   private boolean processMessage() {
     int type = input.peekType(server.maxMessageBytes);
     boolean isCopyPending = pipeline.expectsCopyData() && !pipeline.isBatchEmpty();
-    if (type < 0 ? isCopyPending : type != 'S' && pipeline.isBatchFull()) {
+    // An error in the extended messages before a Query or a FunctionCall must skip it.
+    boolean endsBatch = (type == 'Q' || type == 'F') && !pipeline.isBatchEmpty();
+    if (type < 0 ? isCopyPending : endsBatch || (type != 'S' && pipeline.isBatchFull())) {
       pipeline.runBatch();
       return true;
     }

@@ -34,6 +34,7 @@ final class StatementRunner {
   private final SessionContext context;
   private final Pipeline pipeline;
   private final PreparedStatements statements;
+  private final PortalTable portals;
   private final NotificationQueue notifications;
   private final TransactionControl control;
   private final StatusView.Source statusSource;
@@ -43,6 +44,7 @@ final class StatementRunner {
       SessionContext context,
       Pipeline pipeline,
       PreparedStatements statements,
+      PortalTable portals,
       NotificationQueue notifications,
       StatusView.Source statusSource) {
     this.statusSource = statusSource;
@@ -50,8 +52,9 @@ final class StatementRunner {
     this.context = context;
     this.pipeline = pipeline;
     this.statements = statements;
+    this.portals = portals;
     this.notifications = notifications;
-    control = new TransactionControl(pipeline, context);
+    control = new TransactionControl(pipeline, context, portals);
   }
 
   static byte[] encodeTag(String tag) {
@@ -67,11 +70,15 @@ final class StatementRunner {
 
   /** Throws 25P02 unless the state of the transaction allows {@code statement}. */
   void checkRunnable(ParsedStatement statement) {
-    if (pipeline.getTransaction().isFailed()
-        && !switch (statement.kind()) {
-          case COMMIT, ROLLBACK, ROLLBACK_TO, EMPTY -> true;
-          default -> false;
-        }) {
+    switch (statement.kind()) {
+      case COMMIT, ROLLBACK, ROLLBACK_TO, EMPTY -> {}
+      default -> checkNotFailed();
+    }
+  }
+
+  /** Throws 25P02 in a failed transaction. */
+  void checkNotFailed() {
+    if (pipeline.getTransaction().isFailed()) {
       throw new SqlErrorException(
           "25P02",
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -83,6 +90,9 @@ final class StatementRunner {
     ParsedStatement statement = ParsedStatement.parse(Statement.of(text));
     checkRunnable(statement);
     statement.checkNoParameter();
+    if (statement.kind() != StatementKind.EMPTY) {
+      portals.replace("", null);
+    }
     if (statement.command() == null) {
       runAtEngine(new Operation.Query(statement.statement()), statement, true);
       return;

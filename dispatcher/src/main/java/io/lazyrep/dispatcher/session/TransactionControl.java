@@ -20,10 +20,12 @@ final class TransactionControl {
 
   private final Pipeline pipeline;
   private final SessionContext context;
+  private final PortalTable portals;
 
-  TransactionControl(Pipeline pipeline, SessionContext context) {
+  TransactionControl(Pipeline pipeline, SessionContext context, PortalTable portals) {
     this.pipeline = pipeline;
     this.context = context;
+    this.portals = portals;
   }
 
   /** Needs no round trip: the replica learns of the transaction with its first statement. */
@@ -65,17 +67,23 @@ final class TransactionControl {
     Transaction transaction = requireBlock("SAVEPOINT");
     pipeline.forward(statement);
     pipeline.runBatch(
-        () ->
-            transaction.addSavepoint(
-                new Transaction.Savepoint(
-                    name, context.getLocalState(), context.getLocks().getTransactionLockCount())));
+        () -> {
+          portals.onSavepoint();
+          transaction.addSavepoint(
+              new Transaction.Savepoint(
+                  name, context.getLocalState(), context.getLocks().getTransactionLockCount()));
+        });
   }
 
   void releaseSavepoint(ParsedStatement statement, String name) {
     Transaction transaction = requireBlock("RELEASE SAVEPOINT");
     int index = transaction.findSavepoint(name);
     pipeline.forward(statement);
-    pipeline.runBatch(() -> transaction.removeSavepointsFrom(index));
+    pipeline.runBatch(
+        () -> {
+          portals.onRelease(index);
+          transaction.removeSavepointsFrom(index);
+        });
   }
 
   void rollBackToSavepoint(ParsedStatement statement, String name) {
@@ -86,6 +94,7 @@ final class TransactionControl {
         () -> {
           Transaction.Savepoint savepoint = transaction.getSavepoint(index);
           transaction.removeSavepointsFrom(index + 1);
+          portals.onRollbackTo(index + 1);
           transaction.setFailure(null);
           context.setLocalState(savepoint.localState());
           pipeline.awaitRelease(

@@ -34,6 +34,7 @@ public final class StatementCache {
       throw new SqlErrorException(
           "42601", "cannot insert multiple commands into a prepared statement");
     }
-    return ParsedStatement.parse(new Statement(text, statement.parameterTypes()));
+    return ParsedStatement.parse(
+        new Statement(text, statement.parameterTypes(), statement.signature()));
   }
 }
