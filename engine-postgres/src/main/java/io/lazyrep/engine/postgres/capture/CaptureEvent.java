@@ -59,6 +59,9 @@ record CaptureEvent(
   /** A table that {@code LOCK TABLE} may have locked in a mode that admits writers. */
   static final char WEAK_TABLE_LOCK = 'x';
 
+  /** A table that a transaction with DDL or a truncation may have read through its snapshot. */
+  static final char QUERIED_TABLE = 'q';
+
   /** The image of a locked row, or nothing if the transaction has since changed that row. */
   static final char UPDATE_LOCK = 'u';
 

@@ -88,7 +88,10 @@ final class ConflictKeyBuilder {
     }
   }
 
-  /** DDL sees the latest rows under its lock, so only writesets after its start conflict. */
+  /**
+   * DDL sees the latest rows under its lock, so only writesets after its start conflict. A query
+   * sees the snapshot instead, so a table that one has used must be unchanged since then.
+   */
   private void addTableLocks(List<CaptureEvent> events, Map<String, Long> statementVersions) {
     Set<Long> lockedOids = new HashSet<>();
     for (CaptureEvent event : events) {
@@ -104,10 +107,8 @@ final class ConflictKeyBuilder {
       }
     }
     if (!lockedOids.isEmpty()) {
-      // A lock on one partition does not protect what the transaction did in the others.
       for (CaptureEvent event : events) {
-        if ((event.isRowWrite() || event.isRowLock())
-            && !lockedOids.contains(event.relationOid())) {
+        if (event.kind() == CaptureEvent.QUERIED_TABLE) {
           String rootName = catalog.findRootName(event.relationOid());
           if (rootName != null && isExclusive(rootName)) {
             lockTable(rootName, snapshotVersion);

@@ -132,6 +132,8 @@ public final class TransactionCapture {
 
   /** Only the full extraction omits the reported rows of a table whose lock was released. */
   public void onSavepointRollback() {
+    // The released locks no longer show which tables the transaction has queried.
+    statementVersions.clear();
     hasOnlyPlainDml &= lockedRows.isEmpty();
   }
 

@@ -292,6 +292,13 @@ BEGIN
     FROM lazyrep_internal.list_locks(
         convert_from(client_sql, pg_client_encoding()), has_ddl,
         known_tables, known_rows, known_kinds) l;
+    -- A query that uses the snapshot locks its tables in one of these modes.
+    IF is_writer AND EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('L', 'T')) THEN
+        RETURN QUERY SELECT 'q'::"char", l.relation, last_command, NULL::bytea, NULL::bytea
+        FROM pg_lock_status() l
+        WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
+            AND l.mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock');
+    END IF;
     IF changes_schema AND EXISTS (
         SELECT FROM pg_type t JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
         LEFT JOIN pg_class c ON c.oid = typrelid
