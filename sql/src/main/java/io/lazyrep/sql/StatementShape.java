@@ -19,12 +19,19 @@ public record StatementShape(String text) {
       switch (token.type()) {
         case STRING -> shape.append("''");
         case BIT_STRING -> shape.append("b''");
-        case NUMBER -> shape.append(getTypeExample(token.value()));
+        case NUMBER ->
+            shape.append(endsWithFloat(shape) ? token.value() : getTypeExample(token.value()));
         case QUOTED_IDENTIFIER -> shape.append(SqlText.quoteIdentifier(token.value()));
         default -> shape.append(token.value());
       }
     }
     return new StatementShape(shape.toString());
+  }
+
+  /** The precision in {@code float(p)} selects the type. */
+  private static boolean endsWithFloat(StringBuilder shape) {
+    String end = shape.substring(Math.max(0, shape.length() - "float ( ".length()));
+    return end.replace(" ", "").endsWith("float(");
   }
 
   /** Returns one number for each type. Those at a type's limit, where a sign matters, stay. */

@@ -3,11 +3,12 @@ package io.lazyrep.engine.postgres.analysis;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.StringTokenizer;
+import java.util.regex.Pattern;
 
 /**
- * What a rewritten query tree refers to. The input is PostgreSQL's text form of the tree, in which
- * views, rules, policies and column defaults are already expanded. Identifiers in it can add a
- * field by imitating one, but cannot hide one.
+ * What a rewritten query tree or a stored expression refers to. The input is PostgreSQL's text form
+ * of the tree, in which views, rules, policies and column defaults are already expanded.
+ * Identifiers in it can add a node or a field by imitating one, but cannot hide one.
  */
 final class QueryTree {
   /** Object ids below this one belong to initdb. */
@@ -16,78 +17,145 @@ final class QueryTree {
   private static final String SELECT_COMMAND = "1";
   private static final Set<String> WRITE_COMMANDS = Set.of("2", "3", "4", "5");
 
-  /** The nodes whose value can depend on the clock or on chance without naming a function. */
+  /** Since PostgreSQL 18, the range table has an entry of this kind for GROUP BY. */
+  private static final String GROUP_ENTRY_KIND = "9";
+
+  /**
+   * The nodes that run only the functions, operators and types that their fields name. PostgreSQL
+   * 16 added the suffix EXPR to some names.
+   */
+  private static final Set<String> DETERMINISTIC_NODES =
+      splitNames(
+          """
+          QUERY RANGETBLENTRY RTE RTEPERMISSIONINFO RANGETBLREF RANGETBLFUNCTION ALIAS FROMEXPR
+          JOINEXPR TARGETENTRY SORTGROUPCLAUSE GROUPINGSET WINDOWCLAUSE ROWMARKCLAUSE
+          COMMONTABLEEXPR CTESEARCHCLAUSE CTECYCLECLAUSE SETOPERATIONSTMT WITHCHECKOPTION
+          ONCONFLICTEXPR INFERENCEELEM MERGEACTION MERGESUPPORTFUNC RETURNINGEXPR
+          VAR CONST PARAM AGGREF GROUPINGFUNC WINDOWFUNC SUBSCRIPTINGREF FUNCEXPR NAMEDARGEXPR
+          OPEXPR DISTINCTEXPR NULLIFEXPR SCALARARRAYOPEXPR BOOLEXPR SUBLINK FIELDSELECT FIELDSTORE
+          RELABELTYPE ARRAYCOERCEEXPR CONVERTROWTYPEEXPR COLLATE COLLATEEXPR CASE CASEEXPR WHEN
+          CASEWHEN CASETESTEXPR ARRAY ARRAYEXPR ROW ROWEXPR ROWCOMPARE ROWCOMPAREEXPR COALESCE
+          COALESCEEXPR MINMAX MINMAXEXPR NULLTEST BOOLEANTEST COERCETODOMAINVALUE
+          """);
+
+  /** Likewise, but their value can depend on the clock or on chance without naming a function. */
   private static final Set<String> UNSTABLE_NODES =
-      Set.of(
-          "SQLVALUEFUNCTION",
-          "COERCEVIAIO",
-          "COERCETODOMAIN",
-          "TABLESAMPLECLAUSE",
-          "TABLEFUNC",
-          "JSONEXPR",
-          "XMLEXPR");
+      splitNames(
+          """
+          SQLVALUEFUNCTION COERCEVIAIO COERCETODOMAIN NEXTVALUEEXPR TABLESAMPLECLAUSE TABLEFUNC
+          XMLEXPR JSONEXPR JSONBEHAVIOR JSONCONSTRUCTOREXPR JSONFORMAT JSONISPREDICATE JSONRETURNING
+          JSONVALUEEXPR JSONTABLEPATH JSONTABLEPATHSCAN JSONTABLESIBLINGJOIN
+          """);
+
+  private static final Set<String> FUNCTION_FIELDS =
+      splitNames(
+          ":funcid :opfuncid :aggfnoid :winfnoid :tsmhandler :startInRangeFunc :endInRangeFunc");
+  private static final Set<String> OPERATOR_FIELDS =
+      splitNames(":opno :opnos :eqop :sortop :cycle_mark_neop");
+  private static final Pattern TYPE_FIELD = Pattern.compile("(?i).*(type|types|typeid|typid)");
+
+  /** The fields whose large numbers are no object ids, or name objects that have no code. */
+  private static final Pattern INERT_FIELD =
+      Pattern.compile(
+          "(?i).*(collid|collids|colloid|collation|collations|coll|typmod|typmods|location)"
+              + "|:(stmt_len|list_start|list_end|rexpr_list_start|rexpr_list_end|constvalue|queryId"
+              + "|resorigtbl|checkAsUser|constraint|constraintDeps|seqid|paramid|opfamilies|requiredPerms)");
 
   final Set<Long> relations = new HashSet<>();
   final Set<Long> functions = new HashSet<>();
+  final Set<Long> userOperators = new HashSet<>();
+  final Set<Long> userTypes = new HashSet<>();
   boolean writes;
   boolean locksRows;
 
   /** The queries and subqueries that lock rows. */
   int lockingQueryCount;
 
-  boolean hasUtilityCommand;
-  boolean hasUserType;
-  boolean hasUserOperator;
-
-  /** Whether it has one of {@link #UNSTABLE_NODES} or a system column. */
-  boolean hasUnstableNode;
+  /** The queries and subqueries that write rows. */
+  int writingQueryCount;
 
   /** The queries and subqueries. */
   int queryCount;
 
+  /** The tables, joins, functions and other sources of rows in all queries. */
+  int rangeTableEntryCount;
+
+  /** Whether it has a command, a node or a reference that this class does not know. */
+  boolean hasUnknownPart;
+
+  /** Whether it has one of {@link #UNSTABLE_NODES} or a system column. */
+  boolean hasUnstableNode;
+
   /** Adds the references of {@code text}. */
   void scan(String text) {
-    StringTokenizer words = new StringTokenizer(text, " \n(){}");
+    StringTokenizer words = new StringTokenizer(text, " \n()}");
     String field = "";
+    boolean isFirstValue = false;
     while (words.hasMoreTokens()) {
       String word = words.nextToken();
-      if (field.startsWith(":")) {
-        addField(field, word);
+      if (isFirstValue) {
+        addFlag(field, word);
       }
-      hasUnstableNode |= UNSTABLE_NODES.contains(word);
-      field = word;
+      isFirstValue = word.startsWith(":");
+      if (isFirstValue) {
+        field = word;
+      } else if (word.startsWith("{")) {
+        addNode(word.substring(1));
+      } else {
+        addReference(field, parseOid(word));
+      }
     }
   }
 
-  private void addField(String field, String value) {
+  private void addNode(String name) {
+    if (UNSTABLE_NODES.contains(name)) {
+      hasUnstableNode = true;
+    } else {
+      hasUnknownPart |= !DETERMINISTIC_NODES.contains(name);
+    }
+  }
+
+  private void addFlag(String field, String value) {
     switch (field) {
-      case ":relid" -> addOid(relations, value);
-      case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid" -> addOid(functions, value);
       case ":hasForUpdate" -> locksRows |= value.equals("true");
+      case ":onConflictWhere" -> locksRows |= !value.equals("<>");
       case ":rowMarks" -> {
         if (!value.equals("<>")) {
           locksRows = true;
           lockingQueryCount++;
         }
       }
-      case ":opno" -> hasUserOperator |= parseOid(value) >= FIRST_USER_OID;
       case ":varattno" -> hasUnstableNode |= value.startsWith("-");
+      case ":rtekind" -> rangeTableEntryCount += value.equals(GROUP_ENTRY_KIND) ? 0 : 1;
       case ":commandType" -> {
         queryCount++;
-        writes |= WRITE_COMMANDS.contains(value);
-        hasUtilityCommand |= !value.equals(SELECT_COMMAND) && !WRITE_COMMANDS.contains(value);
+        if (WRITE_COMMANDS.contains(value)) {
+          writes = true;
+          writingQueryCount++;
+        } else {
+          hasUnknownPart |= !value.equals(SELECT_COMMAND);
+        }
       }
-      default ->
-          hasUserType |=
-              (field.endsWith("type") || field.endsWith("typeid"))
-                  && parseOid(value) >= FIRST_USER_OID;
+      default -> {}
     }
   }
 
-  private static void addOid(Set<Long> oids, String value) {
-    long oid = parseOid(value);
-    if (oid != 0) {
-      oids.add(oid);
+  private void addReference(String field, long oid) {
+    if (oid == 0) {
+      return;
+    }
+    if (field.equals(":relid")) {
+      relations.add(oid);
+    } else if (FUNCTION_FIELDS.contains(field)) {
+      functions.add(oid);
+    } else if (oid < FIRST_USER_OID) {
+      return;
+    } else if (OPERATOR_FIELDS.contains(field)) {
+      userOperators.add(oid);
+    } else if (TYPE_FIELD.matcher(field).matches()) {
+      userTypes.add(oid);
+    } else {
+      hasUnknownPart |= !INERT_FIELD.matcher(field).matches();
     }
   }
 
@@ -95,5 +163,9 @@ final class QueryTree {
   private static long parseOid(String value) {
     boolean isNumber = value.length() <= 10 && value.chars().allMatch(c -> c >= '0' && c <= '9');
     return isNumber ? Long.parseLong(value) : 0;
+  }
+
+  private static Set<String> splitNames(String names) {
+    return Set.of(names.strip().split("\\s+"));
   }
 }

@@ -39,10 +39,11 @@ final class QueryTreeReader {
         .thenApply(
             ignored -> {
               treeTexts.forEach(tree::scan);
-              tree.hasUtilityCommand |= treeTexts.isEmpty();
-              tree.hasUserType |=
-                  statement.parameterTypes().stream()
-                      .anyMatch(oid -> Integer.toUnsignedLong(oid) >= QueryTree.FIRST_USER_OID);
+              tree.hasUnknownPart |= treeTexts.isEmpty();
+              statement.parameterTypes().stream()
+                  .map(Integer::toUnsignedLong)
+                  .filter(oid -> oid >= QueryTree.FIRST_USER_OID)
+                  .forEach(tree.userTypes::add);
               return tree;
             });
   }

@@ -23,7 +23,8 @@ final class ResultDependencies {
   static List<ScopeKey> listScopeKeys(QueryTree tree, Catalog catalog, @Nullable SimpleDml dml) {
     if (tree.queryCount != 1
         || tree.relations.size() != 1
-        || tree.hasUserOperator
+        || tree.rangeTableEntryCount != 1
+        || !tree.userOperators.isEmpty()
         || tree.locksRows) {
       return List.of();
     }

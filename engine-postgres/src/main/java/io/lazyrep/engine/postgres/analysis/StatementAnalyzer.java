@@ -10,7 +10,6 @@ import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -180,14 +179,8 @@ public final class StatementAnalyzer {
       @Nullable SimpleDml dml,
       @Nullable ReturningClause clause) {
     boolean usesSequence = tree.functions.remove(NEXTVAL_OID);
-    if (tree.hasUtilityCommand
-        || (tree.hasUserType && facts.hasTypeWithCode())
-        || !facts.pureFunctions().containsAll(tree.functions)) {
-      return StatementFacts.UNKNOWN;
-    }
-    List<String> tables = catalog.get().findTableSet(tree.relations, tree.writes);
-    List<String> tablesWithCode = catalog.get().findTableSet(facts.relationsWithCode(), false);
-    if (tables == null || tablesWithCode == null || !Collections.disjoint(tables, tablesWithCode)) {
+    List<String> tables = facts.safeObjects().findTableSet(tree, catalog.get());
+    if (tables == null) {
       return StatementFacts.UNKNOWN;
     }
     boolean isPlainRead = !tree.writes && !tree.locksRows && !usesSequence;
@@ -200,6 +193,8 @@ public final class StatementAnalyzer {
         tree.locksRows,
         tree.lockingQueryCount == 1,
         tree.writes,
-        clause);
+        clause != null && tree.writingQueryCount == 1 && tree.relations.contains(clause.tableOid())
+            ? clause
+            : null);
   }
 }
