@@ -36,7 +36,10 @@ public sealed interface Operation {
   /** Outputs {@code messages}, which keeps the dispatcher's own replies in order. */
   record Echo(byte[] messages) implements Operation {}
 
-  /** Validates the startup parameters and reports every parameter that a new session is told. */
+  /**
+   * Validates the startup parameters and reports every parameter that a new session is told. The
+   * variables of its completion are the {@link SessionState#defaults}.
+   */
   record ReportParameters() implements Operation {}
 
   record CopyData(byte[] data) implements Operation {}

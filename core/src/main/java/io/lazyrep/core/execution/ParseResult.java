@@ -17,8 +17,12 @@ public record ParseResult(List<Integer> parameterTypes, Signature signature) {
     return CODEC.decode(body);
   }
 
+  public byte[] encodeBody() {
+    return CODEC.encode(this);
+  }
+
   public byte[] encodeMessage() {
-    byte[] body = CODEC.encode(this);
+    byte[] body = encodeBody();
     return ByteBuffer.allocate(1 + Integer.BYTES + body.length)
         .put((byte) '1')
         .putInt(Integer.BYTES + body.length)

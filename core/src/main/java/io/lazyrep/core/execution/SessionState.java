@@ -1,7 +1,10 @@
 package io.lazyrep.core.execution;
 
 import io.lazyrep.core.codec.Recurring;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a client session that moves with it between replicas. The dispatcher stores it, and
@@ -11,10 +14,42 @@ import java.util.Map;
  * @param settings the committed {@code SET} values by lower-case name, including {@code role}
  * @param variables the engine's non-transactional state, such as {@code currval} results and the
  *     statements of SQL {@code PREPARE}
+ * @param defaults the settings of {@code ALTER ROLE} and {@code ALTER DATABASE} when the session
+ *     started; null for the current ones
  */
 @Recurring
 public record SessionState(
     String user,
     Map<String, String> startupParameters,
     Map<String, String> settings,
-    Map<String, String> variables) {}
+    Map<String, String> variables,
+    @Nullable Map<String, String> defaults) {
+  /** Starts the variable of each custom parameter that the session has assigned. */
+  public static final String CUSTOM_SETTING_PREFIX = "setting:";
+
+  public SessionState(
+      String user,
+      Map<String, String> startupParameters,
+      Map<String, String> settings,
+      Map<String, String> variables) {
+    this(user, startupParameters, settings, variables, null);
+  }
+
+  /** Returns the value of {@code name} after a {@code RESET}, or null if it is the server's. */
+  public @Nullable String findResetValue(String name) {
+    String value = startupParameters.get(name);
+    return value != null || defaults == null ? value : defaults.get(name);
+  }
+
+  /** The custom parameters that the session has assigned. Nothing undefines one. */
+  public Set<String> listCustomSettingNames() {
+    Set<String> names = Set.of();
+    for (String key : variables.keySet()) {
+      if (key.startsWith(CUSTOM_SETTING_PREFIX)) {
+        names = names.isEmpty() ? new HashSet<>() : names;
+        names.add(key.substring(CUSTOM_SETTING_PREFIX.length()));
+      }
+    }
+    return names;
+  }
+}

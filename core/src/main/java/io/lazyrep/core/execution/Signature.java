@@ -1,7 +1,6 @@
 package io.lazyrep.core.execution;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param userTypes the user-defined types among them, in order
  * @param literalSettings the settings under which the literals were read; null if none matters
  */
-public record Signature(
-    long typeHash, List<UserType> userTypes, @Nullable Map<String, String> literalSettings) {
+public record Signature(long typeHash, List<UserType> userTypes, @Nullable String literalSettings) {
   public static final long UNCHECKED = 0;
 
   /**

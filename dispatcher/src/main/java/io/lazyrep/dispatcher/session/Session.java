@@ -91,6 +91,7 @@ final class Session implements Pipeline.Owner {
     pipeline.commit(
         () -> {
           hasStarted = true;
+          context.adoptDefaults();
           context.getParameters().writeChanges(output.getBuffer());
           BackendMessages.writeBackendKeyData(
               output.getBuffer(), cancelKey.processId(), cancelKey.secret());

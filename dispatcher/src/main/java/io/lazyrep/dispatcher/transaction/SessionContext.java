@@ -13,8 +13,10 @@ import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a client session that outlives its transactions. */
@@ -97,7 +99,7 @@ public final class SessionContext {
   /** Returns the value that {@code RESET} restores. */
   public String getDefault(TrackedSetting setting) {
     return setting.isKnownToEngine()
-        ? state.startupParameters().getOrDefault(setting.getKey(), "")
+        ? Objects.requireNonNullElse(state.findResetValue(setting.getKey()), "")
         : startupSettings.getOrDefault(setting, "");
   }
 
@@ -123,13 +125,23 @@ public final class SessionContext {
     parameters.endTransaction(isCommitted);
   }
 
+  /** Follows {@code ReportParameters}, whose variables are the defaults of the session. */
+  public void adoptDefaults() {
+    state =
+        new SessionState(
+            state.user(), state.startupParameters(), Map.of(), Map.of(), state.variables());
+    resolutionContext = createResolutionContext(state);
+  }
+
   /** Returns to the state of a new session, except for the locks. */
   public void reset() {
     if (pinnedReplica != null) {
       pinnedReplica.closeSession(id);
       pinnedReplica = null;
     }
-    setState(Map.of(), Map.of());
+    Map<String, String> variables = new HashMap<>(state.variables());
+    variables.keySet().removeIf(key -> !key.startsWith(SessionState.CUSTOM_SETTING_PREFIX));
+    setState(Map.of(), variables);
     localState = LocalState.EMPTY;
     parameters.reset();
     endTransaction(true);
@@ -207,14 +219,16 @@ public final class SessionContext {
   }
 
   private void setState(Map<String, String> settings, Map<String, String> variables) {
-    state = new SessionState(state.user(), state.startupParameters(), settings, variables);
+    state =
+        new SessionState(
+            state.user(), state.startupParameters(), settings, variables, state.defaults());
     resolutionContext = createResolutionContext(state);
   }
 
   private static String createResolutionContext(SessionState state) {
     StringBuilder context = new StringBuilder(state.user());
     for (String key : RESOLUTION_SETTINGS) {
-      String value = state.settings().getOrDefault(key, state.startupParameters().get(key));
+      String value = state.settings().getOrDefault(key, state.findResetValue(key));
       context.append('\0').append(value == null ? "" : "=" + value);
     }
     return context.toString();

@@ -7,14 +7,15 @@ import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Logs in to the server as a client's role, with the settings that execution depends on. */
 final class BackendConnector {
+  private static final String READ_ONLY = "default_transaction_read_only";
+
   /** Defaults that a role or database setting must not override. */
   private static final Map<String, String> STARTUP_SETTINGS =
       Map.of(
@@ -29,7 +30,8 @@ final class BackendConnector {
   private final Scheduler scheduler;
   private final Duration responseTimeout;
   private final Consumer<Throwable> failureHandler;
-  private Set<String> readOnlyRoles = Set.of();
+  private RoleDefaults roleDefaults = RoleDefaults.NONE;
+  private CompletableFuture<?> schemaChange = CompletableFuture.completedFuture(null);
 
   /** {@code failureHandler} is called if a login takes longer than {@code responseTimeout}. */
   BackendConnector(
@@ -43,27 +45,32 @@ final class BackendConnector {
     this.failureHandler = failureHandler;
   }
 
-  void setReadOnlyRoles(Set<String> roles) {
-    readOnlyRoles = roles;
+  void setRoleDefaults(RoleDefaults defaults) {
+    roleDefaults = defaults;
+  }
+
+  void delayLoginsUntil(CompletableFuture<?> end) {
+    schemaChange = end;
   }
 
   /** {@code callback} gets the connection or the failure, as a task of the scheduler. */
-  void connect(String user, BiConsumer<BackendConnection, Throwable> callback) {
+  void connect(ClientSettings.Login login, BiConsumer<BackendConnection, Throwable> callback) {
     // A paused postmaster accepts no connection while its backends still answer.
     Cancellable timeout =
         ServerMonitor.scheduleTimeout(
             scheduler,
             responseTimeout,
             () -> failureHandler.accept(new IOException("PostgreSQL accepts no connections")));
-    Map<String, String> settings = new HashMap<>(STARTUP_SETTINGS);
+    Map<String, String> settings = roleDefaults.createOverrides(login);
+    settings.putAll(STARTUP_SETTINGS);
     // The connector's own value, which lifts the server's default, would hide the role's.
-    settings.put("default_transaction_read_only", readOnlyRoles.contains(user) ? "on" : "off");
+    settings.put(READ_ONLY, login.defaults().getOrDefault(READ_ONLY, "off"));
     connector
-        .connect(user, settings)
+        .connect(login.user(), settings)
         .whenCompleteAsync(
             (connection, failure) -> {
               timeout.cancel();
-              callback.accept(connection, failure);
+              schemaChange.thenRun(() -> callback.accept(connection, failure));
             },
             scheduler);
   }

@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -144,10 +144,17 @@ final class BackendPool {
   }
 
   /** Replaces all backends that are not pinned, because roles or their defaults have changed. */
-  void updateLogins(Set<String> readOnlyRoles) {
-    connector.setReadOnlyRoles(readOnlyRoles);
+  void updateLogins(RoleDefaults roleDefaults) {
+    connector.setRoleDefaults(roleDefaults);
     loginEpoch++;
     getBackends().forEach(this::retire);
+  }
+
+  /**
+   * A backend that starts during a schema change may have its defaults, so it waits for the end.
+   */
+  void delayLoginsUntil(CompletableFuture<?> schemaChange) {
+    connector.delayLoginsUntil(schemaChange);
   }
 
   @Nullable PooledBackend findBackend(int processId) {
@@ -237,7 +244,7 @@ final class BackendPool {
       Borrower borrower = queue.element().borrower();
       PooledBackend backend = takeIdleBackend(borrower);
       if (backend == null) {
-        grow(borrower.getSettings().getUser());
+        grow(borrower.getSettings().getLogin());
         break;
       }
       queue.remove();
@@ -281,7 +288,7 @@ final class BackendPool {
     PooledBackend selected = null;
     for (PooledBackend backend : idleBackends) {
       boolean hasSettings = backend.settings == settings;
-      if ((hasSettings || (selected == null && backend.user.equals(settings.getUser())))
+      if ((hasSettings || (selected == null && backend.login.equals(settings.getLogin())))
           && (backend.customSettingNames.isEmpty()
               || backend.customSettingNames.stream().allMatch(borrower::acceptsCustomSetting))) {
         selected = backend;
@@ -296,7 +303,7 @@ final class BackendPool {
     return selected;
   }
 
-  private void grow(String user) {
+  private void grow(ClientSettings.Login login) {
     if (openingCount >= Math.min(MAX_OPENING_COUNT, getWaiterCount())) {
       return;
     }
@@ -312,23 +319,23 @@ final class BackendPool {
       }
       retire(idleBackends.getLast());
     }
-    openBackend(user);
+    openBackend(login);
   }
 
-  private void openBackend(String user) {
+  private void openBackend(ClientSettings.Login login) {
     openingCount++;
     long startEpoch = loginEpoch;
     connector.connect(
-        user,
+        login,
         (connection, failure) -> {
           openingCount--;
           if (failure != null) {
             abortWaiters(
-                waiter -> waiter.borrower().getSettings().getUser().equals(user),
+                waiter -> waiter.borrower().getSettings().getLogin().equals(login),
                 ExecutionErrors.convertLoginFailure(failure));
             return;
           }
-          PooledBackend backend = new PooledBackend(connection, user, this, monitor, scheduler);
+          PooledBackend backend = new PooledBackend(connection, login, this, monitor, scheduler);
           backend.isRetired = startEpoch != loginEpoch;
           backends.put(connection.getProcessId(), backend);
           connection.getCloseFuture().thenAccept(cause -> onClosed(backend, cause));

@@ -1,11 +1,13 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The role and the run-time parameters of a client session. Equal settings share one instance while
@@ -25,12 +27,24 @@ final class ClientSettings {
           "session_authorization",
           "seed");
 
-  private final String user;
+  /** What a backend fixes when it starts. See {@link SessionState#defaults}. */
+  record Login(String user, Map<String, String> defaults) {}
+
+  /** The values of {@link LiteralSettings}, once a backend has had these settings. */
+  @Nullable String literalSettings;
+
+  private final Login login;
+  private final Set<String> definedNames;
   private final Map<String, String> values;
   private final String parsingKey;
 
-  ClientSettings(String user, Map<String, String> startupParameters, Map<String, String> settings) {
-    this.user = user;
+  ClientSettings(
+      Login login,
+      Map<String, String> startupParameters,
+      Map<String, String> settings,
+      Set<String> definedNames) {
+    this.login = login;
+    this.definedNames = definedNames;
     // A role may lack the right to set a parameter that the session set before it took that role.
     values =
         new TreeMap<>(
@@ -38,8 +52,10 @@ final class ClientSettings {
     values.putAll(startupParameters);
     values.putAll(settings);
     values.keySet().removeIf(ClientSettings::isTransient);
-    StringBuilder key = new StringBuilder(user);
-    values.forEach(
+    StringBuilder key = new StringBuilder(login.user());
+    Map<String, String> effectiveValues = new TreeMap<>(login.defaults());
+    effectiveValues.putAll(values);
+    effectiveValues.forEach(
         (name, value) -> {
           if (SettingChange.affectsParsing(name)) {
             key.append('\0').append(name).append('\0').append(value);
@@ -53,8 +69,13 @@ final class ClientSettings {
     return TRANSIENT_NAMES.contains(lowerCaseName) || lowerCaseName.startsWith("lazyrep_internal.");
   }
 
-  String getUser() {
-    return user;
+  Login getLogin() {
+    return login;
+  }
+
+  /** The custom parameters that the session has assigned before, which stay defined. */
+  Set<String> getDefinedNames() {
+    return definedNames;
   }
 
   /** The values in the order of assignment, one char for each UTF-8 byte. */
@@ -73,7 +94,8 @@ final class ClientSettings {
    */
   ClientSettings toReadOnly() {
     ClientSettings readOnly =
-        new ClientSettings(user, values, Map.of("default_transaction_read_only", "on"));
+        new ClientSettings(
+            login, values, Map.of("default_transaction_read_only", "on"), definedNames);
     readOnly.values.put(DEFAULT_ISOLATION, "read committed");
     return readOnly;
   }

@@ -116,6 +116,10 @@ final class ExecutionErrors {
     if (!isExplicit && error.getSqlState().equals("2D000")) {
       return createFailed(operationIndex, COMMIT_IN_ROUTINE);
     }
+    if (error.getField('W').contains("lazyrep_raise(") && error.getField('H').isEmpty()) {
+      // It stands for an error of the server, which has no hint.
+      return createFailed(operationIndex, SqlError.of(error.getSqlState(), error.getField('M')));
+    }
     if (error.getField('W').contains(BackendConnection.INTERNAL_PORTAL)) {
       // With log_parameter_max_length_on_error, the context lists an internal statement's
       // parameters.

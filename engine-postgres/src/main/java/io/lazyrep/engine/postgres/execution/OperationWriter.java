@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Signature;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
@@ -16,13 +17,13 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
 import io.lazyrep.engine.postgres.execution.ReplyCollector.Filter;
-import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class OperationWriter {
   /** The arguments of a Bind without parameters and with text results. */
   static final byte[] NO_ARGUMENTS = new byte[3 * Short.BYTES];
-
-  private static final byte[] PARSE_COMPLETE =
-      WireFormat.toBytes(BackendMessages::writeParseComplete);
 
   private record StatementKey(Statement statement, String parsingKey) {}
 
@@ -51,6 +49,10 @@ final class OperationWriter {
   private final TransactionEffects effects;
   private final Portals portals;
   private final SnapshotCheck snapshotCheck;
+  private final SignatureWriter signatures;
+  private List<Operation> operations = List.of();
+  private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
+  private int nextIndex;
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
   private ReplyCollector.@Nullable OperationHandler copyHandler;
@@ -74,6 +76,8 @@ final class OperationWriter {
     effects = new TransactionEffects(executor, start, backend, variables);
     portals = new Portals(effects);
     snapshotCheck = new SnapshotCheck(executor, context, backend);
+    signatures =
+        new SignatureWriter(executor.getUserTypes(), context.settings(), backend, effects, replies);
   }
 
   /** Begins the transaction block. A pooled backend's default isolation is REPEATABLE READ. */
@@ -94,14 +98,42 @@ final class OperationWriter {
     connection.writeExecute("", 0, handler);
   }
 
-  void writeOperations(List<Operation> operations, ProfileCache.@Nullable Entry[] entries) {
+  /** Writes a run, up to its end or until {@link #isPaused}. */
+  void writeOperations(List<Operation> runOperations, ProfileCache.@Nullable Entry[] runEntries) {
+    operations = runOperations;
+    entries = runEntries;
+    nextIndex = 0;
     snapshotCheck.beginRun();
     unnamedStatement = null;
     if (backend.schemaEpoch != executor.getSchemaEpoch()) {
       backend.schemaEpoch = executor.getSchemaEpoch();
       connection.clearStatementCache();
     }
-    for (int index = 0; index < entries.length; index++) {
+    writeRemainingOperations();
+  }
+
+  /** Whether the rest of the run depends on the replies to its requests so far. */
+  boolean isPaused() {
+    return signatures.isPaused();
+  }
+
+  /** Continues once those replies have arrived. After an error it skips the rest of the run. */
+  void resume() {
+    Runnable continuation = signatures.takeContinuation();
+    if (continuation != null && replies.getError() == null) {
+      continuation.run();
+      writeRemainingOperations();
+    }
+  }
+
+  /** Whether a read outside a transaction block has run with other types than its Parse fixed. */
+  boolean hasTypeMismatch() {
+    return signatures.hasMismatch();
+  }
+
+  private void writeRemainingOperations() {
+    while (nextIndex < entries.length && !isPaused()) {
+      int index = nextIndex++;
       ProfileCache.Entry entry = entries[index];
       if (entry != null) {
         writeStatementOperation(index, operations.get(index), entry);
@@ -115,28 +147,28 @@ final class OperationWriter {
     StatementProfile profile = entry.profile;
     SqlError refusal = StatementRefusals.findRefusal(profile, variables);
     if (refusal != null) {
-      connection.writeInternalStatement(
-          "SELECT pg_catalog.lazyrep_raise($1, $2, $3)",
-          createHiddenHandler(index),
-          refusal.sqlState(),
-          refusal.message(),
-          refusal.hint());
-      return;
+      StatementRefusals.writeError(refusal, connection, createHiddenHandler(index));
+    } else if (profile.preparedName() != null) {
+      unnamedStatement = null;
+      getSqlStatements()
+          .writeDefinition(
+              index,
+              profile,
+              profile.preparedName(),
+              () -> writeStatement(index, operation, entry));
+    } else {
+      writeStatement(index, operation, entry);
     }
+  }
+
+  private void writeStatement(int index, Operation operation, ProfileCache.Entry entry) {
+    StatementProfile profile = entry.profile;
     StatementFacts facts = findFacts(profile);
     RowCaptureMode captureMode = effects.getCaptureMode();
     ReturningClause clause =
         captureMode == null
             ? null
             : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
-    if (profile.preparedName() != null) {
-      unnamedStatement = null;
-      getSqlStatements()
-          .writeDefinition(profile, profile.preparedName(), createHiddenHandler(index));
-    }
-    boolean isQuery = operation instanceof Operation.Query;
-    ReplyCollector.OperationHandler handler =
-        replies.createHandler(index, isQuery ? Filter.SIMPLE_QUERY : Filter.ALL);
     Catalog catalog = executor.getDatabase().getCatalog();
     String lockingText = effects.hasPrivateSchema() ? null : entry.findLockingText(catalog);
     String upsertText = effects.hasPrivateSchema() ? null : entry.findUpsertText(catalog);
@@ -144,10 +176,36 @@ final class OperationWriter {
     String name =
         prepareStatement(
             index, entry, clause == null ? rewrittenText : entry.getReturningText(clause));
+    UnaryOperator<ReplyHandler> filter =
+        handler -> portals.filterReplies(lockingText != null, clause, handler);
+    Signature signature = profile.statement().signature();
+    Runnable use =
+        () ->
+            writeStatementUse(
+                index, operation, entry, facts, name, clause, lockingText, upsertText);
     if (operation instanceof Operation.Parse) {
-      replies.addLocalReply(index, PARSE_COMPLETE);
-      return;
+      signatures.writeParseReply(index, profile, name, filter);
+    } else if (signatures.isVerified(signature, name)) {
+      use.run();
+    } else {
+      signatures.writeCheck(index, Objects.requireNonNull(signature), name, filter, use);
     }
+  }
+
+  /** Describes, binds or runs the statement that the backend has as {@code name}. */
+  private void writeStatementUse(
+      int index,
+      Operation operation,
+      ProfileCache.Entry entry,
+      StatementFacts facts,
+      String name,
+      @Nullable ReturningClause clause,
+      @Nullable String lockingText,
+      @Nullable String upsertText) {
+    StatementProfile profile = entry.profile;
+    boolean isQuery = operation instanceof Operation.Query;
+    ReplyCollector.OperationHandler handler =
+        replies.createHandler(index, isQuery ? Filter.SIMPLE_QUERY : Filter.ALL);
     boolean hasLockColumn = lockingText != null;
     if (operation instanceof Operation.DescribeStatement) {
       connection.writeDescribe('S', name, portals.filterReplies(hasLockColumn, clause, handler));
@@ -202,6 +260,7 @@ final class OperationWriter {
       replies.addLocalReply(index, echo.messages());
     } else if (operation instanceof Operation.ReportParameters) {
       reportsAllParameters = true;
+      variables.update(index, map -> map.putAll(context.settings().getLogin().defaults()));
     } else if (copyHandler != null) {
       copyHandler.moveTo(index);
       if (operation instanceof Operation.CopyData copyData) {
@@ -223,8 +282,13 @@ final class OperationWriter {
       int index, ProfileCache.Entry entry, @Nullable String rewrittenText) {
     Statement original = entry.profile.statement();
     Statement statement =
-        rewrittenText == null ? original : new Statement(rewrittenText, original.parameterTypes());
-    if (entry.isWorthPreparing() && !effects.isParsingAltered() && !executor.isSchemaChanging()) {
+        rewrittenText == null
+            ? original
+            : new Statement(rewrittenText, original.parameterTypes(), original.signature());
+    if (entry.isWorthPreparing()
+        && !effects.isParsingAltered()
+        && !executor.isSchemaChanging()
+        && SignatureWriter.acceptsSettings(statement, context.settings())) {
       return connection.prepare(
           new StatementKey(statement, context.getParsingKey()),
           statement.text(),
@@ -238,7 +302,12 @@ final class OperationWriter {
                   && !start.isExplicit()
               ? DdlRewriter.removeConcurrently(statement.text())
               : statement.text();
-      connection.writeParse("", text, statement.parameterTypes(), createHiddenHandler(index));
+      signatures.writeParse(
+          index,
+          statement,
+          () ->
+              connection.writeParse(
+                  "", text, statement.parameterTypes(), createHiddenHandler(index)));
     }
     return "";
   }
@@ -260,6 +329,14 @@ final class OperationWriter {
       beginCopy(index, portal, profile);
     }
     ReturningClause clause = portals.findReturningClause(portal);
+    if (clause != null && !clause.extendsResult() && !portals.markExecuted(portal)) {
+      // The server would accept it, because the added clause gives the portal a result.
+      StatementRefusals.writeError(
+          SqlError.of("55000", "portal \"" + portal + "\" cannot be run"),
+          connection,
+          createHiddenHandler(index));
+      return;
+    }
     // A row limit has no effect on a statement without a result.
     int rowLimit = clause == null || clause.extendsResult() ? maxRows : 0;
     if (clause != null
@@ -364,7 +441,7 @@ final class OperationWriter {
 
   private SqlPreparedStatements getSqlStatements() {
     if (sqlStatements == null) {
-      sqlStatements = new SqlPreparedStatements(variables, connection);
+      sqlStatements = new SqlPreparedStatements(variables, connection, signatures, replies);
     }
     return sqlStatements;
   }

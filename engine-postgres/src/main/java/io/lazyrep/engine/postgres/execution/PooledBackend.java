@@ -8,7 +8,9 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,14 @@ final class PooledBackend {
       "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'),"
           + " pg_catalog.convert_from($2, 'UTF8'), false)";
 
+  private static final String DEFINE_SETTING =
+      "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'), NULL, false)";
+
   final BackendConnection connection;
-  final String user;
+  final ClientSettings.Login login;
+
+  /** Those of the connection's cached statements, by name. */
+  final Map<String, StatementDescription> descriptions = new HashMap<>();
 
   /** The custom parameters that are defined here. PostgreSQL cannot undefine one. */
   final Set<String> customSettingNames = new HashSet<>();
@@ -77,12 +85,12 @@ final class PooledBackend {
 
   PooledBackend(
       BackendConnection connection,
-      String user,
+      ClientSettings.Login login,
       BackendPool pool,
       ServerMonitor monitor,
       Scheduler scheduler) {
     this.connection = connection;
-    this.user = user;
+    this.login = login;
     this.pool = pool;
     this.monitor = monitor;
     this.scheduler = scheduler;
@@ -91,6 +99,13 @@ final class PooledBackend {
   /** Replaces all session-level settings. The backend must be outside a transaction. */
   CompletableFuture<Void> applySettings(ClientSettings target) {
     settings = null;
+    for (String name : target.getDefinedNames()) {
+      // Each has its own segment, because the server may reject a name that it never defined.
+      customSettingNames.add(name);
+      connection.writeInternalStatement(
+          DEFINE_SETTING, ReplyHandler.IGNORE, (Object) toBytes(name));
+      connection.writeSync(ReplyHandler.IGNORE);
+    }
     connection.enqueue("RESET ALL");
     connection.enqueue("RESET ROLE");
     if (!target.isForMaintenance()) {
@@ -106,6 +121,10 @@ final class PooledBackend {
               connection.enqueue(ASSIGN_SETTING, toBytes(name), toBytes(value));
             });
     connection.enqueue("SELECT pg_catalog.lazyrep_check_settings()");
+    if (target.literalSettings == null) {
+      LiteralSettings.enqueueQuery(connection)
+          .thenAccept(values -> target.literalSettings = values);
+    }
     return connection.sync().thenRun(() -> settings = target);
   }
 

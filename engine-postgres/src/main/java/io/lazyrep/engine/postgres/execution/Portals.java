@@ -4,8 +4,10 @@ import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ final class Portals {
 
   /** The portals whose statements have the clause. */
   private final Map<String, ReturningClause> returningPortals = new HashMap<>();
+
+  private final Set<String> executedPortals = new HashSet<>();
 
   private boolean awaitsLockedRows;
 
@@ -36,6 +40,7 @@ final class Portals {
     } else {
       specialPortals.remove(portal);
     }
+    executedPortals.remove(portal);
     if (clause == null) {
       returningPortals.remove(portal);
     } else {
@@ -43,7 +48,13 @@ final class Portals {
     }
   }
 
+  /** Returns false if {@code portal} has been executed before. */
+  boolean markExecuted(String portal) {
+    return executedPortals.add(portal);
+  }
+
   void removePortal(String portal) {
+    executedPortals.remove(portal);
     returningPortals.remove(portal);
   }
 

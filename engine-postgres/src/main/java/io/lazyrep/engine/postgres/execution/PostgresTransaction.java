@@ -163,7 +163,6 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   private void sendOperations() {
     state = State.RUNNING;
     getBackend().busySinceNanos = executor.getScheduler().getNanoTime();
-    BackendConnection connection = getBackend().connection;
     boolean wasCopying = getWriter().isCopying();
     if (replies.getError() != null) {
       // The copy failed between two runs.
@@ -171,7 +170,23 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
       return;
     }
     getWriter().writeOperations(operations, entries);
-    if (!getWriter().isCopying()) {
+    sendRequests(wasCopying);
+  }
+
+  private void sendRequests(boolean wasCopying) {
+    BackendConnection connection = getBackend().connection;
+    if (getWriter().isPaused()) {
+      connection.writeSync(
+          replies.createSyncHandler(
+              operations.size() - 1,
+              () -> {
+                if (state == State.RUNNING) {
+                  getWriter().resume();
+                  sendRequests(false);
+                }
+              }));
+      connection.flush();
+    } else if (!getWriter().isCopying()) {
       endSegment();
     } else if (wasCopying && !replies.awaitsCopyStart()) {
       connection.flushAndThen(() -> onCopyDecided(replies.getError() == null));

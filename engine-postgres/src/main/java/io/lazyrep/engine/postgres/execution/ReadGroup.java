@@ -94,6 +94,7 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
     }
     for (Execution execution : executions) {
       if (execution.replies().getError() == null
+          && !execution.writer().hasTypeMismatch()
           && execution.writer().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
         execution.read().complete(execution.replies().takeOutput(), snapshotVersion);
       }

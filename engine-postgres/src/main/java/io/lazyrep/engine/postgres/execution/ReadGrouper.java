@@ -63,6 +63,7 @@ final class ReadGrouper {
     for (ProfileCache.Entry entry : read.entries) {
       if (entry != null
           && !(entry.speed.isShort()
+              && SignatureWriter.acceptsSettings(entry.profile.statement(), context.settings())
               && executor.getAnalyzer().findFacts(entry.profile, context).isPlainRead())) {
         return false;
       }

@@ -3,11 +3,24 @@ package io.lazyrep.engine.postgres.execution;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the statements that must not reach a backend. */
 final class StatementRefusals {
   private StatementRefusals() {}
+
+  /** Makes the backend fail with {@code error}, so that its transaction enters the failed state. */
+  static void writeError(SqlError error, BackendConnection connection, ReplyHandler handler) {
+    connection.writeInternalStatement(
+        "SELECT pg_catalog.lazyrep_raise($1, $2, $3)",
+        handler,
+        error.sqlState(),
+        error.message(),
+        Objects.requireNonNullElse(error.hint(), ""));
+  }
 
   static @Nullable SqlError findRefusal(StatementProfile profile, SessionVariables variables) {
     return switch (profile.kind()) {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -40,7 +41,10 @@ public final class TransactionExecutor {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(1);
 
   private record SettingsKey(
-      String user, Map<String, String> startupParameters, Map<String, String> settings) {}
+      ClientSettings.Login login,
+      Map<String, String> startupParameters,
+      Map<String, String> settings,
+      Set<String> definedNames) {}
 
   private final ReplicatedDatabase database;
   private final BackendConnection catalogConnection;
@@ -58,7 +62,9 @@ public final class TransactionExecutor {
 
   private final ReadGrouper readGrouper;
 
+  private final UserTypes userTypes = new UserTypes();
   private SchemaFacts schemaFacts;
+  private RoleDefaults roleDefaults = RoleDefaults.NONE;
   private long schemaEpoch;
   private boolean isSchemaChanging;
 
@@ -86,7 +92,6 @@ public final class TransactionExecutor {
     catalogConnection.getCloseFuture().thenAccept(failureHandler);
     pool =
         new BackendPool(connector, database, monitor, scheduler, context.cluster(), failureHandler);
-    pool.updateLogins(schemaFacts.readOnlyRoles());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, scheduler);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
@@ -113,7 +118,23 @@ public final class TransactionExecutor {
                     monitor,
                     catalog.join(),
                     schemaFacts,
-                    failureHandler));
+                    failureHandler))
+        .thenCompose(
+            executor ->
+                executor
+                    .reloadTypesAndDefaults()
+                    .thenApply(
+                        ignored -> {
+                          executor.pool.updateLogins(executor.roleDefaults);
+                          return executor;
+                        }));
+  }
+
+  private CompletableFuture<Void> reloadTypesAndDefaults() {
+    return userTypes
+        .reload(catalogConnection, getAppliedVersion())
+        .thenCompose(ignored -> RoleDefaults.load(catalogConnection))
+        .thenAccept(defaults -> roleDefaults = defaults);
   }
 
   AgentCalls getAgentCalls() {
@@ -164,16 +185,18 @@ public final class TransactionExecutor {
     }
     CompletableFuture<SchemaFacts> nextFacts = new CompletableFuture<>();
     analyzer.invalidate(nextFacts);
+    pool.delayLoginsUntil(nextFacts);
     isSchemaChanging = true;
     CompletableFuture<Void> drained = new CompletableFuture<>();
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
         .thenCompose(ignored -> schemaChanges.apply(batch))
+        .thenCompose(ignored -> reloadTypesAndDefaults())
         .thenCompose(ignored -> schemaFacts.reload(catalogConnection))
         .thenAccept(
             facts -> {
               if (!facts.loginState().equals(schemaFacts.loginState())) {
-                pool.updateLogins(facts.readOnlyRoles());
+                pool.updateLogins(roleDefaults);
               }
               schemaFacts = facts;
               schemaEpoch++;
@@ -221,9 +244,21 @@ public final class TransactionExecutor {
   }
 
   ClientSettings findSettings(SessionState state, Map<String, String> settings) {
+    Map<String, String> defaults =
+        state.defaults() != null ? state.defaults() : roleDefaults.findDefaults(state.user());
     return settingsCache.get(
-        new SettingsKey(state.user(), state.startupParameters(), settings),
-        key -> new ClientSettings(key.user(), key.startupParameters(), key.settings()));
+        new SettingsKey(
+            new ClientSettings.Login(state.user(), defaults),
+            state.startupParameters(),
+            settings,
+            state.listCustomSettingNames()),
+        key ->
+            new ClientSettings(
+                key.login(), key.startupParameters(), key.settings(), key.definedNames()));
+  }
+
+  UserTypes getUserTypes() {
+    return userTypes;
   }
 
   ReadGrouper getReadGrouper() {
