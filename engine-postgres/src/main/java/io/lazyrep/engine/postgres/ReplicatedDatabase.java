@@ -7,6 +7,7 @@ import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.ChecksumSnapshot;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.KeyDeriver;
+import io.lazyrep.engine.postgres.capture.RoundTripVerifier;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -31,6 +32,9 @@ public final class ReplicatedDatabase {
   /** Only a local transaction with DDL on a table blocks the computation of its keys. */
   private static final String KEY_LOCK_TIMEOUT = "250ms";
 
+  /** Below the applier's 2 MB, so that a deeply nested value that is read here is read there. */
+  private static final String KEY_STACK_DEPTH = "1536kB";
+
   private final Connector connector;
   private final Applier applier;
   private final CaptureContext captureContext;
@@ -49,6 +53,7 @@ public final class ReplicatedDatabase {
       Connector connector, ClusterConfig cluster) {
     Map<String, String> keySettings = SessionSettings.createAgentSettings();
     keySettings.put("lock_timeout", KEY_LOCK_TIMEOUT);
+    keySettings.put("max_stack_depth", KEY_STACK_DEPTH);
     return SchemaInstaller.createDatabase(connector, cluster)
         .thenCompose(created -> connector.connectAsSuperuser(keySettings))
         .thenCompose(
@@ -71,7 +76,12 @@ public final class ReplicatedDatabase {
             applier ->
                 new ReplicatedDatabase(
                     connector,
-                    new CaptureContext(applier, new KeyDeriver(keyConnection), eventLoop, secret),
+                    new CaptureContext(
+                        applier,
+                        new KeyDeriver(keyConnection),
+                        new RoundTripVerifier(keyConnection),
+                        eventLoop,
+                        secret),
                     List.of(applierConnection, keyConnection)));
   }
 

@@ -17,7 +17,7 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   /** The sum is independent of row order. The text of a row has names where it stores OIDs. */
   private static final String CHECKSUM_QUERY =
       """
-      SELECT count(*), (coalesce(sum(hashtextextended(textin(record_out(t.*)), 0)), 0)
+      SELECT count(*), (coalesce(sum(hashtextextended(textin(record_out(%s)), 0)), 0)
         %% 9223372036854775783)::int8
       FROM ONLY %s t
       """;
@@ -64,7 +64,9 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   private CompletableFuture<String> computeChecksum(Table table) {
     // The rollback releases the table's lock, which would block the applier's DDL.
     connection.enqueue("SAVEPOINT checksum");
-    var result = connection.enqueueUncached(CHECKSUM_QUERY.formatted(table.name().toSql()));
+    var result =
+        connection.enqueueUncached(
+            CHECKSUM_QUERY.formatted(table.selectStoredRow("t"), table.name().toSql()));
     connection.sync();
     return connection
         .executeScript("ROLLBACK TO checksum; RELEASE checksum")

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges consecutive changes of one table, so that each row is written at most once. */
@@ -39,6 +40,13 @@ final class RowCoalescer {
   Step.Rows merge() {
     if (steps.size() == 1) {
       return steps.get(0);
+    }
+    if (!table.hasTextImages() && table.hasArrays()) {
+      // Version 0.1.0 logged the NULL flags of arrays as the origin had stored them.
+      for (Step.Rows step : steps) {
+        Stream.of(step.deleted(), step.updated(), step.inserted())
+            .forEach(images -> images.forEach(RowImage::eraseLocalOids));
+      }
     }
     Step.Rows merged =
         new Step.Rows(table.name(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());

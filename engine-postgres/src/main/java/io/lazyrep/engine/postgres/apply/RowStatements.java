@@ -94,12 +94,15 @@ record RowStatements(String delete, @Nullable String update, String insert) {
 
   /** Deletes as many of the rows with each image as the array has, in one scan of the table. */
   private static String buildDeleteByImage(Table table) {
+    String image =
+        (table.hasTextImages() || table.hasArrays() ? "textin(record_out(%s))" : "record_send(%s)")
+            .formatted(table.selectStoredRow("t"));
     return """
         WITH expected AS MATERIALIZED (
-          SELECT textin(record_out(image)) AS image FROM (SELECT unnest(%2$s)) u (image)),
+          SELECT %4$s AS image FROM unnest(%2$s) t),
         candidates AS (
-          SELECT t.ctid AS row_id, textin(record_out(t.*)) AS image FROM ONLY %1$s t
-          WHERE (textin(record_out(t.*)) IN (SELECT image FROM expected)) IS TRUE
+          SELECT t.ctid AS row_id, %4$s AS image FROM ONLY %1$s t
+          WHERE (%4$s IN (SELECT image FROM expected)) IS TRUE
           UNION ALL SELECT NULL, image FROM expected)
         DELETE FROM ONLY %1$s WHERE ctid = ANY (ARRAY(
           SELECT coalesce(row_id, %3$s) FROM (
@@ -108,7 +111,8 @@ record RowStatements(String delete, @Nullable String update, String insert) {
             FROM candidates) ranked
           WHERE ordinal <= expected_count))
         """
-        .formatted(table.name().toSql(), ImageArrays.PLACEHOLDER, buildMissingRowCall(table));
+        .formatted(
+            table.name().toSql(), ImageArrays.PLACEHOLDER, buildMissingRowCall(table), image);
   }
 
   private static String buildLookup(Table table) {

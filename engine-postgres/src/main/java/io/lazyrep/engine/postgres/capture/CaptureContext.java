@@ -9,4 +9,8 @@ import java.util.concurrent.Executor;
  * @param secret the argument without which the extraction functions refuse a call
  */
 public record CaptureContext(
-    Applier applier, KeyDeriver keyDeriver, Executor eventLoop, byte[] secret) {}
+    Applier applier,
+    KeyDeriver keyDeriver,
+    RoundTripVerifier roundTripVerifier,
+    Executor eventLoop,
+    byte[] secret) {}

@@ -30,7 +30,8 @@ public final class CapturedChanges {
       boolean changesSchema,
       boolean dependsOnSchema,
       ConflictKeyBuilder keys,
-      Map<Long, List<byte[]>> imagesToDerive) {}
+      Map<Long, List<byte[]>> imagesToDerive,
+      Map<RoundTripVerifier.Source, List<byte[]>> unknownValues) {}
 
   private final CaptureContext context;
   private final Map<String, Long> statementVersions;
@@ -94,7 +95,9 @@ public final class CapturedChanges {
                 draft
                     .keys()
                     .deriveKeyRecords(context.keyDeriver(), draft.imagesToDerive())
-                    .thenCompose(derived -> finishDraft(catalog, draft, snapshotVersion)))
+                    .thenCompose(
+                        derived -> context.roundTripVerifier().verifyValues(draft.unknownValues()))
+                    .thenCompose(verified -> finishDraft(catalog, draft, snapshotVersion)))
         .whenComplete(
             (writeset, failure) -> {
               if (failure != null && isCatalogNewer) {
@@ -136,7 +139,12 @@ public final class CapturedChanges {
     List<Step> allSteps = new ArrayList<>(steps.build().steps());
     allSteps.addAll(callEffects.getSequenceBounds());
     return new Draft(
-        new Changes(allSteps), changesSchema, dependsOnSchema, keys, keys.listImagesToDerive());
+        new Changes(allSteps),
+        changesSchema,
+        dependsOnSchema,
+        keys,
+        keys.listImagesToDerive(),
+        RoundTripVerifier.listUnknownValues(allSteps));
   }
 
   private boolean hasOnlySelfContainedTables(Catalog catalog) {

@@ -1,29 +1,33 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.SqlError;
-import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.sql.SqlText;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets PostgreSQL compute the key records of tables whose keys need expressions, predicates or its
  * own equality. Index expressions are immutable, so this needs neither the client's transaction nor
- * its connection. It also proves that the appliers can read each text image.
+ * its connection. It also proves that the appliers read each text image unchanged.
  */
 public final class KeyDeriver {
+  /** A reference to a dropped object is printed as its OID, which differs between replicas. */
+  private static final Pattern OBJECT_ID = Pattern.compile("(?<![\\w.$])\\d{5,}(?![\\w.$])");
+
   private final BackendConnection connection;
   private @Nullable Catalog preparedCatalog;
 
@@ -39,14 +43,17 @@ public final class KeyDeriver {
       preparedCatalog = catalog;
       connection.clearStatementCache();
     }
+    String alias = SqlText.quoteIdentifier(table.name().name());
+    String fields = Objects.requireNonNull(table.keys().derivation());
+    if (table.hasTextImages()) {
+      fields +=
+          (fields.isEmpty() ? "" : ", ") + "lazyrep_internal.encode_text_image(" + alias + ".*)";
+    }
     String statement =
         ImageArrays.prepareStatement(
             table,
             "SELECT string_agg(record_send(ROW(%s)), '') FROM unnest(%s) %s"
-                .formatted(
-                    table.keys().derivation(),
-                    ImageArrays.PLACEHOLDER,
-                    SqlText.quoteIdentifier(table.name().name())));
+                .formatted(fields, ImageArrays.PLACEHOLDER, alias));
     return Futures.forEachInOrder(
             ImageArrays.splitIntoChunks(images),
             chunk -> {
@@ -56,35 +63,49 @@ public final class KeyDeriver {
                   .thenAccept(
                       result -> {
                         ByteBuffer records = ByteBuffer.wrap(result.getOnlyRow().getBytes(0));
-                        chunk.forEach(
-                            image -> keyRecords.put(image, RowImage.parseBinary(records)));
+                        for (byte[] image : chunk) {
+                          RowImage record = RowImage.parseBinary(records);
+                          if (table.hasTextImages()) {
+                            verifyTextImage(table, image, record);
+                          }
+                          keyRecords.put(image, record);
+                        }
                       });
             })
         .exceptionally(
             failure -> {
-              throw convertFailure(table, Futures.unwrap(failure));
+              throw CaptureErrors.convertImageFailure(table.name(), failure);
             });
   }
 
-  private static RuntimeException convertFailure(Table table, Throwable failure) {
-    if (!(failure instanceof PostgresException error)) {
-      return new CompletionException(failure);
+  /** The last field of {@code record} is the image of the row that the server read. */
+  private static void verifyTextImage(Table table, byte[] image, RowImage record) {
+    int lastField = record.getFieldCount() - 1;
+    int offset = record.getOffset(lastField);
+    int end = offset + record.getLength(lastField);
+    if (!Arrays.equals(image, 0, image.length, record.getBytes(), offset, end)) {
+      throw CaptureErrors.createValueError(table.name(), "a value changes when it is read back");
     }
-    // Lock timeouts, rollbacks and lost connections are transient.
-    if (error.isConnectionFailure() || error.getSqlState().matches("55P03|40...|57...")) {
-      return new SqlErrorException(
-          SqlError.SERIALIZATION_FAILURE,
-          "could not compute the conflict keys of table "
-              + table.name()
-              + ": "
-              + error.getMessage());
+    for (int field = 0; field < table.columns().size(); field++) {
+      Table.Column column = table.columns().get(field);
+      if (column.hasObjectReferences()
+          && identifiesRows(table, field)
+          && OBJECT_ID.matcher(readField(table, image, field)).find()) {
+        throw CaptureErrors.createValueError(
+            table.name(),
+            "column " + column.name() + " identifies the row and refers to a dropped object");
+      }
     }
-    if (error.getSqlState().equals(SqlError.FEATURE_NOT_SUPPORTED)) {
-      return new SqlErrorException(error.toSqlError());
-    }
-    return new SqlErrorException(
-        SqlError.ofUnsupported(
-            "a row of table " + table.name() + " cannot be replicated: " + error.getField('M'),
-            "Store only values that their type accepts as input."));
+  }
+
+  private static boolean identifiesRows(Table table, int field) {
+    return table.identity().isEmpty()
+        || Arrays.stream(table.fixedFields()).anyMatch(fixedField -> fixedField == field);
+  }
+
+  private static String readField(Table table, byte[] image, int field) {
+    RowImage row = RowImage.parse(image, true, table.columns().size());
+    return new String(
+        image, row.getOffset(field), Math.max(row.getLength(field), 0), StandardCharsets.UTF_8);
   }
 }

@@ -10,6 +10,7 @@ import io.lazyrep.engine.postgres.changes.ImageMultiset;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.ddl.DdlResolver;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,13 +53,15 @@ final class StepBuilder {
             resolver.resolve(
                 Objects.requireNonNull(start).getSecondText(),
                 Boolean.parseBoolean(start.getText(1)),
-                event.getText(0),
-                event.getText(1));
+                List.of(
+                    new String(Objects.requireNonNull(event.first()), StandardCharsets.UTF_8)
+                        .split("\0", -1)));
         if (sql != null) {
           ddlSteps.put(event, new Step.Ddl(start.getText(0), sql));
         }
       }
     }
+    resolver.verifyScripts();
     changesSchema = !ddlSteps.isEmpty();
   }
 

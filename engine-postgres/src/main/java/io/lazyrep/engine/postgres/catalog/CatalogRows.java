@@ -83,7 +83,8 @@ record CatalogRows(
           c.oid IN (
             SELECT table_id FROM lazyrep_internal.row_expressions
             WHERE table_id = ANY ($1) AND (expression::text ~ '\\{COERCE(TODOMAIN|VIAIO) ' OR EXISTS (
-              SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384))
+              SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384)
+              OR NOT lazyrep_internal.is_repeatable(expression))
             UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgenabled IN ('A', 'R')
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_enabled IN ('A', 'R')),
           c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND NOT tgisinternal
@@ -123,13 +124,17 @@ record CatalogRows(
       boolean isNotNull,
       boolean isGenerated,
       boolean isAlwaysIdentity,
-      boolean isDeterministic) {
+      boolean isDeterministic,
+      boolean isVirtual) {
     private static final String QUERY =
         """
-        SELECT attrelid::int8, attnum, attname, atttypid::int8, attnotnull,
+        SELECT attrelid::int8, attnum, attname, atttypid::int8,
+          attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
+            WHERE conrelid = attrelid AND contype = 'n' AND conkey[1] = attnum AND NOT convalidated),
           attgenerated <> '' AND attnum <> ALL (lazyrep_internal.list_copied_columns(attrelid)),
           attidentity = 'a',
-          coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true)
+          coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true),
+          attgenerated = 'v'
         FROM pg_attribute
         WHERE attnum > 0 AND NOT attisdropped AND attrelid = ANY (ARRAY(
           SELECT oid FROM lazyrep_internal.user_relations
@@ -146,7 +151,8 @@ record CatalogRows(
           row.getBoolean(4),
           row.getBoolean(5),
           row.getBoolean(6),
-          row.getBoolean(7));
+          row.getBoolean(7),
+          row.getBoolean(8));
     }
   }
 

@@ -88,6 +88,12 @@ final class KeyTypes {
         || form.directTypeNames().contains(getBaseType(typeOid).name());
   }
 
+  boolean hasObjectReferences(long typeOid) {
+    DataType type = getBaseType(typeOid);
+    return type.isObjectReference()
+        || type.components().stream().anyMatch(this::hasObjectReferences);
+  }
+
   private static KeyForm createCastForm(
       KeyEncoding encoding, DataType type, Set<String> directNames) {
     return new KeyForm(encoding, "(", ")::" + type.name(), directNames);

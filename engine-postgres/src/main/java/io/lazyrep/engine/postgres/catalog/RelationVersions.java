@@ -36,7 +36,7 @@ record RelationVersions(Map<Long, @Nullable Long> hashes) {
         UNION ALL SELECT indrelid, c.tableoid, c.ctid, c.xmin, false
           FROM pg_index JOIN pg_class c ON c.oid = indexrelid
         UNION ALL SELECT conrelid, tableoid, ctid, xmin, false FROM pg_constraint
-          WHERE conrelid <> 0 AND contype IN ('c', 'x')
+          WHERE conrelid <> 0 AND contype IN ('c', 'n', 'x')
         UNION ALL SELECT tgrelid, tableoid, ctid, xmin, false FROM pg_trigger
           WHERE NOT tgisinternal OR tgenabled IN ('A', 'R')
         UNION ALL SELECT ev_class, tableoid, ctid, xmin, false FROM pg_rewrite

@@ -1,6 +1,8 @@
 package io.lazyrep.engine.postgres.catalog;
 
+import io.lazyrep.sql.SqlText;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A table or materialized view that stores rows. A field is the index of a column in a row image,
@@ -38,14 +40,41 @@ public record Table(
     return hasOnlyBuiltInTypes && !needsOwnerRights;
   }
 
+  /** Whether equal rows can have different binary forms in storage. See {@code BinaryValues}. */
+  public boolean hasArrays() {
+    return columns.stream().anyMatch(Column::isArray);
+  }
+
+  /** Returns SQL for the stored values of the row with the alias {@code row}. */
+  public String selectStoredRow(String row) {
+    if (columns.stream().noneMatch(Column::isVirtual)) {
+      return row + ".*";
+    }
+    return columns.stream()
+        .filter(column -> !column.isVirtual())
+        .map(column -> row + "." + SqlText.quoteIdentifier(column.name()))
+        .collect(Collectors.joining(", ", "ROW(", ")"));
+  }
+
   /** The names that its writesets and conflict keys are derived from. */
   List<Object> listKeyNames() {
     return List.of(
         name, rootName, keys.constraintKeys().stream().map(TableKeys.KeyDefinition::seed).toList());
   }
 
-  /** A column that has not been dropped. Each replica computes it if it {@code isGenerated}. */
-  public record Column(String name, boolean isGenerated) {}
+  /**
+   * A column that has not been dropped.
+   *
+   * @param isGenerated whether each replica computes it
+   * @param isVirtual whether it is computed when it is read, and is NULL in row images
+   * @param hasObjectReferences whether it has a {@code reg*} or {@code aclitem} type or component
+   */
+  public record Column(
+      String name,
+      boolean isGenerated,
+      boolean isVirtual,
+      boolean isArray,
+      boolean hasObjectReferences) {}
 
   /**
    * A column of the identifying index.

@@ -10,6 +10,7 @@ import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.Relation;
 import io.lazyrep.engine.postgres.catalog.KeyTypes.KeyForm;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
+import io.lazyrep.engine.postgres.changes.BinaryValues;
 import io.lazyrep.sql.SqlText;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -84,13 +85,20 @@ final class TableBuilder {
         needsOwnerRights,
         attributes.stream().allMatch(attribute -> attribute.typeOid() < FIRST_USER_OID),
         !needsOwnerRights && supportsMerge(identityIndex),
-        attributes.stream()
-            .map(attribute -> new Table.Column(attribute.name(), attribute.isGenerated()))
-            .toList(),
+        attributes.stream().map(this::buildColumn).toList(),
         identity,
         identity.stream().mapToInt(Table.IdentityColumn::field).toArray(),
         listFixedFields(),
         keys);
+  }
+
+  private Table.Column buildColumn(Attribute attribute) {
+    return new Table.Column(
+        attribute.name(),
+        attribute.isGenerated(),
+        attribute.isVirtual(),
+        BinaryValues.isArray((int) attribute.typeOid()),
+        keyTypes.hasObjectReferences(attribute.typeOid()));
   }
 
   /** A merge join could scan the whole of an index that starts with a later key column. */

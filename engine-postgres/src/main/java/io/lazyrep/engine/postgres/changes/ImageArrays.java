@@ -54,7 +54,8 @@ public final class ImageArrays {
   public static Call bindImages(
       Table table, String statement, List<byte[]> images, boolean isQuery) {
     if (!table.needsOwnerRights()) {
-      return new Call(statement, new Object[] {encodeBinaryArray(images)});
+      return new Call(
+          statement, new Object[] {encodeBinaryArray(RowImage.FOREIGN_TYPE_OID, images)});
     }
     String call = "SELECT lazyrep_internal.run_as_owner($1::oid, $2::text, %s, $3::boolean)";
     if (table.hasTextImages()) {
@@ -64,10 +65,13 @@ public final class ImageArrays {
     }
     return new Call(
         call.formatted("$4::" + table.name().toSql() + "[]"),
-        new Object[] {table.oid(), statement, isQuery, encodeBinaryArray(images)});
+        new Object[] {
+          table.oid(), statement, isQuery, encodeBinaryArray(RowImage.FOREIGN_TYPE_OID, images)
+        });
   }
 
-  private static byte[] encodeBinaryArray(List<byte[]> images) {
+  /** Returns a one-dimensional array of the rows or other values {@code images}. */
+  public static byte[] encodeBinaryArray(int elementOid, List<byte[]> images) {
     int size = ARRAY_HEADER_BYTES;
     for (byte[] image : images) {
       size += Integer.BYTES + image.length;
@@ -75,7 +79,7 @@ public final class ImageArrays {
     byte[] array = new byte[size];
     // The header: dimensions, whether it has NULLs, element type, length and lower bound.
     ByteBuffer output = ByteBuffer.wrap(array);
-    output.putInt(1).putInt(0).putInt(RowImage.FOREIGN_TYPE_OID).putInt(images.size()).putInt(1);
+    output.putInt(1).putInt(0).putInt(elementOid).putInt(images.size()).putInt(1);
     for (byte[] image : images) {
       output.putInt(image.length).put(image);
     }

@@ -61,20 +61,31 @@ public final class RowImage {
     return image;
   }
 
-  /** Overwrites the type OIDs of a binary image that differ between replicas. */
+  /**
+   * Overwrites the parts of a binary image that can differ between replicas which hold the same
+   * row: the OIDs of types that are not built in, and the NULL flags of arrays.
+   */
   public static void eraseLocalOids(byte[] binaryImage) {
     ByteBuffer buffer = ByteBuffer.wrap(binaryImage);
     int index = Integer.BYTES;
     while (index < binaryImage.length) {
-      if (Integer.compareUnsigned(buffer.getInt(index), FIRST_UNSTABLE_OID) >= 0) {
+      int typeOid = buffer.getInt(index);
+      int length = buffer.getInt(index + Integer.BYTES);
+      if (Integer.compareUnsigned(typeOid, FIRST_UNSTABLE_OID) >= 0) {
         buffer.putInt(index, FOREIGN_TYPE_OID);
+      } else if (length > 0 && BinaryValues.isArray(typeOid)) {
+        BinaryValues.normalizeArray(binaryImage, index + FIELD_HEADER_BYTES, length);
       }
-      index += FIELD_HEADER_BYTES + Math.max(buffer.getInt(index + Integer.BYTES), 0);
+      index += FIELD_HEADER_BYTES + Math.max(length, 0);
     }
   }
 
   public byte[] getBytes() {
     return bytes;
+  }
+
+  public int getFieldCount() {
+    return offsets.length;
   }
 
   public int getOffset(int field) {

@@ -6,8 +6,13 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.SqlScript;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the SQL that replicas run for each DDL command of one transaction, in command order. */
@@ -17,32 +22,61 @@ public final class DdlResolver {
 
   /** The objects whose commands fire no event trigger. */
   private static final Set<String> SHARED_OBJECTS =
-      Set.of("role", "user", "group", "database", "tablespace", "owned");
+      Set.of("role", "user", "group", "database", "tablespace", "owned", "parameter");
 
-  private String previousContext = "";
-  private int repetitionCount;
+  /** The number of commands that have ended in each nested context. */
+  private final Map<String, Integer> commandCounts = new HashMap<>();
+
+  /** The commands in the SQL of each context in which one was needed. */
+  private final Map<String, List<String>> scripts = new HashMap<>();
 
   /**
    * Returns the SQL for one command, or null if replicas run none.
    *
    * @param source the statement, or the error context if it {@code isNested} in a function
-   * @param action what {@code lazyrep_internal.on_ddl_end} decided
+   * @param decision from {@code lazyrep_internal.on_ddl_end}: the action, the replacement, the
+   *     command tag and the partition bounds
    */
-  public @Nullable String resolve(
-      String source, boolean isNested, String action, String replacement) {
-    repetitionCount = isNested && source.equals(previousContext) ? repetitionCount + 1 : 0;
-    previousContext = source;
-    return switch (action) {
+  public @Nullable String resolve(String source, boolean isNested, List<String> decision) {
+    int commandIndex = isNested ? commandCounts.merge(source, 1, Integer::sum) - 1 : 0;
+    Supplier<String> statement =
+        () -> isNested ? findNestedStatement(source, commandIndex, decision.get(2)) : source;
+    return switch (decision.get(0)) {
       case "skip" -> null;
-      case "replace" -> replacement;
-      case "omit_data" -> DdlRewriter.omitData(isNested ? findNestedStatement(source) : source);
-      case "repeat" -> isNested ? findNestedStatement(source) : source;
-      default -> throw new IllegalArgumentException("unknown DDL action \"" + action + "\"");
+      case "replace" -> decision.get(1);
+      case "omit_data" -> DdlRewriter.omitData(statement.get());
+      case "replace_bounds" ->
+          DdlRewriter.replaceBounds(statement.get(), decision.subList(3, decision.size()));
+      case "repeat" -> statement.get();
+      default -> throw new IllegalArgumentException("unknown DDL action in " + decision);
     };
   }
 
-  /** A dynamic SQL string can hold several commands, which all have the same context. */
-  private String findNestedStatement(String context) {
+  /** Refuses the transaction unless the server has reported every command of each script. */
+  public void verifyScripts() {
+    scripts.forEach(
+        (context, commands) -> {
+          if (Objects.requireNonNull(commandCounts.get(context)) % commands.size() != 0) {
+            throw createScriptRefusal();
+          }
+        });
+  }
+
+  /**
+   * A dynamic SQL string can hold several commands, which all have the same context. It runs to its
+   * end each time, because an error would have removed its events.
+   */
+  private String findNestedStatement(String context, int commandIndex, String commandTag) {
+    List<String> commands = scripts.computeIfAbsent(context, DdlResolver::listCommands);
+    String command = commands.get(commandIndex % commands.size());
+    String verb = commandTag.split(" ", 2)[0].toLowerCase(Locale.ROOT);
+    if (!SqlLexer.tokenize(command, 1).get(0).isWord(verb)) {
+      throw createScriptRefusal();
+    }
+    return command;
+  }
+
+  private static List<String> listCommands(String context) {
     List<String> statements = SqlScript.split(extractQuotedSql(context));
     List<String> commands =
         statements.size() == 1
@@ -51,7 +85,7 @@ public final class DdlResolver {
     if (commands.isEmpty()) {
       throw createRefusal();
     }
-    return commands.get(repetitionCount % commands.size());
+    return commands;
   }
 
   /** The context does not escape the SQL, which ends at the first suffix outside a literal. */
@@ -75,21 +109,33 @@ public final class DdlResolver {
     if (StatementKind.classify(tokens) != StatementKind.DDL) {
       return false;
     }
+    boolean hasOnClause = tokens.get(0).value().matches("grant|revoke|comment");
     int objectIndex = 1;
-    if (tokens.get(0).value().matches("grant|revoke|comment")) {
+    if (hasOnClause) {
       // GRANT without ON grants a role.
       while (objectIndex < tokens.size() && !tokens.get(objectIndex).isWord("on")) {
         objectIndex++;
       }
       objectIndex++;
     }
-    if (objectIndex >= tokens.size()) {
+    if (objectIndex + 1 >= tokens.size()) {
       return false;
     }
     Token object = tokens.get(objectIndex);
+    Token next = tokens.get(objectIndex + 1);
+    boolean namesTable =
+        hasOnClause && (!next.isIdentifier() || next.isWord("to") || next.isWord("from"));
     return object.type() != Token.Type.WORD
         || !SHARED_OBJECTS.contains(object.value())
+        || namesTable
         || (tokens.get(0).isWord("drop") && object.isWord("owned"));
+  }
+
+  private static SqlErrorException createScriptRefusal() {
+    return new SqlErrorException(
+        SqlError.ofUnsupported(
+            "the schema changes that the server reported do not match the statements of an EXECUTE",
+            "Use one EXECUTE for each statement."));
   }
 
   private static SqlErrorException createRefusal() {

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.ddl;
 
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
 import java.util.List;
@@ -30,6 +32,45 @@ public final class DdlRewriter {
       }
     }
     return text;
+  }
+
+  /** Replaces each {@code FOR VALUES} clause by the one that the origin has evaluated. */
+  static String replaceBounds(String text, List<String> bounds) {
+    List<Token> tokens = SqlLexer.tokenize(text);
+    StringBuilder result = new StringBuilder();
+    int copiedEnd = 0;
+    int boundCount = 0;
+    for (int index = 0; index + 3 < tokens.size(); index++) {
+      if (tokens.get(index).isWord("for")
+          && tokens.get(index + 1).isWord("values")
+          && tokens.get(index + 3).isSymbol("(")
+          && boundCount++ < bounds.size()) {
+        int lastIndex = findClosingIndex(tokens, index + 3);
+        if (tokens.get(index + 2).isWord("from")) {
+          lastIndex = findClosingIndex(tokens, lastIndex + 2);
+        }
+        result.append(text, copiedEnd, tokens.get(index).start());
+        result.append(bounds.get(boundCount - 1));
+        copiedEnd = tokens.get(lastIndex).end();
+      }
+    }
+    if (boundCount != bounds.size()) {
+      throw new SqlErrorException(
+          SqlError.ofUnsupported(
+              "the statement has %d partition bounds, but created %d"
+                  .formatted(boundCount, bounds.size()),
+              "Create each partition in a statement of its own."));
+    }
+    return result.append(text, copiedEnd, text.length()).toString();
+  }
+
+  private static int findClosingIndex(List<Token> tokens, int openingIndex) {
+    int index = openingIndex;
+    for (int depth = 1; depth > 0; ) {
+      Token token = tokens.get(++index);
+      depth += token.isSymbol("(") ? 1 : token.isSymbol(")") ? -1 : 0;
+    }
+    return index;
   }
 
   /** Makes a {@code CREATE MATERIALIZED VIEW} that runs its query end in {@code WITH NO DATA}. */

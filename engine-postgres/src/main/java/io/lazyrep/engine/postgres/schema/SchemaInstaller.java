@@ -28,6 +28,7 @@ public final class SchemaInstaller {
           "ddl-checks.sql",
           "bulk-copy.sql",
           "side-effects.sql",
+          "repeatability.sql",
           "ddl-capture.sql",
           "extract.sql",
           "trace.sql",

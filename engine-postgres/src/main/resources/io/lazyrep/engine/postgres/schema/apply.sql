@@ -58,17 +58,13 @@ BEGIN
     RETURN result;
 END $$;
 
--- The stored generated columns that call a client's SQL or PL function. It may be wrongly declared
--- immutable, so replicas store the origin's values.
+-- The stored generated columns for which replicas store the origin's values.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_copied_columns(table_id oid) RETURNS smallint[]
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN ARRAY(
         SELECT attnum FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-        WHERE attrelid = table_id AND attgenerated = 's' AND EXISTS (
-            SELECT FROM lazyrep_internal.list_called_functions(adbin) function_id
-            JOIN pg_proc p ON p.oid = function_id JOIN pg_language l ON l.oid = prolang
-            WHERE function_id >= 16384 AND lanname NOT IN ('c', 'internal')));
+        WHERE attrelid = table_id AND attgenerated = 's' AND NOT lazyrep_internal.is_repeatable(adbin));
 END $$;
 
 -- Whether an error comes from the state of the server, and not from an expression.
@@ -98,7 +94,8 @@ BEGIN
         RAISE WARNING 'invalidating the indexes of % that call user functions: %',
             table_id::regclass, SQLERRM;
         UPDATE pg_index SET indisvalid = false, indisready = false
-        WHERE indrelid = table_id AND concat(indexprs, indpred) ~ '\{COERCE|:(op)?funcid \d{5}';
+        WHERE indrelid = table_id AND (concat(indexprs, indpred) ~ '\{COERCE|:(op)?funcid \d{5}'
+            OR NOT lazyrep_internal.is_repeatable(indexprs) OR NOT lazyrep_internal.is_repeatable(indpred));
         -- The update also invalidates the cached plans that use those indexes.
         UPDATE pg_class SET relchecks = 0 WHERE oid = table_id;
         PERFORM lazyrep_internal.run_as(owner_id, settings, statement, argument, false);

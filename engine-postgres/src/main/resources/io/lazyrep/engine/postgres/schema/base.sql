@@ -116,13 +116,21 @@ BEGIN
     RETURN pg_catalog.record_send(image);
 END $$;
 
--- The SQL expression for the image of the row with the alias "t".
+-- The SQL expression for the image of the row with the alias "t". As in a trigger, a virtual column
+-- is NULL.
 CREATE OR REPLACE FUNCTION lazyrep_internal.get_image_expression(table_id oid) RETURNS text
-LANGUAGE sql STABLE AS $$
-    SELECT CASE WHEN lazyrep_internal.has_binary_images(table_id)
-        THEN 'lazyrep_internal.encode_binary_image(t.*)'
-        ELSE 'lazyrep_internal.encode_text_image(t.*)' END
-$$;
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT format('lazyrep_internal.encode_%s_image(%s)',
+            CASE WHEN lazyrep_internal.has_binary_images(table_id) THEN 'binary' ELSE 'text' END,
+            CASE WHEN bool_or(attgenerated = 'v')
+                THEN 'ROW(' || string_agg(CASE attgenerated
+                    WHEN 'v' THEN 'NULL::' || format_type(atttypid, -1)
+                    ELSE format('t.%I', attname) END, ', ' ORDER BY attnum) || ')'
+                ELSE 't.*' END)
+        FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped);
+END $$;
 
 -- Makes the agent's objects members of the built-in extension plpgsql, which pg_dump omits.
 CREATE OR REPLACE FUNCTION lazyrep_internal.hide_objects() RETURNS void

@@ -91,6 +91,9 @@ BEGIN
     INSERT INTO lazyrep_internal.events (kind, first_value, second_value)
     VALUES ('[', lazyrep_internal.encode_fields(settings, is_nested::text),
         convert_to(source, 'UTF8'));
+    IF source ~* '\malter\M.*\mtype\M' THEN
+        PERFORM lazyrep_internal.record_object_references();
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.on_ddl_start() RETURNS event_trigger
@@ -150,52 +153,6 @@ LANGUAGE sql AS $$
             FROM pg_class, pg_options_to_table(reloptions) WHERE oid = table_id))
 $$;
 
--- The tables that the command rewrote with values that a replica might compute differently: those
--- of a new column, or of a USING clause that is more than a cast of a column.
-CREATE OR REPLACE FUNCTION lazyrep_internal.list_unrepeatable_rewrites(start_id bigint, source text)
-RETURNS oid[] LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN ARRAY(
-        SELECT DISTINCT r.oid
-        FROM lazyrep_internal.own_events JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
-        WHERE kind = 'W' AND command_id > start_id AND relkind = 'r' AND (
-            source ~* '\musing\M(?!\s+"?\w+"?\s*::\s*[\w ]+(\([\d, ]*\))?\s*(,|;|"\n|$))'
-            OR EXISTS (SELECT FROM pg_cast c JOIN pg_proc p ON p.oid = castfunc
-                WHERE c.oid >= 16384 AND provolatile <> 'i')
-            OR (source ~* '\madd\M' AND EXISTS (
-                SELECT FROM pg_attribute a
-                WHERE attrelid = r.oid AND attnum > 0 AND attgenerated = ''
-                    AND lazyrep_internal.is_own_row(a.xmin) AND a.cmin::text::bigint > start_id))));
-END $$;
-
--- ADD COLUMN stores the value of a stable default, such as now(), once for all existing rows.
-CREATE OR REPLACE FUNCTION lazyrep_internal.record_missing_values(start_id bigint, relation_ids oid[])
-RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    added record;
-BEGIN
-    FOR added IN
-        SELECT attrelid, attname, atttypid, attmissingval::text AS missing_value, adbin
-        FROM pg_attribute a
-        LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-        WHERE attrelid = ANY (relation_ids) AND atthasmissing
-            AND lazyrep_internal.is_own_row(a.xmin) AND a.cmin::text::bigint > start_id
-    LOOP
-        IF lazyrep_internal.has_portable_binary_form(added.atttypid) THEN
-            PERFORM lazyrep_internal.record_agent_statement(
-                format('SELECT lazyrep_internal.set_missing_value(%L, %L, %L)',
-                    added.attrelid::regclass, added.attname, added.missing_value));
-        ELSIF NOT lazyrep_internal.is_immutable(coalesce(added.adbin,
-            (SELECT typdefaultbin FROM pg_type WHERE oid = added.atttypid)))
-        THEN
-            PERFORM lazyrep_internal.refuse(
-                format('the default of the new column %I cannot be replicated for type %s',
-                    added.attname, added.atttypid::regtype),
-                'Add the column without a default, then use UPDATE and SET DEFAULT.');
-        END IF;
-    END LOOP;
-END $$;
-
 -- The relations that the current command can have created or altered. Most commands report them,
 -- except for descendants. For the others, the locks of the whole transaction stand in.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_changed_relations(command_tag text) RETURNS oid[]
@@ -226,6 +183,7 @@ DECLARE
     replacement text;
     copied_tables oid[] := '{}';
     table_id oid;
+    bounds text[] := '{}';
 BEGIN
     IF TG_TAG = 'REINDEX' THEN
         RETURN;
@@ -267,7 +225,7 @@ BEGIN
     relation_ids := lazyrep_internal.list_changed_relations(TG_TAG);
     PERFORM lazyrep_internal.check_definitions(TG_TAG, relation_ids);
     PERFORM lazyrep_internal.check_side_effects(CASE WHEN TG_TAG ~ 'TABLE$' THEN source END);
-    PERFORM lazyrep_internal.check_time_constants(TG_TAG, source);
+    PERFORM lazyrep_internal.check_relative_dates(start_id, source);
     PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks(md5(current_query()));
@@ -279,19 +237,23 @@ BEGIN
     IF TG_TAG IN ('CREATE TABLE AS', 'SELECT INTO') THEN
         replacement := lazyrep_internal.describe_table(target_id);
     ELSE
-        copied_tables := lazyrep_internal.list_unrepeatable_rewrites(start_id, source);
+        copied_tables := lazyrep_internal.list_copied_tables(start_id, source, relation_ids);
+    END IF;
+    IF source ~* '\mvalues\M' AND TG_TAG !~ 'EXTENSION' THEN
+        bounds := lazyrep_internal.list_new_bounds(start_id);
     END IF;
     FOREACH table_id IN ARRAY copied_tables LOOP
         PERFORM lazyrep_internal.record_agent_statement(
             format('SELECT lazyrep_internal.begin_table_copy(%L)', table_id::regclass));
     END LOOP;
     INSERT INTO lazyrep_internal.events (kind, first_value)
-    VALUES (']', lazyrep_internal.encode_fields(
+    VALUES (']', lazyrep_internal.encode_fields(VARIADIC ARRAY[
         CASE WHEN replacement IS NOT NULL THEN 'replace'
             WHEN is_populated_view AND TG_TAG ~ '^REFRESH' THEN 'skip'
             WHEN is_populated_view THEN 'omit_data'
+            WHEN bounds <> '{}' THEN 'replace_bounds'
             ELSE 'repeat' END,
-        replacement));
+        replacement, TG_TAG] || bounds));
 
     IF replacement IS NOT NULL THEN
         PERFORM lazyrep_internal.record_all_rows(target_id);
@@ -336,5 +298,5 @@ BEGIN
     END IF;
     PERFORM lazyrep_internal.record_ddl_start(settings, false, statement);
     INSERT INTO lazyrep_internal.events (kind, first_value)
-    VALUES (']', lazyrep_internal.encode_fields('repeat', ''));
+    VALUES (']', lazyrep_internal.encode_fields('repeat', '', 'REASSIGN OWNED'));
 END $$;

@@ -149,49 +149,57 @@ BEGIN
     ) objects (row_xmin) WHERE lazyrep_internal.is_own_row(row_xmin));
 END $$;
 
--- The expressions that this transaction has stored, with their constants evaluated.
-CREATE OR REPLACE FUNCTION lazyrep_internal.describe_own_expressions() RETURNS text
+-- The expressions that this transaction has stored after the command start_id, with their constants
+-- evaluated.
+CREATE OR REPLACE FUNCTION lazyrep_internal.describe_new_expressions(start_id bigint) RETURNS text
 LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$
 BEGIN
     RETURN (SELECT coalesce(string_agg(line, ' ' ORDER BY line COLLATE "C"), '') FROM (
-        SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef
+        SELECT adrelid, cmin, pg_get_expr(adbin, adrelid) FROM pg_attrdef
             WHERE lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT conrelid, pg_get_constraintdef(oid) FROM pg_constraint
+        UNION ALL SELECT conrelid, cmin, pg_get_constraintdef(oid) FROM pg_constraint
             WHERE contype = 'c' AND lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT indrelid, pg_get_indexdef(indexrelid) FROM pg_index
+        UNION ALL SELECT indrelid, cmin, pg_get_indexdef(indexrelid) FROM pg_index
             WHERE lazyrep_internal.is_own_row(xmin) AND coalesce(indexprs, indpred) IS NOT NULL
-        UNION ALL SELECT ev_class, pg_get_ruledef(oid) FROM pg_rewrite
+        UNION ALL SELECT ev_class, cmin, pg_get_ruledef(oid) FROM pg_rewrite
             WHERE lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT polrelid,
+        UNION ALL SELECT polrelid, cmin,
                 concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
             FROM pg_policy WHERE lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT 0, typdefault FROM pg_type
+        UNION ALL SELECT 0, cmin, typdefault FROM pg_type
             WHERE typdefault IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT oid, pg_get_expr(relpartbound, 0) FROM pg_class
-            WHERE relpartbound IS NOT NULL
-    ) lines (table_id, line)
-    WHERE table_id = 0 OR table_id IN (SELECT oid FROM lazyrep_internal.user_relations));
+        UNION ALL SELECT tgrelid, cmin, pg_get_triggerdef(oid) FROM pg_trigger
+            WHERE tgqual IS NOT NULL AND NOT tgisinternal AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT partrelid, cmin, pg_get_partkeydef(partrelid) FROM pg_partitioned_table
+            WHERE partexprs IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT 0, cmin, concat(pg_get_expr(proargdefaults, 0), pg_get_function_sqlbody(oid))
+            FROM pg_proc
+            WHERE oid >= 16384 AND coalesce(proargdefaults, prosqlbody) IS NOT NULL
+                AND lazyrep_internal.is_own_row(xmin) AND pronamespace <> pg_my_temp_schema()
+        UNION ALL SELECT oid, cmin, pg_get_expr(relpartbound, 0) FROM pg_class
+            WHERE relpartbound IS NOT NULL AND start_id < 0
+    ) lines (table_id, command_id, line)
+    WHERE command_id::text::bigint > start_id
+        AND (table_id = 0 OR table_id IN (SELECT oid FROM lazyrep_internal.user_relations)));
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.hash_own_expressions() RETURNS text
-LANGUAGE sql AS 'SELECT pg_catalog.md5(lazyrep_internal.describe_own_expressions())';
+LANGUAGE sql AS 'SELECT pg_catalog.md5(lazyrep_internal.describe_new_expressions(-1))';
 
--- PostgreSQL turns 'today' and a partition bound into a constant. The trial apply finds constants
--- that change at once, such as 'now'. This finds those that would change only on another day.
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_time_constants(command_tag text, statement text)
+-- PostgreSQL turns 'now' and 'today' into constants. The trial apply finds those that change at once.
+-- This finds the others: a stored date that is near the current one and is not in the statement.
+-- Only a statement with such a word, an escape or a continued string can have one.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_relative_dates(start_id bigint, statement text)
 RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    literal text := (regexp_match(statement, '''\s*(?:today|tomorrow|yesterday)\M[^'']*''', 'i'))[1];
 BEGIN
-    IF command_tag !~ '(TABLE|INDEX|VIEW|DOMAIN|POLICY|RULE)$' THEN
+    IF statement !~* $re$today|tomorrow|yesterday|(?<![a-z_])now(?![a-z_]|\s*\()|\\|u&|'\s*(--[^\n]*)?[\n\r]\s*('|--)$re$
+    THEN
         RETURN;
     END IF;
-    IF statement ~* '\mfor\s+values\M[^;]*\m(current_date|current_timestamp|localtimestamp|now|\w+_timestamp\s*\()'
-        OR (literal IS NOT NULL
-            AND strpos(lazyrep_internal.describe_own_expressions(), literal) = 0)
-    THEN
-        PERFORM lazyrep_internal.refuse(
-            'the definition would store the current date as a constant, which replicas cannot repeat',
-            'Write the date as a literal, such as ''2030-01-31''.');
-    END IF;
+    PERFORM lazyrep_internal.refuse(
+        'the definition would store the current date as a constant, which replicas cannot repeat',
+        format('Use current_date or now(), or write the date as the literal %L.', day))
+    FROM lazyrep_internal.describe_new_expressions(start_id) expressions,
+        LATERAL (SELECT (current_date + days)::text FROM generate_series(-2, 2) days) near (day)
+    WHERE strpos(expressions, day) > 0 AND strpos(statement, day) = 0;
 END $$;

@@ -1,0 +1,191 @@
+package io.lazyrep.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.changes.BinaryValues;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A row is either refused before its commit, or is stored unchanged and can be found again. */
+class ValueRoundTripTest {
+  @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
+
+  /** A line of extreme-values.txt. */
+  private record Sample(String outcome, String type, String expression) {}
+
+  private static List<Sample> readSamples() throws IOException {
+    try (InputStream input = ValueRoundTripTest.class.getResourceAsStream("extreme-values.txt")) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.startsWith("#"))
+          .map(line -> line.split(" \\| ", 3))
+          .map(fields -> new Sample(fields[0], fields[1], fields[2]))
+          .toList();
+    }
+  }
+
+  @Test
+  void coversEveryBuiltInType() throws IOException {
+    String sampleTypes =
+        readSamples().stream()
+            .map(sample -> "'" + sample.type() + "'::regtype")
+            .collect(Collectors.joining(","));
+    assertThat(
+            PAIR.first.queryRows(
+                "SELECT typname FROM pg_type WHERE oid < 10000 AND typarray <> 0"
+                    + " AND typtype IN ('b', 'r', 'm') AND typname <> 'gtsvector' AND oid NOT IN (%s)"
+                        .formatted(sampleTypes)))
+        .isEmpty();
+    for (String row :
+        PAIR.first.queryRows(
+            "SELECT oid, typinput = 'array_in'::regproc FROM pg_type"
+                + " WHERE oid < 10000 AND lazyrep_internal.has_portable_binary_form(oid)")) {
+      int typeOid = Integer.parseInt(row.split("\\|", -1)[0]);
+      assertThat(BinaryValues.isArray(typeOid)).as(row).isEqualTo(row.endsWith("t"));
+    }
+  }
+
+  @Test
+  void storesOrRefusesExtremeValues() throws IOException {
+    List<Sample> samples = readSamples();
+    List<String> types = samples.stream().map(Sample::type).distinct().toList();
+    List<String> definitions = new ArrayList<>(List.of("CREATE DOMAIN text_image AS int"));
+    for (int index = 0; index < types.size(); index++) {
+      String columns = "v %1$s, vs %1$s[]".formatted(types.get(index));
+      definitions.add("CREATE TABLE keyed_%d (id int PRIMARY KEY, %s)".formatted(index, columns));
+      definitions.add("CREATE TABLE keyless_%d (id int, v %s)".formatted(index, types.get(index)));
+      definitions.add("CREATE TABLE text_%d (id text_image, %s)".formatted(index, columns));
+    }
+    PAIR.commit(definitions.toArray(String[]::new));
+    SoftAssertions assertions = new SoftAssertions();
+    for (Sample sample : samples) {
+      String value = "(%s)::%s".formatted(sample.expression(), sample.type());
+      for (String kind : List.of("keyed_", "keyless_", "text_")) {
+        String table = kind + types.indexOf(sample.type());
+        String array = kind.equals("keyless_") ? "" : ", array_fill(%s, '{2}')".formatted(value);
+        String insertion = "INSERT INTO %s VALUES (1, %s%s)".formatted(table, value, array);
+        String sqlState = PAIR.getSqlState(insertion);
+        if (!sample.outcome().equals("any")) {
+          assertions
+              .assertThat(sqlState.equals("00000") ? "stored" : "refused")
+              .as("%s: %s", insertion, sqlState)
+              .isEqualTo(sample.outcome());
+        }
+        if (sqlState.equals("00000")) {
+          insertAndDelete(table, insertion, value, assertions);
+        }
+      }
+    }
+    assertions.assertAll();
+  }
+
+  /** The first replica applies each writeset alone, and the second applies them in two batches. */
+  private static void insertAndDelete(
+      String table, String insertion, String value, SoftAssertions assertions) {
+    PAIR.apply(
+        PAIR.second, applyOnFirst(insertion, "UPDATE %s SET id = id + 1, v = v".formatted(table)));
+    assertions
+        .assertThat(PAIR.second.queryRows("SELECT md5(ROW(v)::text) FROM " + table))
+        .as(insertion)
+        .isEqualTo(PAIR.first.queryRows("SELECT md5(ROW(%s)::text)".formatted(value)));
+    PAIR.apply(PAIR.second, applyOnFirst("DELETE FROM " + table));
+  }
+
+  private static List<Writeset> applyOnFirst(String... statements) {
+    List<Writeset> writesets = new ArrayList<>();
+    for (String statement : statements) {
+      Writeset writeset = PAIR.first.capture(statement);
+      PAIR.apply(PAIR.first, List.of(writeset));
+      writesets.add(writeset);
+    }
+    return writesets;
+  }
+
+  @Test
+  void findsArrayWhoseLastNullWasOverwritten() {
+    PAIR.commit(
+        "CREATE TABLE keyless (a int[], n int)",
+        "CREATE TABLE keyed (a int[] PRIMARY KEY, n int)",
+        "INSERT INTO keyless VALUES ('{1,NULL}', 0)",
+        "INSERT INTO keyed VALUES ('{1,NULL}', 0)");
+    for (String table : List.of("keyless", "keyed")) {
+      PAIR.apply(
+          PAIR.second,
+          applyOnFirst("UPDATE " + table + " SET a[2] = 5", "UPDATE " + table + " SET n = 1"));
+      assertThat(PAIR.queryRows("TABLE " + table)).containsExactly("{1,5}|1");
+    }
+  }
+
+  @Test
+  void distinguishesRowsThatPrintAlike() {
+    PAIR.commit("CREATE TABLE t (v float8)", "INSERT INTO t VALUES ('NaN'), (-'NaN'::float8)");
+    PAIR.commit("DELETE FROM t WHERE float8send(v) > '\\x80'");
+    assertThat(PAIR.queryRows("SELECT float8send(v) FROM t"))
+        .containsExactly("\\x7ff8000000000000");
+  }
+
+  @Test
+  void refusesToIdentifyRowByDroppedObject() {
+    PAIR.commit(
+        "CREATE TABLE dropped_20300101 ()",
+        "CREATE TABLE keyless (source regclass)",
+        "CREATE TABLE keyed (id int PRIMARY KEY, source regclass)");
+    PAIR.commit(
+        "INSERT INTO keyless VALUES ('dropped_20300101')",
+        "INSERT INTO keyed VALUES (1, 'dropped_20300101')");
+    PAIR.commit("DROP TABLE dropped_20300101");
+    assertThat(PAIR.getSqlState("DELETE FROM keyless")).isEqualTo("0A000");
+    assertThat(PAIR.getSqlState("CREATE TEMP TABLE x ()", "INSERT INTO keyed VALUES (2, 'x')"))
+        .isEqualTo("0A000");
+    PAIR.commit("DELETE FROM keyed", "TRUNCATE keyless");
+  }
+
+  @Test
+  void appliesRowsThatPassedCheckUnderOtherSettings() {
+    PAIR.commit("CREATE TABLE t (name text CHECK (quote_ident(name) <> name))");
+    PAIR.commit("SET LOCAL quote_all_identifiers = on", "INSERT INTO t VALUES ('a')");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("a");
+  }
+
+  @Test
+  void ignoresVirtualColumns() {
+    assumeVersion18();
+    PAIR.commit(
+        "CREATE DOMAIN text_image AS int",
+        "CREATE TABLE as_binary (v int, inverse int GENERATED ALWAYS AS (10 / v))",
+        "CREATE TABLE as_text (v int, inverse int GENERATED ALWAYS AS (10 / v), d text_image)");
+    for (String table : List.of("as_binary", "as_text")) {
+      PAIR.commit("INSERT INTO " + table + " VALUES (0), (1), (1)");
+      PAIR.commit("UPDATE " + table + " SET v = 2 WHERE v = 1");
+      PAIR.commit("ALTER TABLE " + table + " ADD r float8 DEFAULT random()");
+      assertThat(PAIR.queryRows("SELECT inverse FROM " + table + " WHERE v > 0"))
+          .containsExactly("5", "5");
+      assertThat(
+              PAIR.haveConflict("SELECT v FROM " + table + " FOR UPDATE", "DELETE FROM " + table))
+          .isTrue();
+      PAIR.commit("DELETE FROM " + table);
+    }
+  }
+
+  @Test
+  void findsNullUnderNotNullConstraintThatIsNotValid() {
+    assumeVersion18();
+    PAIR.commit("CREATE TABLE t (id int UNIQUE)", "INSERT INTO t VALUES (NULL), (1)");
+    PAIR.commit("ALTER TABLE t ADD NOT NULL id NOT VALID");
+    PAIR.commit("UPDATE t SET id = 2 WHERE id IS NULL");
+    assertThat(PAIR.queryRows("TABLE t ORDER BY 1")).containsExactly("1", "2");
+  }
+
+  private static void assumeVersion18() {
+    assumeTrue(Integer.parseInt(PAIR.first.queryRows("SHOW server_version_num").get(0)) >= 180000);
+  }
+}
