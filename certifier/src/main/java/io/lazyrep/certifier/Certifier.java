@@ -12,12 +12,16 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -25,6 +29,9 @@ import java.util.stream.Stream;
 
 /** A certifier node: it creates the threads and connects the parts. */
 public final class Certifier implements RunningNode {
+  private static final String WRITESET_DIRECTORY = "writesets";
+  private static final String BACKUP_DIRECTORY = "backups";
+
   private final WritesetStore store;
   private final WorkerThread storeWorker = new WorkerThread("certifier-store");
   private final WorkerThread snapshotWorker = new WorkerThread("certifier-snapshot");
@@ -39,7 +46,7 @@ public final class Certifier implements RunningNode {
     NodeConfig node = context.node();
     store =
         new WritesetStore(
-            node.dataDirectory().resolve("writesets"),
+            node.dataDirectory().resolve(WRITESET_DIRECTORY),
             cluster.get(CertifierSettings.SEGMENT_KB) * 1024L,
             FileOpener.DEFAULT);
     Reactor streamReactor = context.transport().createReactor("certifier-stream");
@@ -62,7 +69,7 @@ public final class Certifier implements RunningNode {
     // A backup may use half of the reserve, because it is what lets the log be truncated.
     BackupStore backupStore =
         new BackupStore(
-            node.dataDirectory().resolve("backups"),
+            node.dataDirectory().resolve(BACKUP_DIRECTORY),
             new DiskQueue(backupWorker, backupReactor),
             ((long) cluster.get(CertifierSettings.MIN_FREE_DISK_MB) << 20) / 2);
     backups =
@@ -102,6 +109,21 @@ public final class Certifier implements RunningNode {
   /** Makes {@code node} a founding member of a new cluster. It is done once, before any start. */
   public static void format(ClusterConfig cluster, NodeConfig node) {
     RaftConsensus.format(cluster, node);
+  }
+
+  /** Makes a node that has lost data a voter again, and begins a new history. */
+  public static void acceptDataLoss(ClusterConfig cluster, NodeConfig node) throws IOException {
+    boolean isLogEmpty = RaftConsensus.acceptDataLoss(cluster, node);
+    // Files that outlived a corrupt Raft log may hold versions that the new history reuses.
+    for (String name : List.of(WRITESET_DIRECTORY, BACKUP_DIRECTORY)) {
+      Path directory = node.dataDirectory().resolve(name);
+      if (isLogEmpty
+          && Files.exists(directory)
+          && !RecordFiles.listDirectory(directory).isEmpty()) {
+        Path kept = Files.createTempDirectory(node.dataDirectory(), "other-history-");
+        RecordFiles.moveDurably(directory, kept.resolve(name));
+      }
+    }
   }
 
   @Override

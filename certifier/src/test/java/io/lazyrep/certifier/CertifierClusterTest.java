@@ -183,6 +183,64 @@ class CertifierClusterTest {
     assertThat(readHashes()).isEqualTo(expectedHashes);
   }
 
+  /** No node offers the logged backup, so the rebuilds cannot end. */
+  @Test
+  void commitsAfterLeaderFailureAndFullRestartWhileTwoNodesRebuild() throws Exception {
+    commitWriteset(100);
+    var absent =
+        new BackupInfo(new UUID(2, 2).toString(), new LogPosition(committedVersion, 7), 1, 1);
+    submitCommand(new Command.ReportBackup("certifier-1", absent));
+    submitCommand(new Command.ReportBackup("certifier-2", absent));
+    NodeConfig source = cluster.getNode("certifier-1");
+    for (NodeConfig node : cluster.nodes().subList(1, 3)) {
+      nodes.remove(node).stop();
+      RecordFiles.deleteTree(node.dataDirectory());
+      startNode(node);
+      waitUntil(
+          () -> nodes.get(node).certifier().getStatus().detail().equals("fetching the backup"));
+    }
+    nodes.remove(source).stop();
+    commitWriteset(100);
+
+    List.copyOf(nodes.keySet()).forEach(node -> nodes.remove(node).stop());
+    for (NodeConfig node : cluster.nodes()) {
+      startNode(node);
+    }
+    commitWriteset(100);
+    assertThat(readHashes()).isEqualTo(expectedHashes);
+  }
+
+  @Test
+  void acceptedDataLossSetsAsideWritesetsThatOutlivedRaftLog() throws Exception {
+    commitWriteset(100);
+    waitUntilCaughtUp();
+    NodeConfig survivor = cluster.getNode("certifier-1");
+    nodes.remove(survivor).stop();
+    commitWriteset(200);
+    waitUntilCaughtUp();
+    for (NodeConfig node : cluster.nodes().subList(1, 3)) {
+      waitUntil(
+          () ->
+              findFile(node, "writesets/*")
+                  .map(file -> file.toFile().length() > 300)
+                  .orElse(false));
+    }
+    for (NodeConfig node : cluster.nodes().subList(1, 3)) {
+      nodes.remove(node).stop();
+      RecordFiles.deleteTree(node.dataDirectory().resolve("raft"));
+      Certifier.acceptDataLoss(cluster, node);
+    }
+    committedVersion--;
+    expectedHashes.remove(1);
+    for (NodeConfig node : cluster.nodes()) {
+      startNode(node);
+    }
+    commitWriteset(300);
+    waitUntilCaughtUp();
+    nodes.remove(survivor).stop();
+    assertThat(readHashes()).isEqualTo(expectedHashes);
+  }
+
   @Test
   void repairsFlippedBitInEveryKindOfFileWhileRunningAndAtStart() throws Exception {
     NodeConfig node = cluster.getNode("certifier-1");

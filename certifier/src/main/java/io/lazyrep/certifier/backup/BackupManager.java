@@ -114,6 +114,7 @@ public final class BackupManager {
 
   private void onTick() {
     if (!service.getConsensus().hasCaughtUp()) {
+      fetchWithoutLeader();
       return;
     }
     CertifierService.View view = service.getView();
@@ -121,7 +122,6 @@ public final class BackupManager {
     BackupInfo backup = storage.backup();
     BackupInfo candidate = storage.candidate();
     hasCaughtUp |= backup == null || store.holdsBackup(backup);
-    service.setStoredBackup(backup != null && store.holdsBackup(backup) ? backup : null);
     if (backup != null && !needsOlderBackup(backup)) {
       stream.setTruncationLimit(storage.getRetainedVersion());
     }
@@ -139,15 +139,34 @@ public final class BackupManager {
             .findFirst()
             .orElse(null);
     long now = reactor.getNanoTime();
-    if (missing != null && now - nextFetchNanoTime >= 0) {
-      runJob(
-          fetchBackup(missing),
-          succeeded ->
-              nextFetchNanoTime =
-                  reactor.getNanoTime() + (succeeded ? 0 : MIN_RETRY_DELAY.toNanos()));
+    if (missing != null && isFetchAllowed()) {
+      startFetch(missing);
     } else if (view.isLeader() && now - nextBackupNanoTime >= 0 && isBackupDue(view)) {
       runJob(takeBackup(), this::delayNextBackup);
     }
+  }
+
+  /** The state may be old, so nothing is deleted or reported until the node has caught up. */
+  private void fetchWithoutLeader() {
+    BackupInfo backup = service.getView().storage().backup();
+    if (service.getConsensus().getLeaderId() == null
+        && backup != null
+        && !store.holdsBackup(backup)
+        && isFetchAllowed()) {
+      startFetch(backup);
+    }
+  }
+
+  private boolean isFetchAllowed() {
+    return !isJobRunning && reactor.getNanoTime() - nextFetchNanoTime >= 0;
+  }
+
+  private void startFetch(BackupInfo backup) {
+    runJob(
+        fetchBackup(backup),
+        succeeded ->
+            nextFetchNanoTime =
+                reactor.getNanoTime() + (succeeded ? 0 : MIN_RETRY_DELAY.toNanos()));
   }
 
   /**

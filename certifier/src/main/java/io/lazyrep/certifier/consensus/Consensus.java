@@ -47,7 +47,7 @@ public interface Consensus extends AutoCloseable {
   void requestSnapshot(Consumer<Boolean> onCompletion);
 
   /**
-   * Suspends or resumes the calls to the state machine. Once 16 MiB are undelivered, a follower
+   * Suspends or resumes the calls to the state machine. Once 80 MiB are undelivered, a follower
    * stops accepting entries.
    */
   void setDeliveryPaused(boolean isPaused);

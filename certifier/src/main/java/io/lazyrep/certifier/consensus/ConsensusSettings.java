@@ -1,6 +1,7 @@
 package io.lazyrep.certifier.consensus;
 
 import io.lazyrep.core.config.Setting;
+import java.time.Duration;
 import java.util.List;
 
 /** The settings of the certifiers' replicated log. */
@@ -20,6 +21,13 @@ public final class ConsensusSettings {
           "A tmpfs directory in which a certifier records what it has acknowledged, so that after"
               + " a process restart it can vote without asking the other certifiers.");
 
+  public static final Setting<Duration> SHARED_MEMORY_LIFETIME =
+      Setting.ofMillis(
+          "certifier.shared_memory_lifetime_ms",
+          30_000,
+          "How long after a certifier has stopped that record is trusted. The node must not run"
+              + " elsewhere and return with its former disk within this time.");
+
   public static final Setting<Integer> SCRUB_INTERVAL_MS =
       Setting.ofInt(
           "certifier.scrub_interval_ms",
@@ -27,7 +35,8 @@ public final class ConsensusSettings {
           1,
           "How often a certifier verifies the next file of its Raft log, snapshot and writeset log.");
   public static final List<Setting<?>> ALL =
-      List.of(ELECTION_TIMEOUT_MS, SCRUB_INTERVAL_MS, SHARED_MEMORY_DIRECTORY);
+      List.of(
+          ELECTION_TIMEOUT_MS, SCRUB_INTERVAL_MS, SHARED_MEMORY_DIRECTORY, SHARED_MEMORY_LIFETIME);
 
   private ConsensusSettings() {}
 }

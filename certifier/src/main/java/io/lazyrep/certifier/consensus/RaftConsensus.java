@@ -8,6 +8,7 @@ import io.lazyrep.certifier.consensus.rpc.PeerNetwork;
 import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.certifier.consensus.storage.NodeStorage;
 import io.lazyrep.certifier.consensus.storage.StorageConfig;
+import io.lazyrep.core.certification.Terms;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -53,16 +55,29 @@ public final class RaftConsensus implements Consensus {
   /**
    * Makes {@code node} a member of a new cluster, which elects its first leader once all certifiers
    * have started. A node that replaces another one is not formatted: it starts with an empty disk.
-   * Formatting a node that has lost data accepts that loss.
    *
    * @throws IllegalStateException if the node is already formatted
    */
   public static void format(ClusterConfig cluster, NodeConfig node) {
     try {
-      NodeStorage.format(createStorageConfig(cluster, node, FileOpener.DEFAULT));
+      NodeStorage.format(createStorageConfig(cluster, node, FileOpener.DEFAULT), 0);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /**
+   * Lets a cluster that lost more disks than it tolerates continue with the longest remaining log.
+   * Its next leader needs a node that has the term of {@code node}, and so leads in a new history.
+   *
+   * @return whether {@code node} holds no entry
+   * @throws IllegalStateException unless the node is known to have lost data
+   */
+  public static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node) throws IOException {
+    // The lost disks may have been the only ones that knew the previous history's id.
+    long historyId = Math.max(1, Instant.now().getEpochSecond());
+    return NodeStorage.format(
+        createStorageConfig(cluster, node, FileOpener.DEFAULT), Terms.getFirstTerm(historyId));
   }
 
   /** Returns at once. {@code stateMachine} is called in later tasks of {@code reactor}. */
@@ -79,7 +94,10 @@ public final class RaftConsensus implements Consensus {
   static Consensus start(
       NodeContext context, Reactor reactor, StateMachine stateMachine, FileOpener opener) {
     RaftConsensus consensus = new RaftConsensus(context, reactor, stateMachine, opener);
-    Gauge.builder("lazyrep.certifier.raft_term", consensus, Consensus::getConfirmedTerm)
+    Gauge.builder(
+            "lazyrep.certifier.raft_term",
+            consensus,
+            source -> Terms.getElectionCount(source.getConfirmedTerm()))
         .description("Increases with each election; -1 while the node is unconfirmed")
         .register(context.metrics());
     consensus.workers.execute(consensus::runUntilClosed);
@@ -183,7 +201,12 @@ public final class RaftConsensus implements Consensus {
       throw new IllegalArgumentException("expected an odd number of certifiers, got " + nodeIds);
     }
     return new StorageConfig(
-        node.dataDirectory(), getSharedMemoryFile(cluster, node), nodeIds, SEGMENT_BYTES, opener);
+        node.dataDirectory(),
+        getSharedMemoryFile(cluster, node),
+        cluster.get(ConsensusSettings.SHARED_MEMORY_LIFETIME),
+        nodeIds,
+        SEGMENT_BYTES,
+        opener);
   }
 
   private void runUntilClosed() {

@@ -18,12 +18,6 @@ public interface StateMachine {
   void onLeaderStop();
 
   /**
-   * Whether this node's disk holds everything outside the log and the snapshot that the current
-   * state relies on. A node that has lost data does not vote until then.
-   */
-  boolean isComplete();
-
-  /**
    * Captures the current state before returning, and writes it as regular files directly in {@code
    * directory}, on any thread. Entries continue to arrive meanwhile. The caller fsyncs and
    * checksums those files. Anything outside them that the snapshot relies on must be durable on

@@ -8,7 +8,6 @@ import io.lazyrep.certifier.state.CertifierState;
 import io.lazyrep.certifier.state.StateSnapshot;
 import io.lazyrep.certifier.state.StorageState;
 import io.lazyrep.certifier.stream.StreamService;
-import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.CertifierResponse;
 import io.lazyrep.core.certification.WritesetList;
 import io.lazyrep.core.config.ClusterConfig;
@@ -24,11 +23,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the replicated log to the {@link CertifierState}, and passes the results to the clients
@@ -63,7 +60,6 @@ public final class CertifierService implements StateMachine {
   private long excessEntryBytes;
   private boolean isSnapshotRequested;
   private boolean isDeliveryPaused;
-  private volatile @Nullable BackupInfo storedBackup;
   private volatile View view = new View(0, 0, StorageState.INITIAL, false);
 
   /** Must be called on {@code reactor}. {@code consensusFactory} calls back in later tasks only. */
@@ -96,16 +92,6 @@ public final class CertifierService implements StateMachine {
 
   public Consensus getConsensus() {
     return consensus;
-  }
-
-  /** Records the logged backup that this node holds, or null if it lacks it. From any thread. */
-  public void setStoredBackup(@Nullable BackupInfo backup) {
-    storedBackup = backup;
-  }
-
-  @Override
-  public boolean isComplete() {
-    return Objects.equals(state.getStorage().backup(), storedBackup) && stream.isComplete();
   }
 
   @Override
@@ -162,7 +148,9 @@ public final class CertifierService implements StateMachine {
   private void requestSnapshotIfDue() {
     // An incomplete upload would be copied into the snapshot, so it defers one within a bound.
     long dueBytes = snapshotIntervalBytes + (state.hasUploads() ? Writeset.MAX_BYTES : 0);
-    if (isSnapshotRequested || bytesSinceSnapshot < dueBytes) {
+    // A node with a gap keeps its Raft log. As the leader it would otherwise send its snapshot to
+    // a follower whose unapplied entries are the last copy of those writesets.
+    if (isSnapshotRequested || bytesSinceSnapshot < dueBytes || !stream.isComplete()) {
       return;
     }
     isSnapshotRequested = true;

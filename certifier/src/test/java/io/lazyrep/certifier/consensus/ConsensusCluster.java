@@ -63,14 +63,18 @@ final class ConsensusCluster implements AutoCloseable {
   private final List<NodeConfig> nodeConfigs = new ArrayList<>();
   private final ClusterConfig config;
   private final Map<String, Node> nodes = new TreeMap<>();
+  private final Map<String, ClusterConfig> configsByNode = new HashMap<>();
   private final Map<String, FaultyDisk> disks = new HashMap<>();
   private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
   private final Set<String> blockedRequesters = ConcurrentHashMap.newKeySet();
-  private final Set<String> incompleteIds = ConcurrentHashMap.newKeySet();
   private final List<String> committedValues = new ArrayList<>();
 
   /** Formats and starts the nodes. */
   ConsensusCluster(Path directory, int nodeCount) throws IOException {
+    this(directory, nodeCount, Map.of());
+  }
+
+  ConsensusCluster(Path directory, int nodeCount, Map<String, String> settings) throws IOException {
     this.directory = directory;
     for (int number = 1; number <= nodeCount; number++) {
       String id = "certifier-" + number;
@@ -86,7 +90,7 @@ final class ConsensusCluster implements AutoCloseable {
             "owner",
             "",
             nodeConfigs,
-            Map.of());
+            settings);
     nodeConfigs.forEach(node -> formatNode(node.id()));
     startNodes(getIds());
   }
@@ -121,9 +125,17 @@ final class ConsensusCluster implements AutoCloseable {
     return directory.resolve(id);
   }
 
-  /** The nodes whose state machines report that they lack data. The caller may change the set. */
-  Set<String> getIncompleteIds() {
-    return incompleteIds;
+  Path getSharedMemoryFile(String id) {
+    return RaftConsensus.getSharedMemoryFile(config, config.getNode(id));
+  }
+
+  /** Replaces the cluster's settings for the later starts of one node. */
+  void overrideSettings(String id, Map<String, String> settings) {
+    configsByNode.put(id, config.withSettings(settings));
+  }
+
+  void acceptDataLoss(String id) throws IOException {
+    RaftConsensus.acceptDataLoss(config, config.getNode(id));
   }
 
   void formatNode(String id) {
@@ -139,9 +151,13 @@ final class ConsensusCluster implements AutoCloseable {
               (from, to) -> blockedDirections.contains(List.of(from, to)),
               blockedRequesters::contains);
       Reactor reactor = transport.createReactor("state-machine");
-      ListStateMachine state = new ListStateMachine(() -> !incompleteIds.contains(id));
+      ListStateMachine state = new ListStateMachine();
       NodeContext context =
-          new NodeContext(config, config.getNode(id), transport, new SimpleMeterRegistry());
+          new NodeContext(
+              configsByNode.getOrDefault(id, config),
+              config.getNode(id),
+              transport,
+              new SimpleMeterRegistry());
       Consensus consensus = RaftConsensus.start(context, reactor, state, disks.get(id));
       nodes.put(id, new Node(id, transport, reactor, consensus, state));
     }
@@ -157,7 +173,7 @@ final class ConsensusCluster implements AutoCloseable {
   void cutPower(String id) throws IOException {
     stopNode(id);
     disks.get(id).losePower(() -> true);
-    Files.deleteIfExists(RaftConsensus.getSharedMemoryFile(config, config.getNode(id)));
+    Files.deleteIfExists(getSharedMemoryFile(id));
   }
 
   void wipeDisk(String id) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.certifier.consensus.ConsensusCluster.Node;
 import io.lazyrep.certifier.consensus.storage.FaultyDisk;
+import io.lazyrep.core.certification.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,41 +80,6 @@ public class DiskFaultTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void rebuiltNodeVotesOnlyOnceItsStateMachineIsComplete(boolean isDiskEmpty) throws IOException {
-    try (var cluster = new ConsensusCluster(directory, 3)) {
-      String rebuiltId = cluster.getOtherIds(cluster.commitValue("first").id()).get(0);
-      cluster.assertConvergence();
-      cluster.stopNode(rebuiltId);
-      cluster.saveDisk(rebuiltId);
-      cluster.startNodes(List.of(rebuiltId));
-      truncateLogs(cluster);
-      cluster.cutPower(rebuiltId);
-      if (isDiskEmpty) {
-        cluster.wipeDisk(rebuiltId);
-      } else {
-        cluster.restoreDisk(rebuiltId);
-      }
-      cluster.getIncompleteIds().add(rebuiltId);
-
-      // The second start shows that the rule outlives the process.
-      for (int startCount = 0; startCount < 2; startCount++) {
-        if (startCount > 0) {
-          cluster.stopNode(rebuiltId);
-        }
-        cluster.startNodes(List.of(rebuiltId));
-        waitUntil("the log has caught up", cluster.getNode(rebuiltId).consensus()::hasCaughtUp);
-      }
-      cluster.stopNode(cluster.awaitLeader(cluster.getIds()).id());
-      cluster.assertNoLeader();
-
-      cluster.getIncompleteIds().clear();
-      cluster.commitValue("last");
-      cluster.assertConvergence();
-    }
-  }
-
   @Test
   void majorityOfEmptyDisksElectsNoLeaderUntilFormatted() throws IOException {
     try (var cluster = new ConsensusCluster(directory, 3)) {
@@ -134,9 +100,12 @@ public class DiskFaultTest {
       cluster.assertNoLeader();
 
       wipedIds.forEach(cluster::stopNode);
-      wipedIds.forEach(cluster::formatNode);
+      for (String id : wipedIds) {
+        cluster.acceptDataLoss(id);
+      }
       cluster.startNodes(wipedIds);
       cluster.assertConvergence();
+      assertThat(Terms.getHistoryId(survivor.getConfirmedTerm())).isPositive();
     }
   }
 

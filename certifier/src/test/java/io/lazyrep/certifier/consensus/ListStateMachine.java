@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** Keeps the list of applied values. Tests read it from any thread. */
 final class ListStateMachine implements StateMachine {
@@ -18,11 +17,6 @@ final class ListStateMachine implements StateMachine {
   private final List<String> values = new ArrayList<>();
   private volatile boolean isLeader;
   private volatile int loadCount;
-  private final BooleanSupplier isComplete;
-
-  ListStateMachine(BooleanSupplier isComplete) {
-    this.isComplete = isComplete;
-  }
 
   synchronized List<String> getValues() {
     return List.copyOf(values);
@@ -30,11 +24,6 @@ final class ListStateMachine implements StateMachine {
 
   boolean isLeader() {
     return isLeader;
-  }
-
-  @Override
-  public boolean isComplete() {
-    return isComplete.getAsBoolean();
   }
 
   int getLoadCount() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.certifier.consensus.ConsensusCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -104,7 +105,7 @@ class RaftConsensusTest {
   }
 
   @Test
-  void followerWithFullDeliveryQueueCatchesUpAfterResuming() throws IOException {
+  void followerWithFullDeliveryQueueCountsTowardQuorum() throws IOException {
     try (var cluster = new ConsensusCluster(directory, 3)) {
       Node follower =
           cluster.getNode(cluster.getOtherIds(cluster.commitValue("first").id()).get(0));
@@ -112,8 +113,13 @@ class RaftConsensusTest {
       // As the leader, a node with paused delivery would commit nothing.
       cluster.blockRequests(follower.id());
       follower.reactor().execute(() -> follower.consensus().setDeliveryPaused(true));
+      Node leader = cluster.awaitLeader(cluster.getOtherIds(follower.id()));
+      List<String> stoppedIds = new ArrayList<>(cluster.getOtherIds(follower.id()));
+      stoppedIds.remove(leader.id());
+      stoppedIds.forEach(cluster::stopNode);
+      String padding = "x".repeat(1 << 20);
       for (int number = 0; number < 24; number++) {
-        cluster.commitValue(number + "x".repeat(1 << 20), cluster.getOtherIds(follower.id()));
+        cluster.commitValue(number + padding, List.of(leader.id()));
       }
       assertThat(follower.state().getValues()).containsExactly("first");
       follower.reactor().execute(() -> follower.consensus().setDeliveryPaused(false));

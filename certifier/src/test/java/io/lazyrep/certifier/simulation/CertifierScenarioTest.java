@@ -83,6 +83,27 @@ class CertifierScenarioTest {
     assertThat(barriers.get(1).tableVersions()).isEqualTo(barriers.get(0).tableVersions());
   }
 
+  /** Only the Raft log of certifier-3 still holds the writesets that certifier-2 lacks. */
+  @Test
+  void rebuildingLeaderMakesNoFollowerDiscardLastCopyOfWritesets() throws IOException {
+    network.getNode("certifier-3").crash();
+    commit(9, 10_000);
+    network.runFor(Duration.ofMillis(500));
+    certifiers.wipeDisk("certifier-2");
+    network.blockLink("certifier-1", "certifier-2");
+    certifiers.consensus.installSnapshot("certifier-1", "certifier-2");
+    certifiers.startNode("certifier-2");
+    network.runFor(Duration.ofMillis(100));
+    certifiers.wipeDisk("certifier-1");
+    certifiers.consensus.elect("certifier-2", certifiers.nodeIds);
+    commit(50, 10_000);
+
+    network.heal();
+    certifiers.startNode("certifier-3");
+    certifiers.startNode("certifier-1");
+    certifiers.waitUntil(() -> certifiers.holdVersions(1, committedVersion), TIMEOUT);
+  }
+
   @Test
   void deposedLeaderCannotAnswerBarrierAlone() {
     network.blockLink("certifier-2", "client");

@@ -136,7 +136,11 @@ class CertifierSimulationTest {
     String leaderId = certifiers.consensus.getLeaderId();
     String targetId = random.nextBoolean() ? leaderId : others.get(0);
     others.remove(targetId);
-    int kind = random.nextInt(7);
+    int kind = random.nextInt(8);
+    if (kind == 7) {
+      failDuringRebuilds(leaderId);
+      return;
+    }
     switch (kind) {
       case 0 -> certifiers.cutPower(targetId);
       case 1 -> {
@@ -163,6 +167,29 @@ class CertifierSimulationTest {
     }
     network.runFor(Duration.ofMillis(random.nextInt(30)));
     certifiers.consensus.spreadTerm();
+  }
+
+  /** All followers lose their disks, one of them leads before it has fetched, and all restart. */
+  private void failDuringRebuilds(String sourceId) throws IOException {
+    waitUntilStoresAreComplete();
+    List<String> rebuiltIds = new ArrayList<>(certifiers.nodeIds);
+    rebuiltIds.remove(sourceId);
+    for (String nodeId : rebuiltIds) {
+      network.blockLink(sourceId, nodeId);
+      certifiers.wipeDisk(nodeId);
+      certifiers.startNode(nodeId);
+    }
+    network.runFor(Duration.ofMillis(30));
+    certifiers.cutPower(sourceId);
+    certifiers.consensus.elect(rebuiltIds.get(0), rebuiltIds);
+    long version = history.getObservedVersion();
+    certifiers.waitUntil(() -> history.getObservedVersion() > version + 100, RECOVERY_TIMEOUT);
+    for (String nodeId : rebuiltIds) {
+      certifiers.cutPower(nodeId);
+    }
+    network.heal();
+    certifiers.nodeIds.forEach(certifiers::startNode);
+    certifiers.consensus.elect(rebuiltIds.get(1), certifiers.nodeIds);
   }
 
   private void waitUntilStoresAreComplete() {

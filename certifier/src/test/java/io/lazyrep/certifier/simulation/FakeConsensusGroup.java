@@ -82,6 +82,11 @@ public final class FakeConsensusGroup {
     snapshotsByNode.remove(nodeId);
   }
 
+  /** Gives the stopped node {@code targetId} the latest snapshot of {@code sourceId}. */
+  void installSnapshot(String sourceId, String targetId) {
+    snapshotsByNode.put(targetId, snapshotsByNode.get(sourceId));
+  }
+
   public String getLeaderId() {
     return leader.reactor.getNodeId();
   }

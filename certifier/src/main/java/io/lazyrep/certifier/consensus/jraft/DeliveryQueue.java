@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -159,11 +158,6 @@ public final class DeliveryQueue {
                           }));
         });
     CompletableFuture.anyOf(loaded, closed).join();
-  }
-
-  /** Reports {@link StateMachine#isComplete} after the queued events. */
-  void addCompletenessCheck(Consumer<Boolean> callback) {
-    addAction(() -> callback.accept(stateMachine.isComplete()));
   }
 
   /** Runs {@code action} on the reactor after the queued events. */

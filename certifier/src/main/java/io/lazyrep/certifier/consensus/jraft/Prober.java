@@ -5,6 +5,7 @@ import io.lazyrep.certifier.consensus.restart.Floor;
 import io.lazyrep.certifier.consensus.restart.NodeReport;
 import io.lazyrep.certifier.consensus.restart.Probe;
 import io.lazyrep.certifier.consensus.restart.RestartRule;
+import io.lazyrep.certifier.consensus.restart.VoterState;
 import io.lazyrep.certifier.consensus.rpc.PeerRequest;
 import io.lazyrep.certifier.consensus.rpc.PeerResponse;
 import io.lazyrep.certifier.consensus.storage.NodeStorage;
@@ -53,7 +54,7 @@ final class Prober {
       Floor floor =
           InjectedFault.SKIP_RESTART_RULE.isEnabled()
               ? new Floor(0, EntryId.ZERO)
-              : rule.computeFloor(storage.isDamaged());
+              : rule.computeFloor(createFollowerReport());
       if (floor == null) {
         detail = describeWait();
         sendProbes();
@@ -74,13 +75,15 @@ final class Prober {
     rule.onProbe(peerId, probe);
     EntryId lastId = leaderLastId.get();
     return lastId != null
-        ? new NodeReport(true, true, lastId.term(), lastId, false)
-        : new NodeReport(
-            storage.isConfirmed(),
-            false,
-            storage.getVoter().term(),
-            storage.getLastId(),
-            storage.isDamaged());
+        ? new NodeReport(true, true, lastId.term(), lastId, EntryId.ZERO)
+        : createFollowerReport();
+  }
+
+  private NodeReport createFollowerReport() {
+    VoterState voter = storage.getVoter();
+    EntryId lastId = storage.getLastId();
+    return new NodeReport(
+        storage.isConfirmed(), false, voter.term(), lastId, voter.getLostId(lastId));
   }
 
   private void sendProbes() {

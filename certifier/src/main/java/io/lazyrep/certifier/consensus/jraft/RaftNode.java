@@ -37,7 +37,7 @@ public final class RaftNode implements PeerNetwork.Handler {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
   static {
-    RaftOptionsFactory.limitThreadPool();
+    RaftOptionsFactory.setSystemProperties();
   }
 
   private record Started(NodeImpl node, LeaderMonitor leaderMonitor, RequestHandler handler) {}
@@ -55,8 +55,6 @@ public final class RaftNode implements PeerNetwork.Handler {
 
   private boolean isCatchUpQueued;
   private volatile boolean isCaughtUp;
-  private volatile boolean isCheckingRebuild;
-  private volatile boolean isRebuildComplete;
   private volatile long lastLeaderTerm;
   private final CompletableFuture<Void> startCompletion = new CompletableFuture<>();
 
@@ -127,7 +125,7 @@ public final class RaftNode implements PeerNetwork.Handler {
       return "catching up: applied entry %d of %d"
           .formatted(deliveries.getQueuedIndex(), current.leaderMonitor().getLeaderCommitIndex());
     }
-    return context.storage().isRebuilding() ? "not voting until the rebuild is complete" : null;
+    return null;
   }
 
   public boolean hasCaughtUp() {
@@ -261,11 +259,11 @@ public final class RaftNode implements PeerNetwork.Handler {
       return;
     }
     try {
+      context.storage().renewRecord();
       prober.probeIfNeeded(getLeaderId() != null);
       if (current != null) {
         current.leaderMonitor().checkLeader();
         checkCatchUp(current);
-        checkRebuild();
       }
     } catch (IOException | IllegalStateException exception) {
       // JRaft throws IllegalStateException once it has failed.
@@ -290,23 +288,6 @@ public final class RaftNode implements PeerNetwork.Handler {
       context.workers().execute(this::deleteQuarantine);
     }
     catchUpIndex = targetIndex > 0 ? targetIndex : Long.MAX_VALUE;
-  }
-
-  private void checkRebuild() throws IOException {
-    if (!isCaughtUp || isCheckingRebuild || !context.storage().isRebuilding()) {
-      return;
-    }
-    if (isRebuildComplete) {
-      LOG.info("The rebuild is complete, and this node votes again.");
-      context.storage().endRebuild();
-    } else {
-      isCheckingRebuild = true;
-      deliveries.addCompletenessCheck(
-          isComplete -> {
-            isRebuildComplete = isComplete;
-            isCheckingRebuild = false;
-          });
-    }
   }
 
   private void deleteQuarantine() {

@@ -14,15 +14,20 @@ import java.util.List;
 
 /** JRaft's settings. The measurements behind them are in journal/consensus.md. */
 final class RaftOptionsFactory {
+  private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
+
   /** JRaft insists on this group. Responses are handled on the reactors, so it never starts. */
   private static final FixedThreadsExecutorGroup UNUSED_EXECUTORS =
       DefaultFixedThreadsExecutorGroupFactory.INSTANCE.newExecutorGroup(1, "raft-unused", 16);
 
   private RaftOptionsFactory() {}
 
-  /** Must precede any other use of JRaft, which sizes its global pool by the number of cores. */
-  static void limitThreadPool() {
+  /** Must precede any other use of JRaft, which reads these properties once. */
+  static void setSystemProperties() {
+    // The default follows the number of cores.
     System.setProperty("jraft.rpc.closure.threadpool.size.min", "1");
+    // The buffer for a snapshot chunk grows by this much, 1 KB by default, with a copy each time.
+    System.setProperty("jraft.byte_buf.size", String.valueOf(SNAPSHOT_CHUNK_BYTES));
   }
 
   static NodeOptions createOptions(
@@ -52,7 +57,7 @@ final class RaftOptionsFactory {
     raft.setDisruptorBufferSize(16 * Consensus.MAX_PENDING_PROPOSALS);
     raft.setMaxReplicatorInflightMsgs(32);
     raft.setMaxAppendBufferSize(4 << 20);
-    raft.setMaxByteCountPerRpc(1 << 20);
+    raft.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
     return options;
   }
 }

@@ -11,8 +11,6 @@ import io.lazyrep.certifier.consensus.restart.RestartRule;
 import io.lazyrep.certifier.consensus.restart.VoterState;
 import io.lazyrep.certifier.consensus.rpc.PeerRequest;
 import io.lazyrep.certifier.consensus.rpc.PeerResponse;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,7 +22,7 @@ final class RequestHandler {
   private final NodeImpl node;
   private final RestartRule rule;
   private final PreVoteArbiter arbiter;
-  private final DeliveryQueue deliveries;
+  private final UnappliedEntries unapplied;
   private final LeaderMonitor leaderMonitor;
   private final AtomicBoolean isInstallingSnapshot = new AtomicBoolean();
 
@@ -39,7 +37,7 @@ final class RequestHandler {
     this.node = node;
     this.rule = rule;
     this.arbiter = arbiter;
-    this.deliveries = deliveries;
+    this.unapplied = new UnappliedEntries(deliveries);
     this.leaderMonitor = leaderMonitor;
   }
 
@@ -69,9 +67,9 @@ final class RequestHandler {
   private void handleAppend(PeerRequest.AppendRequest append, Consumer<PeerResponse> responder) {
     var message =
         ProtobufMessages.parseMessage(RpcRequests.AppendEntriesRequest.parser(), append.message());
-    // JRaft holds unapplied entries in memory. Its own limit also counts uncommitted ones, and so
-    // could refuse forever the entry that would commit them.
-    if (message.getEntriesCount() > 0 && deliveries.isFull()) {
+    if (message.getEntriesCount() > 0
+        && !unapplied.tryAdd(
+            message.getPrevLogIndex() + message.getEntriesCount(), append.message().length)) {
       responder.accept(new PeerResponse.Failure("the peer's state machine lags"));
       return;
     }
@@ -89,7 +87,7 @@ final class RequestHandler {
     EntryId lastId = new EntryId(message.getLastLogTerm(), message.getLastLogIndex());
     String candidateId = PeerIds.toNodeId(PeerId.parsePeer(message.getServerId()));
     boolean isAllowed =
-        context.storage().allowsCandidate(lastId)
+        voter.allowsCandidate(lastId)
             && (message.getPreVote()
                 ? arbiter.allowsPreVote(candidateId, lastId)
                 : vote.nonce() == rule.getVoteNonce());
@@ -124,20 +122,9 @@ final class RequestHandler {
           isInstallingSnapshot.set(false);
           responder.accept(response);
         };
-    context.workers().execute(() -> callNode(onResponse, done -> installSnapshot(message, done)));
-  }
-
-  /** Below its floor, the node may once have stored writesets that the snapshot omits. */
-  private @Nullable Message installSnapshot(
-      RpcRequests.InstallSnapshotRequest message, RpcRequestClosure done) {
-    if (!context.storage().hasReachedFloor()) {
-      try {
-        context.storage().beginRebuild();
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
-    }
-    return node.handleInstallSnapshot(message, done);
+    context
+        .workers()
+        .execute(() -> callNode(onResponse, done -> node.handleInstallSnapshot(message, done)));
   }
 
   /** {@code method} returns its response, or null if it will pass one to its argument. */

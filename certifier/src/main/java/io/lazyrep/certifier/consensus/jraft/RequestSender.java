@@ -64,7 +64,7 @@ final class RequestSender {
   private void sendVoteRequest(
       String peerId, RpcRequests.RequestVoteRequest request, InvokeCallback callback) {
     EntryId lastId = new EntryId(request.getLastLogTerm(), request.getLastLogIndex());
-    if (!context.storage().allowsCandidate(lastId)) {
+    if (!context.storage().getVoter().allowsCandidate(lastId)) {
       callback.complete(RequestHandler.createDenial(0), null);
       return;
     }

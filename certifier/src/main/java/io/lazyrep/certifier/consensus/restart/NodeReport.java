@@ -5,7 +5,7 @@ package io.lazyrep.certifier.consensus.restart;
  *
  * @param isLeader whether the node leads in {@code term}
  * @param lastId for a leader, includes the entries that it has not fsynced yet
- * @param isDamaged see {@link VoterState#isDamaged}
+ * @param lostId see {@link VoterState#getLostId}
  */
 public record NodeReport(
-    boolean isConfirmed, boolean isLeader, long term, EntryId lastId, boolean isDamaged) {}
+    boolean isConfirmed, boolean isLeader, long term, EntryId lastId, EntryId lostId) {}

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.restart;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -81,11 +82,11 @@ public final class RestartRule {
 
   /**
    * Returns a floor if the replies so far prove one, and starts the next round if this one is
-   * complete. If more than f nodes are known to be damaged, committed entries may be gone, and the
-   * rounds give no floor. So empty disks never start a second history.
+   * complete. If more than f nodes have lost entries that no log is known to hold, committed ones
+   * may be gone, and the rounds give no floor. So empty disks never start a second history.
    */
-  public @Nullable Floor computeFloor(boolean isLocalNodeDamaged) {
-    Floor roundsFloor = roundReports.size() == peerCount ? finishRound(isLocalNodeDamaged) : null;
+  public @Nullable Floor computeFloor(NodeReport localReport) {
+    Floor roundsFloor = roundReports.size() == peerCount ? finishRound(localReport) : null;
     List<NodeReport> confirmed =
         latestReports.values().stream().filter(NodeReport::isConfirmed).toList();
     Floor quorumFloor = computeMaximum(confirmed, new Floor(0, EntryId.ZERO));
@@ -126,10 +127,12 @@ public final class RestartRule {
     return term == electionTerm ? electionNonces.getOrDefault(voterId, 0L) : 0;
   }
 
-  private @Nullable Floor finishRound(boolean isLocalNodeDamaged) {
+  private @Nullable Floor finishRound(NodeReport localReport) {
+    List<NodeReport> reports = new ArrayList<>(roundReports.values());
+    reports.add(localReport);
+    EntryId longestId = computeMaximum(reports, new Floor(0, EntryId.ZERO)).lastId();
     damagedNodeCount =
-        (int) roundReports.values().stream().filter(NodeReport::isDamaged).count()
-            + (isLocalNodeDamaged ? 1 : 0);
+        (int) reports.stream().filter(report -> !longestId.isAtLeast(report.lostId())).count();
     Floor floor =
         previousRoundFloor == null || hasTooManyDamagedNodes()
             ? null

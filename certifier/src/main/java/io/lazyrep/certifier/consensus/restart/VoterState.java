@@ -32,6 +32,14 @@ public record VoterState(long term, String votedFor, EntryId floor, boolean hasL
   }
 
   /**
+   * Returns an id such that a log that reaches it holds the committed entries that this node has
+   * lost. It is {@link EntryId#MAX} until the node has a floor, and zero unless it is damaged.
+   */
+  public EntryId getLostId(EntryId lastId) {
+    return isDamaged(lastId) ? floor : EntryId.ZERO;
+  }
+
+  /**
    * The state with which an unconfirmed node becomes confirmed. It may have voted in the floor's
    * term, so that vote goes to itself, which never requests it.
    */

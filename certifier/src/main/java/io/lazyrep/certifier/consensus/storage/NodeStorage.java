@@ -32,23 +32,25 @@ public final class NodeStorage implements Closeable {
   private volatile EntryId snapshotId;
   private volatile EntryId lastLogId = EntryId.ZERO;
   private volatile boolean isConfirmed;
-  private volatile boolean isRebuilding;
   private int verificationCount;
 
   /**
-   * Makes this node a member of a new cluster. On a node that is known to have lost data, it
-   * accepts the loss instead, so that a cluster that lost more disks than it tolerates can go on
-   * with the longest remaining log.
+   * Makes a node that has no data, or has lost some, a voter with the log that it has. No later
+   * leader that it votes for has a term below {@code minimumTerm}.
+   *
+   * @return whether the log and the snapshot are empty
    */
-  public static void format(StorageConfig config) throws IOException {
+  public static boolean format(StorageConfig config, long minimumTerm) throws IOException {
     try (NodeStorage storage = open(config)) {
-      if (!storage.isDamaged()) {
+      VoterState voter = storage.getVoter();
+      if (!voter.isDamaged(storage.getLastId())) {
         throw new IllegalStateException(config.getRaftDirectory() + " is already formatted");
       }
       Files.deleteIfExists(config.sharedMemoryFile());
-      VoterState voter = storage.getVoter();
-      VoterFile.writeState(config, VoterState.FORMATTED.withVote(voter.term(), voter.votedFor()));
-      storage.endRebuild();
+      VoterFile.writeState(
+          config,
+          VoterState.FORMATTED.withVote(Math.max(voter.term(), minimumTerm), voter.votedFor()));
+      return storage.getLastId().index() == 0;
     }
   }
 
@@ -76,14 +78,13 @@ public final class NodeStorage implements Closeable {
       createDirectories(config);
     }
     voter = VoterFile.readState(config);
-    isRebuilding = Files.exists(config.getRebuildMarker());
     for (Path directory : List.of(config.getLogDirectory(), config.getSnapshotDirectory())) {
       if (!Files.isDirectory(directory)) {
         throw new CorruptStorageException(directory, "it is missing");
       }
     }
     snapshotId = SnapshotManifest.verifyLatest(config.getSnapshotDirectory());
-    record = new SharedMemoryRecord(config.sharedMemoryFile(), config.getRaftDirectory());
+    record = new SharedMemoryRecord(config);
     log = new SegmentedLog(config.getLogDirectory(), config.segmentBytes(), config.opener());
     try {
       checkCompleteness();
@@ -93,35 +94,16 @@ public final class NodeStorage implements Closeable {
     }
   }
 
-  /** Whether the node may acknowledge entries and, unless it is rebuilding, vote. */
+  /** Whether the node may acknowledge entries and vote. */
   public boolean isConfirmed() {
     return isConfirmed;
   }
 
-  public boolean isDamaged() {
-    return isRebuilding || voter.isDamaged(getLastId());
-  }
-
-  /** Whether the node has lost data, and its state machine has not yet fetched all of it again. */
-  public boolean isRebuilding() {
-    return isRebuilding;
-  }
-
-  /** Whether the node may vote for a log that ends at {@code lastId}, its own included. */
-  public boolean allowsCandidate(EntryId lastId) {
-    return !isRebuilding && voter.allowsCandidate(lastId);
-  }
-
-  /** Suspends voting until {@link #endRebuild}, across restarts too. */
-  public synchronized void beginRebuild() throws IOException {
-    isRebuilding = true;
-    createRebuildMarker(config);
-  }
-
-  public synchronized void endRebuild() throws IOException {
-    Files.deleteIfExists(config.getRebuildMarker());
-    RecordFiles.syncPath(config.getRaftDirectory());
-    isRebuilding = false;
+  /** Keeps the shared-memory record of an idle node from expiring. */
+  public void renewRecord() throws IOException {
+    if (record.isRenewalDue()) {
+      writeRecord();
+    }
   }
 
   /**
@@ -231,15 +213,9 @@ public final class NodeStorage implements Closeable {
   private static void createDirectories(StorageConfig config) throws IOException {
     Files.createDirectories(config.getLogDirectory());
     Files.createDirectories(config.getSnapshotDirectory());
-    createRebuildMarker(config);
     VoterFile.writeState(config, VoterState.FORMATTED.withLostData());
     RecordFiles.syncPath(config.getRaftDirectory());
     RecordFiles.syncPath(config.dataDirectory());
-  }
-
-  private static void createRebuildMarker(StorageConfig config) throws IOException {
-    Files.write(config.getRebuildMarker(), new byte[0]);
-    RecordFiles.syncPath(config.getRaftDirectory());
   }
 
   private void checkCompleteness() throws IOException {
@@ -252,19 +228,23 @@ public final class NodeStorage implements Closeable {
     lastLogId = readEntryId(log.getLastIndex());
     // A killed process may have left the voter state in the page cache only.
     RecordFiles.syncPath(config.getVoterFile());
-    AcknowledgedState acknowledged = record.readState();
-    if (acknowledged == null) {
+    SharedMemoryRecord.Content content = record.readContent();
+    if (content == null) {
       return;
     }
+    AcknowledgedState acknowledged = content.state();
     EntryId diskId = readEntryId(acknowledged.lastId().index());
-    if (acknowledged.isReachedBy(voter, id -> id.index() <= snapshotId.index() || id.equals(diskId))
-        && !voter.floor().equals(EntryId.MAX)) {
+    if (!acknowledged.isReachedBy(
+            voter, id -> id.index() <= snapshotId.index() || id.equals(diskId))
+        || voter.floor().equals(EntryId.MAX)) {
+      LOG.warn("The disk ends at {}, but this node acknowledged {}.", getLastId(), acknowledged);
+      updateVoter(VoterState::withLostData);
+    } else if (record.isCurrent(content)) {
       isConfirmed = true;
       writeRecord();
     } else {
-      LOG.warn("The disk ends at {}, but this node acknowledged {}.", getLastId(), acknowledged);
-      beginRebuild();
-      updateVoter(VoterState::withLostData);
+      LOG.info(
+          "The shared-memory record has expired or is a copy, so the other certifiers must confirm this disk.");
     }
   }
 

@@ -18,6 +18,14 @@ final class ModelNode {
     VoterState voter = VoterState.FORMATTED;
     List<Long> log = List.of();
     AcknowledgedState record;
+
+    EntryId getLastId() {
+      return ModelNode.getLastId(log);
+    }
+
+    EntryId getLostId() {
+      return voter.getLostId(getLastId());
+    }
   }
 
   private final RestartSimulation simulation;
@@ -151,21 +159,25 @@ final class ModelNode {
 
   private NodeReport answerProbe(String senderId, Probe probe) {
     rule.onProbe(senderId, probe);
+    return createReport();
+  }
+
+  private NodeReport createReport() {
     return new NodeReport(
         isConfirmed,
         isLeader || defect == RuleDefect.NO_LEADER_REPLY,
         getTerm(),
         getLastId(defect == RuleDefect.DURABLE_LEADER_REPORT ? machine.log : log),
-        isDamaged());
+        getLostId());
   }
 
   private void handleProbeReply(String peerId, Probe probe, NodeReport report) {
     rule.onProbeReply(peerId, probe, report);
     singleRoundReports.put(peerId, report);
-    Floor floor = rule.computeFloor(isDamaged());
+    Floor floor = rule.computeFloor(createReport());
     if (floor == null && defect == RuleDefect.SINGLE_ROUND && rule.createProbe().round() == 1) {
       singleRoundReports.forEach((from, old) -> rule.onProbeReply(from, rule.createProbe(), old));
-      floor = rule.computeFloor(isDamaged());
+      floor = rule.computeFloor(createReport());
     }
     if (floor != null && !isConfirmed) {
       confirm(floor);
@@ -290,8 +302,11 @@ final class ModelNode {
     return lastId.isAtLeast(getLastId(log)) && machine.voter.allowsCandidate(lastId);
   }
 
-  private boolean isDamaged() {
-    return machine.voter.isDamaged(getLastId(machine.log));
+  private EntryId getLostId() {
+    EntryId lostId = machine.getLostId();
+    return defect == RuleDefect.UNBOUNDED_LOSS && !lostId.equals(EntryId.ZERO)
+        ? EntryId.MAX
+        : lostId;
   }
 
   private boolean containsEntry(EntryId entry) {

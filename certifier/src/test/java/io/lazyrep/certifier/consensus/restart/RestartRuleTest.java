@@ -29,6 +29,31 @@ class RestartRuleTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void losesNoCommitAndRecoversWhileMajorityRebuilds(int nodeCount) {
+    Map<String, Integer> eventCounts = new HashMap<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var simulation = new RestartSimulation(seed, nodeCount, RuleDefect.NONE, eventCounts);
+      assertThatCode(simulation::runWithOverlappingRebuilds)
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
+    assertThat(eventCounts).containsKeys("recovery of a rebuilding majority", "unrecoverable loss");
+  }
+
+  @Test
+  void simulationFindsRebuildsThatBlockElection() {
+    assertThatThrownBy(
+            () -> {
+              for (int seed = 0; seed < 20_000; seed++) {
+                new RestartSimulation(seed, 3, RuleDefect.UNBOUNDED_LOSS, new HashMap<>())
+                    .runWithOverlappingRebuilds();
+              }
+            })
+        .hasMessage("no progress after the faults stopped");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "NO_PROBES, 3, a new leader lacks a committed entry",
     "NO_LEADER_REPLY, 5, a new leader lacks a committed entry",
@@ -57,14 +82,15 @@ class RestartRuleTest {
   void ignoresRepliesToEarlierIncarnation() {
     RestartRule earlier = new RestartRule(2, new Random(1));
     RestartRule rule = new RestartRule(2, new Random(2));
-    NodeReport leader = new NodeReport(true, true, 3, new EntryId(3, 7), false);
-    NodeReport follower = new NodeReport(true, false, 3, new EntryId(3, 5), false);
+    NodeReport leader = new NodeReport(true, true, 3, new EntryId(3, 7), EntryId.ZERO);
+    NodeReport follower = new NodeReport(true, false, 3, new EntryId(3, 5), EntryId.ZERO);
+    NodeReport local = new NodeReport(false, false, 0, EntryId.ZERO, EntryId.ZERO);
     rule.onProbeReply("a", earlier.createProbe(), leader);
     rule.onProbeReply("b", rule.createProbe(), follower);
-    assertThat(rule.computeFloor(false)).isNull();
+    assertThat(rule.computeFloor(local)).isNull();
 
     rule.onProbeReply("a", rule.createProbe(), leader);
-    assertThat(rule.computeFloor(false)).isEqualTo(new Floor(3, new EntryId(3, 7)));
+    assertThat(rule.computeFloor(local)).isEqualTo(new Floor(3, new EntryId(3, 7)));
   }
 
   @Test

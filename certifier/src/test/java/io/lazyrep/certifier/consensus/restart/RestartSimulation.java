@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +22,10 @@ import java.util.stream.IntStream;
  */
 final class RestartSimulation {
   private static final int FAULT_STEP_COUNT = 1000;
+
+  /** Overlapping rebuilds soon lose entries, after which nothing more could be checked. */
+  private static final int FIRST_WIPE_STEP = 800;
+
   private static final int MAX_RECOVERY_STEP_COUNT = 10_000;
 
   private record Message(String senderId, String receiverId, int dueStep, Runnable delivery) {}
@@ -41,6 +46,7 @@ final class RestartSimulation {
   private List<Long> committedLog = List.of();
   private int step;
   private boolean hasFaults = true;
+  private boolean hasOverlappingRebuilds;
 
   private final int crashPercent;
   private final int electionPercent;
@@ -64,6 +70,17 @@ final class RestartSimulation {
     this.maxDelaySteps = pickElement(List.of(10, 30, 100));
   }
 
+  /**
+   * Empties the disk of any node while fewer than f others are empty and without a floor, so that
+   * more than f nodes rebuild at once. The faults end with a power loss of all machines. Safety
+   * must hold throughout, and progress unless more than f nodes have lost entries that no log
+   * holds.
+   */
+  void runWithOverlappingRebuilds() {
+    hasOverlappingRebuilds = true;
+    run();
+  }
+
   void run() {
     for (String id : ids) {
       machines.put(id, new ModelNode.Machine());
@@ -76,6 +93,12 @@ final class RestartSimulation {
     hasFaults = false;
     blockedLinks.clear();
     int committedCount = committedLog.size();
+    if (hasOverlappingRebuilds && !cutAllPower()) {
+      while (step < 2 * FAULT_STEP_COUNT) {
+        runStep();
+      }
+      return;
+    }
     while (committedLog.size() == committedCount
         || !nodes.values().stream().allMatch(ModelNode::hasCaughtUp)) {
       check(step < MAX_RECOVERY_STEP_COUNT, "no progress after the faults stopped");
@@ -193,13 +216,44 @@ final class RestartSimulation {
     }
   }
 
+  /** Returns whether the remaining logs provably hold every commit. */
+  private boolean cutAllPower() {
+    messages.clear();
+    for (String id : ids) {
+      machines.get(id).record = null;
+      nodes.put(id, new ModelNode(this, id, machines.get(id), defect));
+    }
+    EntryId longestId =
+        machines.values().stream()
+            .map(ModelNode.Machine::getLastId)
+            .reduce(EntryId.ZERO, EntryId::max);
+    boolean isRecoverable = !isMajority(countMachines(lostId -> !longestId.isAtLeast(lostId)));
+    countEvent("unrecoverable loss", !isRecoverable);
+    countEvent(
+        "recovery of a rebuilding majority",
+        isRecoverable && isMajority(countMachines(lostId -> !lostId.equals(EntryId.ZERO))));
+    return isRecoverable;
+  }
+
+  private int countMachines(Predicate<EntryId> lostIdFilter) {
+    return (int)
+        machines.values().stream().map(ModelNode.Machine::getLostId).filter(lostIdFilter).count();
+  }
+
   private void restartNode(String id) {
     ModelNode.Machine machine = machines.get(id);
     badDiskIds.removeIf(badId -> nodes.get(badId).hasCaughtUp());
     if (isChosen(50)) {
       machine.record = null;
     }
-    if (isChosen(60) && (badDiskIds.contains(id) || !isMajority(badDiskIds.size() + 1))) {
+    if (hasOverlappingRebuilds) {
+      if (step > FIRST_WIPE_STEP
+          && isChosen(60)
+          && !isMajority(countMachines(EntryId.MAX::equals) + 1)) {
+        machine.voter = VoterState.FORMATTED.withLostData();
+        machine.log = List.of();
+      }
+    } else if (isChosen(60) && (badDiskIds.contains(id) || !isMajority(badDiskIds.size() + 1))) {
       DiskImage image =
           diskImages.get(id).isEmpty() || isChosen(30)
               ? new DiskImage(VoterState.FORMATTED.withLostData(), List.of())

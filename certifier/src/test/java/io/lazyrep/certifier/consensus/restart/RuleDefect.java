@@ -14,5 +14,7 @@ enum RuleDefect {
   /** Votes need no nonce. */
   NO_VOTE_NONCE,
   /** A floor is never lowered. This defect costs progress, not safety. */
-  FIXED_FLOOR
+  FIXED_FLOOR,
+  /** A damaged node counts as such although another log reaches its floor. It costs progress. */
+  UNBOUNDED_LOSS
 }
