@@ -48,7 +48,7 @@ final class FormatCommand implements Callable<Integer> {
     }
     // Fails on any machine but the node's own.
     NodePorts.requireBindable(node);
-    Roles.formatCertifier(cluster, node);
+    Roles.formatCertifier(cluster, node, acceptsDataLoss);
     System.out.println("Formatted " + node.dataDirectory() + " for cluster " + cluster.clusterId());
     return 0;
   }

@@ -2,14 +2,10 @@ package io.lazyrep.dispatcher;
 
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.StatusView;
-import io.lazyrep.core.certification.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
-import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
-import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
@@ -25,7 +21,6 @@ import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,9 +40,7 @@ public final class Dispatcher implements RunningNode {
   private static final WriteBufferWaterMark CLIENT_WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
 
-  private record Loop(NettyReactor reactor, ClusterAccess cluster, SqlServer server) {}
-
-  private final List<Loop> loops = new ArrayList<>();
+  private final List<DispatcherLoop> loops = new ArrayList<>();
   private final SessionRegistry registry;
   private final Channel serverChannel;
 
@@ -57,26 +50,13 @@ public final class Dispatcher implements RunningNode {
     Gauge.builder("lazyrep.dispatcher.sessions", registry, SessionRegistry::getSessionCount)
         .description("Authenticated client connections")
         .register(context.metrics());
-    DispatcherMetrics metrics = new DispatcherMetrics(context.metrics());
-    ResultCache results = new ResultCache(config.get(DispatcherSettings.RESULT_CACHE_MB));
-    SecureRandom random = new SecureRandom();
+    DispatcherLoop.SharedState shared =
+        new DispatcherLoop.SharedState(
+            registry, new DispatcherMetrics(context.metrics()), statusSource);
     for (int number = 1; number <= getLoopCount(config); number++) {
       NettyReactor reactor = context.transport().createReactor("dispatcher-loop-" + number);
       loops.add(
-          CompletableFuture.supplyAsync(
-                  () -> {
-                    ClusterAccess cluster =
-                        ClusterAccess.create(
-                            config,
-                            reactor,
-                            new RemoteCertifierClient(reactor, config),
-                            metrics,
-                            results,
-                            random.nextLong());
-                    return new Loop(
-                        reactor, cluster, new SqlServer(config, cluster, registry, statusSource));
-                  },
-                  reactor)
+          CompletableFuture.supplyAsync(() -> new DispatcherLoop(reactor, config, shared), reactor)
               .join());
     }
     SslContext tls =
@@ -86,7 +66,7 @@ public final class Dispatcher implements RunningNode {
     serverChannel =
         listen(
             context.node(),
-            loops.get(0).reactor(),
+            loops.get(0).getReactor(),
             new Acceptor(loops, tls, config.get(TlsSettings.REQUIRED)));
   }
 
@@ -96,14 +76,14 @@ public final class Dispatcher implements RunningNode {
 
   @Override
   public NodeStatus getStatus() {
-    boolean isUp = loops.stream().allMatch(loop -> loop.cluster().replicas().hasServingReplica());
+    boolean isUp = loops.stream().allMatch(DispatcherLoop::hasServingReplica);
     return new NodeStatus(isUp, isUp ? "" : "no replica is serving", false, null, null);
   }
 
   /** Follows the replicas of {@code config}. */
   @Override
   public void updateCluster(ClusterConfig config) {
-    loops.forEach(loop -> loop.reactor().execute(() -> loop.cluster().updateReplicas(config)));
+    loops.forEach(loop -> loop.getReactor().execute(() -> loop.updateReplicas(config)));
   }
 
   /** Accepts no more clients, and waits up to {@code timeout} for the open transactions to end. */
@@ -114,7 +94,7 @@ public final class Dispatcher implements RunningNode {
             loops.stream()
                 .map(
                     loop ->
-                        CompletableFuture.supplyAsync(loop.server()::drain, loop.reactor())
+                        CompletableFuture.supplyAsync(loop::drain, loop.getReactor())
                             .thenCompose(drained -> drained))
                 .toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
@@ -124,14 +104,8 @@ public final class Dispatcher implements RunningNode {
   @Override
   public void close() {
     serverChannel.close().syncUninterruptibly();
-    for (Loop loop : loops) {
-      CompletableFuture.runAsync(
-              () -> {
-                loop.server().close();
-                loop.cluster().certifier().close();
-              },
-              loop.reactor())
-          .join();
+    for (DispatcherLoop loop : loops) {
+      CompletableFuture.runAsync(loop::close, loop.getReactor()).join();
     }
   }
 
@@ -160,12 +134,12 @@ public final class Dispatcher implements RunningNode {
 
   /** Gives the event loops new clients in turn. */
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
-    private final List<Loop> loops;
+    private final List<DispatcherLoop> loops;
     private final @Nullable SslContext tls;
     private final boolean isTlsRequired;
     private int nextIndex;
 
-    Acceptor(List<Loop> loops, @Nullable SslContext tls, boolean isTlsRequired) {
+    Acceptor(List<DispatcherLoop> loops, @Nullable SslContext tls, boolean isTlsRequired) {
       this.loops = loops;
       this.tls = tls;
       this.isTlsRequired = isTlsRequired;
@@ -173,7 +147,7 @@ public final class Dispatcher implements RunningNode {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      Loop loop = loops.get(nextIndex);
+      DispatcherLoop loop = loops.get(nextIndex);
       nextIndex = (nextIndex + 1) % loops.size();
       Channel client = (Channel) message;
       client
@@ -185,12 +159,12 @@ public final class Dispatcher implements RunningNode {
                   if (tls != null) {
                     channel.pipeline().addLast(new TlsNegotiator(tls, isTlsRequired));
                   }
-                  channel.pipeline().addLast(new ClientChannelHandler(channel, loop.server()));
+                  channel.pipeline().addLast(new ClientChannelHandler(channel, loop.getServer()));
                   channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                   channel.config().setWriteBufferWaterMark(CLIENT_WATER_MARK);
                 }
               });
-      loop.reactor().getEventLoop().register(client);
+      loop.getReactor().getEventLoop().register(client);
     }
 
     /** A failure such as the limit of open files would otherwise repeat without a pause. */

@@ -92,6 +92,7 @@ public final class ReplicaAgent {
 
   /** Must be called on the reactor. */
   public void start() {
+    certifier.setHistoryListener(this::onHistoryChange);
     reactor.serve(ReplicaRequest.PROTOCOL, () -> new DispatcherConnection(this));
     reactor.serve(ReplicaAdminRequest.PROTOCOL, () -> new AdminConnection(this));
     reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::onHeartbeatTimer);
@@ -152,6 +153,14 @@ public final class ReplicaAgent {
       leaveService();
       scheduleRestart(cause);
     }
+  }
+
+  /** The restart compares the engine's position with the log, and rebuilds if it is not in it. */
+  private void onHistoryChange() {
+    onEngineFailure(
+        new EngineUnavailableException("the certifiers continue after an accepted data loss"));
+    committedVersion = 0;
+    schemaVersion = 0;
   }
 
   /** Without a peer to copy, the replica keeps serving the data that is intact. */
@@ -285,6 +294,7 @@ public final class ReplicaAgent {
     ReplicaResponse.Heartbeat heartbeat =
         new ReplicaResponse.Heartbeat(
             isServing && !isDraining,
+            certifier.getHistoryId(),
             appliedVersion.get(),
             queueLength,
             pacing.getIdleDelayNanos());

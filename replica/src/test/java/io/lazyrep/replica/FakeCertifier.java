@@ -67,6 +67,14 @@ final class FakeCertifier implements CertifierClient {
   }
 
   @Override
+  public long getHistoryId() {
+    return 0;
+  }
+
+  @Override
+  public void setHistoryListener(Runnable listener) {}
+
+  @Override
   public Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
     return scheduler.schedule(
         Duration.ZERO, () -> callback.accept(new Barrier(log.size(), 0, Map.of())));

@@ -50,12 +50,20 @@ public final class Roles {
     }
   }
 
-  /**
-   * Makes {@code node} a voting certifier with the log that it has. No start of a node may call it.
-   */
+  /** Makes {@code node} a member of a new cluster. No start of a node may call it. */
   public static void formatCertifier(ClusterConfig cluster, NodeConfig node) throws IOException {
+    formatCertifier(cluster, node, false);
+  }
+
+  /** With {@code acceptsDataLoss}, the node keeps the log that it has and begins a new history. */
+  public static void formatCertifier(
+      ClusterConfig cluster, NodeConfig node, boolean acceptsDataLoss) throws IOException {
     try (DataDirectory ignored = DataDirectory.open(cluster, node)) {
-      Certifier.format(cluster, node);
+      if (acceptsDataLoss) {
+        Certifier.acceptDataLoss(cluster, node);
+      } else {
+        Certifier.format(cluster, node);
+      }
     } catch (IllegalStateException exception) {
       throw new CommandException(String.valueOf(exception.getMessage()), exception);
     }

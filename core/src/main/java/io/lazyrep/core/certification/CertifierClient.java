@@ -53,6 +53,15 @@ public interface CertifierClient extends AutoCloseable {
     void onUnavailable(String reason, boolean isOtherHistory);
   }
 
+  /** Returns the highest {@linkplain Terms history} in which a leader is known. */
+  long getHistoryId();
+
+  /**
+   * Runs {@code listener} when the history changes, before any answer of the new one is delivered.
+   * All versions that the caller knows may then have another meaning. It may close this client.
+   */
+  void setHistoryListener(Runnable listener);
+
   /** Answers with a state that includes every commit that preceded this call. */
   Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback);
 

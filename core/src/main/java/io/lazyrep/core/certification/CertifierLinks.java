@@ -36,6 +36,9 @@ final class CertifierLinks implements AutoCloseable {
     /** There is another leader, term or connection to it. Earlier messages may be lost. */
     void onLeaderChange();
 
+    /** The next leader belongs to a higher history. The listener may close the links. */
+    void onHistoryChange();
+
     void onWritable();
 
     void onResponse(Peer peer, CertifierResponse response);
@@ -91,7 +94,7 @@ final class CertifierLinks implements AutoCloseable {
 
     @Override
     public void onMessage(Link<CertifierRequest> source, CertifierResponse response) {
-      if (source != link) {
+      if (source != link || isClosed) {
         return;
       }
       unansweredHeartbeats = 0;
@@ -99,8 +102,7 @@ final class CertifierLinks implements AutoCloseable {
         listener.onResponse(this, response);
       } else if (leadership.term() > leaderTerm
           || (leadership.term() == leaderTerm && leader == null)) {
-        leaderTerm = leadership.term();
-        setLeader(this);
+        adoptLeader(this, leadership.term());
       } else if (leader == this && leadership.term() != leaderTerm) {
         setLeader(null);
       }
@@ -215,8 +217,11 @@ final class CertifierLinks implements AutoCloseable {
   private final Listener listener;
   private @Nullable Peer leader;
   private long leaderTerm;
+  private boolean isClosed;
 
-  CertifierLinks(Reactor reactor, List<String> nodeIds, long clientId, Listener listener) {
+  CertifierLinks(
+      Reactor reactor, List<String> nodeIds, long clientId, long historyId, Listener listener) {
+    this.leaderTerm = Terms.getFirstTerm(historyId);
     this.heartbeat = new CertifierRequest.Heartbeat(clientId);
     this.listener = listener;
     this.reactor = reactor;
@@ -250,6 +255,22 @@ final class CertifierLinks implements AutoCloseable {
     return leaderTerm;
   }
 
+  long getHistoryId() {
+    return Terms.getHistoryId(leaderTerm);
+  }
+
+  private void adoptLeader(Peer peer, long term) {
+    boolean isNewHistory = Terms.getHistoryId(term) != getHistoryId();
+    leaderTerm = term;
+    if (isNewHistory) {
+      leader = null;
+      listener.onHistoryChange();
+    }
+    if (!isClosed) {
+      setLeader(peer);
+    }
+  }
+
   private void setLeader(@Nullable Peer peer) {
     leader = peer;
     listener.onLeaderChange();
@@ -257,6 +278,7 @@ final class CertifierLinks implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     resources.forEach(Cancellable::cancel);
     for (Peer peer : peers) {
       if (peer.relay != null) {

@@ -26,22 +26,44 @@ public final class RemoteCertifierClient implements CertifierClient {
   private final BarrierReader barriers;
   private final CommandSender commands;
   private final Set<Cancellable> streams = new LinkedHashSet<>();
+  private Runnable historyListener = () -> {};
 
   public RemoteCertifierClient(Reactor reactor, ClusterConfig cluster) {
+    this(reactor, cluster, 0);
+  }
+
+  /** Ignores the leaders of histories below {@code historyId}. */
+  public RemoteCertifierClient(Reactor reactor, ClusterConfig cluster, long historyId) {
     this(
         reactor,
         cluster.getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList(),
-        new SecureRandom().nextLong());
+        new SecureRandom().nextLong(),
+        historyId);
   }
 
   /** {@code clientId} must differ from that of every other client, past or present. */
   public RemoteCertifierClient(Reactor reactor, List<String> nodeIds, long clientId) {
+    this(reactor, nodeIds, clientId, 0);
+  }
+
+  private RemoteCertifierClient(
+      Reactor reactor, List<String> nodeIds, long clientId, long historyId) {
     this.reactor = reactor;
     this.nodeIds = nodeIds;
-    links = new CertifierLinks(reactor, nodeIds, clientId, new LinkListener());
+    links = new CertifierLinks(reactor, nodeIds, clientId, historyId, new LinkListener());
     barriers = new BarrierReader(reactor, links);
     commands = new CommandSender(links);
     links.connect();
+  }
+
+  @Override
+  public long getHistoryId() {
+    return links.getHistoryId();
+  }
+
+  @Override
+  public void setHistoryListener(Runnable listener) {
+    historyListener = listener;
   }
 
   @Override
@@ -128,6 +150,11 @@ public final class RemoteCertifierClient implements CertifierClient {
     }
 
     @Override
+    public void onHistoryChange() {
+      historyListener.run();
+    }
+
+    @Override
     public void onWritable() {
       commands.sendRequests();
     }
@@ -135,7 +162,9 @@ public final class RemoteCertifierClient implements CertifierClient {
     @Override
     public void onResponse(Peer peer, CertifierResponse response) {
       if (response instanceof CertifierResponse.LeaderBarrier answer) {
-        barriers.onLeaderBarrier(peer, answer);
+        if (Terms.getHistoryId(answer.term()) == links.getHistoryId()) {
+          barriers.onLeaderBarrier(peer, answer);
+        }
       } else if (response instanceof CertifierResponse.FollowerTerm answer) {
         barriers.onTerm(peer, answer.round(), answer.term());
       } else if (response instanceof CertifierResponse.Applied applied

@@ -12,10 +12,12 @@ public sealed interface ReplicaResponse {
    * Sent on connection and periodically.
    *
    * @param isServing false while the replica recovers; it then aborts attempts with 57P03
+   * @param historyId the history to which the replica's versions belong
    * @param queueLength the attempts that are held back or running, from all dispatchers
    * @param idleDelayNanos the part of its lag that an idle replica ends as soon as it is needed
    */
-  record Heartbeat(boolean isServing, long appliedVersion, int queueLength, long idleDelayNanos)
+  record Heartbeat(
+      boolean isServing, long historyId, long appliedVersion, int queueLength, long idleDelayNanos)
       implements ReplicaResponse {}
 
   /** The first parts of a large result, as whole backend messages. */

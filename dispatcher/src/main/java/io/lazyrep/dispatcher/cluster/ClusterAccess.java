@@ -45,7 +45,11 @@ public record ClusterAccess(
     CommitHistory history = new CommitHistory();
     BarrierBatcher barriers = new BarrierBatcher(reactor, certifier, versions, history);
     ReplicaPool replicas =
-        new ReplicaPool(reactor, history, 1000L * config.get(DispatcherSettings.PACKING_MICROS));
+        new ReplicaPool(
+            reactor,
+            certifier.getHistoryId(),
+            history,
+            1000L * config.get(DispatcherSettings.PACKING_MICROS));
     ClusterAccess access =
         new ClusterAccess(
             reactor,

@@ -37,6 +37,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
 
   private final String id;
+  private final long historyId;
   private final Scheduler scheduler;
   private final CommitHistory history;
   private final Runnable servingListener;
@@ -60,8 +61,13 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private long lastRequestNanos;
 
   ReplicaConnection(
-      String id, Scheduler scheduler, CommitHistory history, Runnable servingListener) {
+      String id,
+      long historyId,
+      Scheduler scheduler,
+      CommitHistory history,
+      Runnable servingListener) {
     this.id = id;
+    this.historyId = historyId;
     this.scheduler = scheduler;
     this.history = history;
     this.servingListener = servingListener;
@@ -269,7 +275,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private void onHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
     boolean wasServing = isServing;
     silentCheckCount = 0;
-    isServing = heartbeat.isServing();
+    isServing = heartbeat.isServing() && heartbeat.historyId() == historyId;
     isUnused = heartbeat.idleDelayNanos() > 0;
     if (!wasServing) {
       servingSinceNanos = scheduler.getNanoTime();

@@ -33,6 +33,8 @@ public final class ReplicaPool {
   private static final long SHARED_PACKET_NANOS = 3_000_000;
 
   private final Reactor reactor;
+  private final long historyId;
+  private final Cancellable maintenanceTimer;
   private final CommitHistory history;
   private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
   private ReplicaConnection[] members = new ReplicaConnection[0];
@@ -45,11 +47,20 @@ public final class ReplicaPool {
   private int rotation;
   private volatile boolean hasServingReplica;
 
-  ReplicaPool(Reactor reactor, CommitHistory history, long packingNanos) {
+  /** Uses only replicas whose versions belong to the history {@code historyId}. */
+  ReplicaPool(Reactor reactor, long historyId, CommitHistory history, long packingNanos) {
     this.packingNanos = packingNanos;
     this.reactor = reactor;
+    this.historyId = historyId;
     this.history = history;
-    reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
+    maintenanceTimer = reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
+  }
+
+  /** Closes all links. No session may use the pool any more. */
+  public void close() {
+    maintenanceTimer.cancel();
+    connections.values().forEach(Cancellable::cancel);
+    connections.keySet().forEach(ReplicaConnection::disconnect);
   }
 
   /** A replica that is no longer listed gets no new transaction, and its open ones finish. */
@@ -183,7 +194,8 @@ public final class ReplicaPool {
 
   private ReplicaConnection connect(String replicaId) {
     ReplicaConnection connection =
-        new ReplicaConnection(replicaId, reactor, history, () -> hasServingReplica = true);
+        new ReplicaConnection(
+            replicaId, historyId, reactor, history, () -> hasServingReplica = true);
     connections.put(connection, reactor.connect(ReplicaRequest.PROTOCOL, replicaId, connection));
     return connection;
   }

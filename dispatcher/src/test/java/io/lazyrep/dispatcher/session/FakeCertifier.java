@@ -71,6 +71,14 @@ final class FakeCertifier implements CertifierClient {
   }
 
   @Override
+  public long getHistoryId() {
+    return 0;
+  }
+
+  @Override
+  public void setHistoryListener(Runnable listener) {}
+
+  @Override
   public Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
     barrierCount++;
     return answer(

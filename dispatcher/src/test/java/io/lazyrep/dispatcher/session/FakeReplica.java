@@ -108,7 +108,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   private void sendHeartbeat() {
     List.copyOf(attempts.values()).forEach(FakeAttempt::proceed);
     if (link != null) {
-      link.send(new ReplicaResponse.Heartbeat(true, getAppliedVersion(), attempts.size(), 0));
+      link.send(new ReplicaResponse.Heartbeat(true, 0, getAppliedVersion(), attempts.size(), 0));
     }
   }
 }

@@ -1,0 +1,121 @@
+package io.lazyrep.dispatcher;
+
+import io.lazyrep.core.admin.StatusView;
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
+import io.lazyrep.dispatcher.cluster.ResultCache;
+import io.lazyrep.dispatcher.session.SessionRegistry;
+import io.lazyrep.dispatcher.session.SqlServer;
+import io.lazyrep.transport.NettyReactor;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sessions of one event loop, and their access to the cluster. All of it belongs to one
+ * history. When the cluster continues in another, the loop ends its sessions and starts again with
+ * no state. The methods are called on its reactor, unless they state otherwise.
+ */
+final class DispatcherLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(DispatcherLoop.class);
+
+  /** What the loops of a dispatcher have in common. */
+  static final class SharedState {
+    private final SessionRegistry registry;
+    private final DispatcherMetrics metrics;
+    private final StatusView.Source statusSource;
+    private @Nullable ResultCache results;
+    private long resultsHistoryId;
+
+    SharedState(
+        SessionRegistry registry, DispatcherMetrics metrics, StatusView.Source statusSource) {
+      this.registry = registry;
+      this.metrics = metrics;
+      this.statusSource = statusSource;
+    }
+
+    /** Loops in different histories never share a cache. */
+    private synchronized ResultCache getResultCache(ClusterConfig config, long historyId) {
+      if (results == null || resultsHistoryId != historyId) {
+        results = new ResultCache(config.get(DispatcherSettings.RESULT_CACHE_MB));
+        resultsHistoryId = historyId;
+      }
+      return results;
+    }
+  }
+
+  private record Incarnation(ClusterAccess cluster, SqlServer server) {}
+
+  private final NettyReactor reactor;
+  private final ClusterConfig initialConfig;
+  private final SharedState shared;
+  private ClusterConfig latestConfig;
+  private volatile Incarnation incarnation;
+
+  DispatcherLoop(NettyReactor reactor, ClusterConfig config, SharedState shared) {
+    this.reactor = reactor;
+    this.initialConfig = config;
+    this.latestConfig = config;
+    this.shared = shared;
+    incarnation = startIncarnation(0);
+  }
+
+  /** May be called from any thread. */
+  NettyReactor getReactor() {
+    return reactor;
+  }
+
+  SqlServer getServer() {
+    return incarnation.server();
+  }
+
+  /** May be called from any thread. */
+  boolean hasServingReplica() {
+    return incarnation.cluster().replicas().hasServingReplica();
+  }
+
+  void updateReplicas(ClusterConfig config) {
+    latestConfig = config;
+    incarnation.cluster().updateReplicas(config);
+  }
+
+  CompletableFuture<Void> drain() {
+    return incarnation.server().drain();
+  }
+
+  void close() {
+    incarnation.server().close();
+    incarnation.cluster().certifier().close();
+    incarnation.cluster().replicas().close();
+  }
+
+  private Incarnation startIncarnation(long historyId) {
+    CertifierClient certifier = new RemoteCertifierClient(reactor, initialConfig, historyId);
+    certifier.setHistoryListener(this::onHistoryChange);
+    ClusterAccess cluster =
+        ClusterAccess.create(
+            initialConfig,
+            reactor,
+            certifier,
+            shared.metrics,
+            shared.getResultCache(initialConfig, historyId),
+            new SecureRandom().nextLong());
+    return new Incarnation(
+        cluster, new SqlServer(initialConfig, cluster, shared.registry, shared.statusSource));
+  }
+
+  private void onHistoryChange() {
+    long historyId = incarnation.cluster().certifier().getHistoryId();
+    LOG.warn(
+        "the certifiers continue in history {} after an accepted data loss; ending all sessions",
+        historyId);
+    close();
+    incarnation = startIncarnation(historyId);
+    updateReplicas(latestConfig);
+  }
+}
