@@ -80,10 +80,32 @@ public final class PostgresSettings {
           "",
           "The comma-separated ids of the replicas whose server the operator runs. The others run their own.");
 
+  public static final Setting<String> COLLATION =
+      new Setting<>(
+          "postgres.collation",
+          "",
+          PostgresSettings::parseCollation,
+          "The default collation: a locale of the C library such as en_US.UTF-8, or icu:LOCALE, or builtin:LOCALE. Empty means C, or that of an imported or restored database. It cannot change later.");
+
+  public static final Setting<String> CTYPE =
+      Setting.ofString(
+          "postgres.ctype",
+          "",
+          "The C library's locale for letters and their case. Empty means postgres.collation if that is such a locale other than C, and otherwise C.UTF-8.");
+
+  public static final Setting<Boolean> ACCEPT_COLLATION_VERSIONS =
+      Setting.ofBoolean(
+          "postgres.accept_collation_versions",
+          false,
+          "Lets a replica rebuild its indexes after its collation library has changed, and suspends the comparison of versions. Set it only during such an upgrade.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           ATTACHED_REPLICAS,
           FILLFACTOR,
+          COLLATION,
+          CTYPE,
+          ACCEPT_COLLATION_VERSIONS,
           BIN_DIRECTORY,
           SHARED_BUFFERS_MB,
           MAX_WAL_SIZE_MB,
@@ -95,4 +117,12 @@ public final class PostgresSettings {
           RESPONSE_TIMEOUT);
 
   private PostgresSettings() {}
+
+  private static String parseCollation(String text) {
+    if (!text.matches("((icu|builtin):[^:]+)|[^:]*")) {
+      throw new IllegalArgumentException(
+          "expected LOCALE, icu:LOCALE or builtin:LOCALE, got \"" + text + "\"");
+    }
+    return text;
+  }
 }

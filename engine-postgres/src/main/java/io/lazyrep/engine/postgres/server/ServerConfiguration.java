@@ -119,6 +119,10 @@ final class ServerConfiguration {
     parameters.put("log_timezone", "UTC");
     parameters.put("datestyle", "ISO, MDY");
 
+    parameters.put(
+        "lazyrep_internal.accepts_collation_versions",
+        cluster.get(PostgresSettings.ACCEPT_COLLATION_VERSIONS).toString());
+
     parameters.put("jit", "off");
     parameters.put("update_process_title", "off");
     parameters.put("random_page_cost", "1.1");
