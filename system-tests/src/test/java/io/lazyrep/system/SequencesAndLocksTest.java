@@ -136,8 +136,8 @@ class SequencesAndLocksTest {
     execute(second, "BEGIN; SELECT count(*) FROM tickets");
     assertThat(queryValue(second, "SELECT pg_try_advisory_xact_lock(1, 2)")).isEqualTo("f");
     execute(first, "COMMIT");
-    execute(second, "SELECT pg_advisory_xact_lock(1, 2); INSERT INTO tickets VALUES (2)");
-    assertFails(second, "COMMIT", "40001");
+    execute(second, "SELECT pg_advisory_xact_lock(1, 2)");
+    assertFails(second, "INSERT INTO tickets VALUES (2)", "40001");
   }
 
   @Test

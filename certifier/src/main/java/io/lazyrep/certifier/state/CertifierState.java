@@ -47,6 +47,7 @@ public final class CertifierState {
   private final ConflictDetector conflicts;
   private final RecentScopes scopes;
   private final LockTable locks;
+  private final LockCommitVersions lockCommits;
   private final UploadTable uploads;
   private final Map<String, Long> counters;
   private List<CommittedWriteset> newCommits = new ArrayList<>();
@@ -76,6 +77,7 @@ public final class CertifierState {
     conflicts = new ConflictDetector(image.conflicts(), window);
     scopes = new RecentScopes(position.version());
     locks = new LockTable(image.locks());
+    lockCommits = new LockCommitVersions(position.version());
     uploads = new UploadTable(image.uploads());
     counters = new LinkedHashMap<>(image.counters());
     storage = image.storage();
@@ -93,7 +95,7 @@ public final class CertifierState {
       var grant = new LockTable.Grant(lock.name(), lock.session(), lock.shared());
       return new CommandResult.Value(
           locks.tryLock(clientId, requestId, grant)
-              ? position.version()
+              ? findProtectedVersion(lock)
               : locks.isInCycle(grant) ? CertifierClient.LOCK_CYCLE : CertifierClient.LOCK_BUSY);
     } else if (command instanceof Command.ReserveBlock block) {
       long first = counters.getOrDefault(block.name(), 0L);
@@ -144,6 +146,13 @@ public final class CertifierState {
     return backup.equals(storage.backup());
   }
 
+  /** Returns the version that the snapshot of the lock's new holder should include. */
+  private long findProtectedVersion(Command.Lock lock) {
+    return lock.name() instanceof LockName.Fence fence
+        ? conflicts.findAccessVersion(fence.unqualifiedTable())
+        : lockCommits.getVersion(lock.name(), lock.shared());
+  }
+
   private CommandResult createResult(Verdict verdict) {
     return new CommandResult.Decided(verdict, position.version());
   }
@@ -159,6 +168,10 @@ public final class CertifierState {
       return abort;
     }
     long version = commitWriteset(command.writeset());
+    for (LockName name : command.requiredLocks()) {
+      boolean isExclusive = locks.isGranted(new LockTable.Grant(name, command.session(), false));
+      lockCommits.recordCommit(name, !isExclusive, version);
+    }
     recordOutcome(command.id(), version);
     return new Verdict.Committed(version);
   }

@@ -136,6 +136,18 @@ final class ConflictDetector {
     }
   }
 
+  /** Returns the last version that accessed a table of this name in any schema, or 0. */
+  long findAccessVersion(String unqualifiedTable) {
+    String suffix = "." + unqualifiedTable;
+    long version = 0;
+    for (Map.Entry<String, TableVersions> entry : tables.entrySet()) {
+      if (entry.getKey().endsWith(suffix)) {
+        version = Math.max(version, entry.getValue().access());
+      }
+    }
+    return version;
+  }
+
   private TableVersions getVersions(String table) {
     TableVersions versions = tables.get(table);
     return versions != null ? versions : new TableVersions(prunedVersion, 0, prunedVersion);

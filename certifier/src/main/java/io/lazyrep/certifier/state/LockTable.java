@@ -95,6 +95,10 @@ final class LockTable {
     return lastRequestIds.keySet();
   }
 
+  boolean isGranted(Grant grant) {
+    return clientIdsByGrant.containsKey(grant);
+  }
+
   boolean isHeld(LockName name, SessionId session) {
     return clientIdsByGrant.containsKey(new Grant(name, session, false))
         || clientIdsByGrant.containsKey(new Grant(name, session, true));

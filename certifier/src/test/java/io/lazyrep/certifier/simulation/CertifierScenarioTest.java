@@ -117,7 +117,7 @@ class CertifierScenarioTest {
   @ParameterizedTest
   @CsvSource({"certifier-1, client", "client, certifier-1"})
   void clientReachesLeaderThroughFollowerAndKeepsItsLock(String senderId, String receiverId) {
-    assertThat(tryLock(client, SESSION)).isEqualTo(1);
+    assertThat(tryLock(client, SESSION)).isZero();
     network.blockLink(senderId, receiverId);
     List<Object> answers = new ArrayList<>();
     client.requestBarrier(0, answers::add);
@@ -272,14 +272,14 @@ class CertifierScenarioTest {
 
   @Test
   void revokesLocksOfSilentClientOnly() {
-    assertThat(tryLock(client, SESSION)).isEqualTo(1);
+    assertThat(tryLock(client, SESSION)).isZero();
     RemoteCertifierClient rival = certifiers.createClient("rival");
     network.runFor(Duration.ofSeconds(10));
     assertThat(tryLock(rival, new SessionId(2, 1))).isEqualTo(-1);
 
     network.getNode("client").setPaused(true);
     network.runFor(Duration.ofSeconds(4));
-    assertThat(tryLock(rival, new SessionId(2, 1))).isEqualTo(1);
+    assertThat(tryLock(rival, new SessionId(2, 1))).isZero();
     network.getNode("client").setPaused(false);
     List<Verdict> verdicts = new ArrayList<>();
     submit(10, List.of(), List.of(LOCK), verdicts::add);

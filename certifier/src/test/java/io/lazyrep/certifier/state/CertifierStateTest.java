@@ -167,6 +167,22 @@ class CertifierStateTest {
   }
 
   @Test
+  void grantNamesTheLastCommitOfAConflictingHolder() {
+    LockName name = new LockName.Advisory(1, false);
+    apply(new Command.Lock(SESSION, name, true));
+    Writeset writeset = createWriteset(0, writeKeys("s.t", 1));
+    apply(new Command.Certify(createCommand(writeset).id(), writeset, SESSION, List.of(name)));
+    apply(new Command.Unlock(SESSION, name, true));
+    certify(1, writeKeys("s.other", 1));
+    assertThat(apply(new Command.Lock(OTHER_SESSION, name, true)))
+        .isEqualTo(new CommandResult.Value(0));
+    assertThat(apply(new Command.Lock(OTHER_SESSION, name, false)))
+        .isEqualTo(new CommandResult.Value(1));
+    assertThat(apply(new Command.Lock(SESSION, new LockName.Fence("t"), false)))
+        .isEqualTo(new CommandResult.Value(1));
+  }
+
+  @Test
   void refusesUpdatesOnlyWhileMajorityOfDisksIsLow() {
     apply(new Command.ReportDiskSpace("a", true));
     assertCommitted(certify(0, writeKeys("s.t", 1)));
@@ -193,7 +209,7 @@ class CertifierStateTest {
               state.createBarrier(0).committedVersion(),
               state.createBarrier(0).schemaVersion(),
               state.createBarrier(0).tableVersions(),
-              state.applyCommand(1, firstRequestId + index, commands.get(index))));
+              applyWithoutGrantVersion(firstRequestId + index, commands.get(index))));
     }
     LogPosition expectedPosition = state.getPosition();
     snapshot.writeFiles(directory);
@@ -204,10 +220,18 @@ class CertifierStateTest {
                   state.createBarrier(0).committedVersion(),
                   state.createBarrier(0).schemaVersion(),
                   state.createBarrier(0).tableVersions(),
-                  state.applyCommand(1, firstRequestId + index, commands.get(index))))
+                  applyWithoutGrantVersion(firstRequestId + index, commands.get(index))))
           .isEqualTo(expected.get(index));
     }
     assertThat(state.getPosition()).isEqualTo(expectedPosition);
+  }
+
+  /** The version of a grant is an upper bound, which a restored state can raise. */
+  private Object applyWithoutGrantVersion(long requestId, Command command) {
+    CommandResult result = state.applyCommand(1, requestId, command);
+    return command instanceof Command.Lock
+        ? Long.valueOf(Math.min(0, ((CommandResult.Value) result).value()))
+        : result;
   }
 
   private Command createRandomCommand(Random random) {

@@ -17,6 +17,14 @@ public final class ClusterErrors {
       createConflict(
           "concurrent update",
           "Too many transactions were already waiting to change the same row.");
+  public static final SqlError STALE_LOCK_HOLDER =
+      createConflict(
+          "a commit of the previous holder of an advisory lock",
+          "The transaction took its snapshot before that commit.");
+  public static final SqlError REPLAY_DIFFERS =
+      createConflict(
+          "concurrent update",
+          "The transaction needs a newer snapshot, in which its earlier statements have other results.");
   public static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
 
@@ -44,6 +52,11 @@ public final class ClusterErrors {
           createUnavailable(
               "the certifiers refuse updates, for example because a log disk is almost full");
     };
+  }
+
+  public static SqlError createLostTableLock(String table) {
+    return createConflict(
+        "concurrent update", "Another transaction has used table " + table + " since its lock.");
   }
 
   public static SqlError createUnknownOutcome(String transactionId) {

@@ -71,12 +71,15 @@ public final class SessionLocks {
     return transactionLocks.size();
   }
 
-  /** Takes an advisory lock. A callback can run inside this call. */
+  /**
+   * Takes an advisory lock. {@code grantCallback} gets the last commit of a previous holder. A
+   * callback can run inside this call.
+   */
   public Cancellable acquire(
       LockMode lock,
       Scope scope,
       @Nullable WaitLimit limit,
-      Runnable grantCallback,
+      LongConsumer grantCallback,
       Consumer<SqlError> errorCallback) {
     return acquireMode(
         lock,
@@ -87,7 +90,7 @@ public final class SessionLocks {
           } else {
             transactionLocks.add(lock);
           }
-          grantCallback.run();
+          grantCallback.accept(version);
         },
         errorCallback);
   }
@@ -99,7 +102,7 @@ public final class SessionLocks {
         .min(Comparator.naturalOrder());
   }
 
-  /** Fences a table. {@code grantCallback} gets the committed version at the grant. */
+  /** Fences a table. {@code grantCallback} gets the last version that accessed it. */
   public Cancellable acquireFence(
       String table,
       @Nullable WaitLimit limit,
@@ -119,6 +122,15 @@ public final class SessionLocks {
   /** Ends the transaction scope of a lock that the session scope holds too. */
   public void removeTransactionScope(LockMode lock) {
     transactionLocks.remove(lock);
+  }
+
+  /**
+   * Undoes one session-level acquisition, but holds the lock until the transaction ends. Returns
+   * false if the transaction scope held it already.
+   */
+  public boolean moveToTransactionScope(LockMode lock) {
+    sessionCounts.computeIfPresent(lock, (key, count) -> count == 1 ? null : count - 1);
+    return transactionLocks.add(lock);
   }
 
   /** Undoes one session-level acquisition. {@code callback} learns whether there was one. */

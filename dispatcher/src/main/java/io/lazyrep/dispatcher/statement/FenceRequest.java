@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.util.HashSet;
@@ -17,7 +18,41 @@ import java.util.Set;
 public record FenceRequest(Set<String> tables, boolean waits) {
   public static final FenceRequest NONE = new FenceRequest(Set.of(), true);
 
+  private static final int MAX_BLOCK_TOKENS = 10_000;
+
+  /** The words after which a statement can start in PL/pgSQL. */
+  private static final Set<String> BLOCK_WORDS = Set.of("begin", "then", "else", "loop");
+
   static FenceRequest parse(StatementKind kind, List<Token> tokens) {
+    if (kind != StatementKind.PROCEDURAL || !tokens.get(0).isWord("do")) {
+      return parseStatement(kind, tokens);
+    }
+    return tokens.stream()
+        .filter(token -> token.type() == Token.Type.STRING)
+        .map(body -> parseBlock(SqlLexer.tokenize(body.value(), MAX_BLOCK_TOKENS)))
+        .reduce(NONE, FenceRequest::merge);
+  }
+
+  /** Returns the fences of the static statements in the body of a {@code DO} block. */
+  private static FenceRequest parseBlock(List<Token> tokens) {
+    FenceRequest fences = NONE;
+    int start = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.isSymbol(";")) {
+        List<Token> statement = tokens.subList(start, index);
+        fences = fences.merge(parseStatement(StatementKind.classify(statement), statement));
+      }
+      if (token.isSymbol(";")
+          || (token.type() == Token.Type.WORD && BLOCK_WORDS.contains(token.value()))) {
+        start = index + 1;
+      }
+    }
+    // The block may skip a statement with NOWAIT, or catch its error.
+    return new FenceRequest(fences.tables, true);
+  }
+
+  private static FenceRequest parseStatement(StatementKind kind, List<Token> tokens) {
     if (kind != StatementKind.DDL && kind != StatementKind.TRUNCATE && kind != StatementKind.LOCK) {
       return NONE;
     }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param shape the key of its analysis, or null if it is not analyzed
  * @param touchesNoTable whether it neither reads a table nor changes how later names resolve
  * @param readsClientData whether it is {@code COPY ... FROM STDIN}
- * @param onlyTakesLock whether it does nothing but request one transaction-level advisory lock
+ * @param takesSnapshot false if its result depends on no row, as that of {@code SET}, {@code LOCK}
+ *     or a mere call of an advisory lock function
  * @param usesObjectIds whether it may read or pass object ids, which differ between replicas
  * @param hasRelativeTime whether a literal may stand for the current date or time
  */
@@ -31,7 +32,7 @@ public record ParsedStatement(
     @Nullable String shape,
     boolean touchesNoTable,
     boolean readsClientData,
-    boolean onlyTakesLock,
+    boolean takesSnapshot,
     boolean usesObjectIds,
     FenceRequest fences,
     BlockRule blockRule,
@@ -47,7 +48,9 @@ public record ParsedStatement(
   private static final int FIRST_USER_OBJECT_ID = 16_384;
 
   private static final Pattern LOCK_FUNCTION =
-      Pattern.compile("pg_(try_)?advisory_xact_lock(_shared)?");
+      Pattern.compile("pg_(try_)?advisory_(xact_|un)?lock(_shared|_all)?");
+
+  private static final Set<String> KEY_FUNCTIONS = Set.of("hashtext", "hashtextextended", "cast");
 
   /** The first words after {@code SET} of the settings that change what a name means. */
   private static final Set<String> RESOLUTION_WORDS =
@@ -80,7 +83,7 @@ public record ParsedStatement(
         isAnalyzed ? StatementShape.of(tokens).text() : null,
         touchesNoTable(kind, tokens),
         kind == StatementKind.COPY_IN && namesStandardInput(tokens),
-        onlyTakesLock(tokens),
+        takesSnapshot(kind, tokens),
         usesObjectIds(statement, tokens),
         FenceRequest.parse(kind, tokens),
         BlockRule.find(kind, tokens),
@@ -116,8 +119,15 @@ public record ParsedStatement(
     };
   }
 
-  private static boolean onlyTakesLock(List<Token> tokens) {
-    if (tokens.isEmpty() || !tokens.get(0).isWord("select")) {
+  private static boolean takesSnapshot(StatementKind kind, List<Token> tokens) {
+    return switch (kind) {
+      case SET, SHOW, SAVEPOINT, RELEASE, ROLLBACK_TO, LOCK, NOTIFY -> false;
+      default -> !onlyCallsLockFunctions(tokens);
+    };
+  }
+
+  private static boolean onlyCallsLockFunctions(List<Token> tokens) {
+    if (tokens.isEmpty() || tokens.size() >= MAX_TOKENS || !tokens.get(0).isWord("select")) {
       return false;
     }
     int lockCallCount = 0;
@@ -127,14 +137,14 @@ public record ParsedStatement(
           token.isIdentifier() && index + 1 < tokens.size() && tokens.get(index + 1).isSymbol("(");
       if (isCall && LOCK_FUNCTION.matcher(token.value()).matches()) {
         lockCallCount++;
-      } else if ((isCall && !token.value().startsWith("hashtext"))
+      } else if ((isCall && !KEY_FUNCTIONS.contains(token.value()))
           || token.isWord("from")
           || token.isWord("table")
           || token.isWord("into")) {
         return false;
       }
     }
-    return lockCallCount == 1;
+    return lockCallCount > 0;
   }
 
   private static boolean usesObjectIds(Statement statement, List<Token> tokens) {

@@ -244,22 +244,26 @@ final class AttemptRace implements Attempt.Listener {
     if (replica == null) {
       return;
     }
-    Boolean chosenMode = transaction.getReadOnly();
-    boolean isReadOnly =
-        chosenMode == null
-            ? session.getParameters().get("default_transaction_read_only").equals("on")
-            : chosenMode;
+    TransactionStart first = transaction.hasStarted() ? transaction.firstStart : null;
     TransactionStart start =
         new TransactionStart(
             session.getId(),
-            session.getState(),
+            first == null ? session.getState() : first.state(),
             requiredVersion,
             transaction.isExplicit(),
-            isReadOnly,
+            first == null ? isReadOnly() : first.isReadOnly(),
             session.getPinnedReplica() != null,
             transaction.mode);
+    transaction.firstStart = start;
     newer = replica.createAttempt();
     newer.run(start, 0, batch.getOperations(), finish, this);
+  }
+
+  private boolean isReadOnly() {
+    Boolean chosenMode = transaction.getReadOnly();
+    return chosenMode == null
+        ? session.getParameters().get("default_transaction_read_only").equals("on")
+        : chosenMode;
   }
 
   private void declareWinner(Attempt winner) {

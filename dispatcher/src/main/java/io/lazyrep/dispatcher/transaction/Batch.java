@@ -51,6 +51,13 @@ public final class Batch {
     }
   }
 
+  /** Appends what a replay of {@code other} needs. */
+  void addAll(Batch other) {
+    operations.addAll(other.operations);
+    statements.addAll(other.statements);
+    byteCount += other.byteCount;
+  }
+
   public boolean isEmpty() {
     return operations.isEmpty();
   }
@@ -63,6 +70,16 @@ public final class Batch {
   /** False if it only needs the schema. */
   public boolean needsSnapshot() {
     return needsSnapshot;
+  }
+
+  /** Whether it starts a statement whose result can depend on rows. */
+  boolean takesSnapshot() {
+    for (ParsedStatement statement : statements) {
+      if (statement.takesSnapshot()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public int getStatementCount() {

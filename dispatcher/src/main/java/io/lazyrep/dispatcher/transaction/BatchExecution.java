@@ -51,6 +51,7 @@ public final class BatchExecution
   private boolean hasEnded;
   private @Nullable CacheableRead cacheableRead;
   private @Nullable AttemptRace race;
+  private @Nullable SnapshotRenewal renewal;
   private @Nullable Attempt attempt;
   private @Nullable ReplicaConnection avoidedReplica;
   private @Nullable LockCallHandler lockCalls;
@@ -79,10 +80,10 @@ public final class BatchExecution
             cluster,
             session,
             transaction,
-            batch.getFences(),
+            batch,
             arrivalNanos,
             this::tryQueue,
-            isFirstBatch ? this::startRace : this::continueAttempt,
+            isFirstBatch ? this::startRace : this::renewSnapshot,
             this::fail);
     output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);
     retryPolicy = new RetryPolicy(cluster, arrivalNanos);
@@ -140,6 +141,8 @@ public final class BatchExecution
       fail(timeout);
     } else if (certification != null) {
       certification.check(nowNanos);
+    } else if (renewal != null) {
+      renewal.check(nowNanos);
     } else if (race != null) {
       race.check(nowNanos);
       if (isLate && !race.isProgressing(nowNanos)) {
@@ -220,7 +223,24 @@ public final class BatchExecution
     race.start(avoidedReplica);
   }
 
+  private void renewSnapshot() {
+    if (SnapshotRenewal.isApplicable(transaction, batch)) {
+      renewal =
+          new SnapshotRenewal(
+              cluster,
+              session,
+              transaction,
+              preconditions,
+              this::continueAttempt,
+              this::abortTransaction);
+      renewal.start(batch);
+    } else {
+      continueAttempt();
+    }
+  }
+
   private void continueAttempt() {
+    renewal = null;
     Attempt open = Objects.requireNonNull(transaction.attempt);
     if (open.hasEnded()) {
       fail(
@@ -245,13 +265,16 @@ public final class BatchExecution
   public void onOutput(Attempt source, byte[] messages) {
     adoptAttempt(source);
     output.addPart(source, messages);
+    if (output.isStreaming()) {
+      transaction.history.discard();
+    }
   }
 
   @Override
   public void onLockCall(Attempt source, LockCall call) {
     adoptAttempt(source);
     if (lockCalls == null) {
-      lockCalls = new LockCallHandler(cluster, session, this);
+      lockCalls = new LockCallHandler(cluster, session, transaction, batch, this);
     }
     lockCalls.handleCall(source, call);
   }
@@ -286,10 +309,13 @@ public final class BatchExecution
       onOperationFailed(failure);
     } else {
       transaction.hasEffects = !(outcome instanceof Outcome.Open open) || open.hasEffects();
-      acceptResult();
-      if (lockCalls != null && lockCalls.hasOnlyFailedToLock()) {
-        transaction.discardSnapshot();
+      if (outcome instanceof Outcome.Open) {
+        transaction.history.addBatch(
+            batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
+      } else {
+        transaction.history.discard();
       }
+      acceptResult();
       listener.onOpen(outcome instanceof Outcome.CopyIn);
     }
   }
@@ -311,6 +337,9 @@ public final class BatchExecution
     }
     // The operations before the failed one can outlive it through a savepoint.
     transaction.hasEffects = true;
+    if (batch.takesSnapshot() || batch.getStatementCount() == 0) {
+      transaction.history.discard();
+    }
     acceptResult();
     SqlError waitError = lockCalls == null ? null : lockCalls.getWaitError();
     if (waitError != null && failure.sqlState().equals(SqlError.QUERY_CANCELED)) {
@@ -429,11 +458,9 @@ public final class BatchExecution
   }
 
   @Override
-  public boolean opensWithLock() {
-    return isFirstBatch
-        && !finish
-        && batch.getStatementCount() == 1
-        && batch.getStatements().get(0).onlyTakesLock();
+  public boolean canRenewSnapshot() {
+    return !output.isStreaming()
+        && (isFirstBatch || SnapshotRenewal.canReplay(session, transaction));
   }
 
   @Override
@@ -447,12 +474,16 @@ public final class BatchExecution
     if (race != null) {
       race.abort();
     }
+    if (renewal != null) {
+      renewal.cancel();
+    }
     if (attempt != null && !attempt.hasEnded()) {
       session.discardAttempt(attempt);
     }
     output.discard();
     hasRetried = true;
     race = null;
+    renewal = null;
     attempt = null;
     completion = null;
     certification = null;
@@ -460,6 +491,7 @@ public final class BatchExecution
 
   @Override
   public void restart() {
+    preconditions.raiseMinimumVersion(transaction.lockHolderVersion);
     preconditions.renewStartDeadline();
     preconditions.await();
   }
@@ -481,7 +513,8 @@ public final class BatchExecution
   }
 
   /** Ends the whole transaction, so that no savepoint can revive it. */
-  private void abortTransaction(SqlError error) {
+  @Override
+  public void abortTransaction(SqlError error) {
     transaction.abortError = error;
     transaction.abortAttempt();
     fail(error);

@@ -5,10 +5,13 @@ import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.cluster.Attempt;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.ClusterErrors;
 import io.lazyrep.dispatcher.lock.LockMode;
 import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.lock.WaitLimit;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the batch can run again, it waits for a busy lock without an attempt and restarts with the
  * lock held. It then occupies no engine connection, and its snapshot includes the commit of the
- * previous owner. A transaction that starts with nothing but a lock request gets such a snapshot
- * also if the lock was free at once, or was refused before.
+ * previous holder. It also restarts if the lock is free, but its snapshot lacks such a commit.
  */
 final class LockCallHandler implements Cancellable {
   /** The execution whose statement made the call. */
   interface Caller {
     boolean canRetry();
 
-    /** Whether the batch starts an interactive transaction and only requests a lock. */
-    boolean opensWithLock();
+    /** Whether {@link #restart} can give the batch a newer snapshot. */
+    boolean canRenewSnapshot();
 
     /** A session-level call cannot be undone. */
     void forbidRetry();
@@ -38,28 +40,44 @@ final class LockCallHandler implements Cancellable {
     void restart();
 
     void fail(SqlError error);
+
+    void abortTransaction(SqlError error);
   }
 
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final SessionLocks locks;
-
+  private final Transaction transaction;
+  private final Batch batch;
   private final Caller caller;
   private final Set<LockMode> reservedSessionLocks = new HashSet<>();
+
+  /** The calls of {@link #callingAttempt} so far. */
+  private final List<TransactionHistory.LockResult> results = new ArrayList<>();
+
+  private @Nullable Attempt callingAttempt;
   private Cancellable pending = () -> {};
   private @Nullable SqlError waitError;
-  private boolean hasRestarted;
-  private boolean wasRefused;
 
-  LockCallHandler(ClusterAccess cluster, SessionContext session, Caller caller) {
+  LockCallHandler(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      Caller caller) {
     this.cluster = cluster;
     this.session = session;
-
+    this.transaction = transaction;
+    this.batch = batch;
     this.caller = caller;
     locks = session.getLocks();
   }
 
   void handleCall(Attempt attempt, LockCall call) {
+    if (attempt != callingAttempt) {
+      callingAttempt = attempt;
+      results.clear();
+    }
     if (call instanceof LockCall.Acquire acquire) {
       tryAcquire(attempt, acquire);
       return;
@@ -70,20 +88,21 @@ final class LockCallHandler implements Cancellable {
     }
     caller.forbidRetry();
     if (call instanceof LockCall.Release release) {
-      locks.releaseOnce(new LockMode(release.name(), release.shared()), attempt::answerLockCall);
+      locks.releaseOnce(
+          new LockMode(release.name(), release.shared()),
+          wasHeld -> answerCall(attempt, call, wasHeld));
     } else {
-      locks.releaseSessionLocks(() -> attempt.answerLockCall(true));
+      locks.releaseSessionLocks(() -> answerCall(attempt, call, true));
     }
+  }
+
+  List<TransactionHistory.LockResult> getResults(Attempt attempt) {
+    return attempt == callingAttempt ? results : List.of();
   }
 
   /** The error that the engine's 57014 stands for, if this handler cancelled the statement. */
   @Nullable SqlError getWaitError() {
     return waitError;
-  }
-
-  /** Whether the batch has had no effect, so that its transaction needs no snapshot yet. */
-  boolean hasOnlyFailedToLock() {
-    return wasRefused && caller.opensWithLock();
   }
 
   @Override
@@ -103,8 +122,7 @@ final class LockCallHandler implements Cancellable {
               } else if (call.waits()) {
                 awaitLock(attempt, call);
               } else {
-                wasRefused = true;
-                attempt.answerLockCall(false);
+                answerCall(attempt, call, false);
               }
             });
   }
@@ -120,10 +138,17 @@ final class LockCallHandler implements Cancellable {
     if (!call.transactionLevel()) {
       reservedSessionLocks.add(lock);
     }
-    hasRestarted = true;
     caller.suspend();
     pending =
-        locks.acquire(lock, SessionLocks.Scope.TRANSACTION, limit, caller::restart, caller::fail);
+        locks.acquire(
+            lock,
+            SessionLocks.Scope.TRANSACTION,
+            limit,
+            version -> {
+              transaction.lockHolderVersion = Math.max(transaction.lockHolderVersion, version);
+              caller.restart();
+            },
+            caller::fail);
   }
 
   private Cancellable acquire(
@@ -136,23 +161,53 @@ final class LockCallHandler implements Cancellable {
         lock,
         call.transactionLevel() ? SessionLocks.Scope.TRANSACTION : SessionLocks.Scope.SESSION,
         limit,
-        () -> {
-          if (!call.transactionLevel()) {
-            caller.forbidRetry();
-            if (reservedSessionLocks.remove(lock)) {
-              locks.removeTransactionScope(lock);
-            }
+        version -> {
+          if (!call.transactionLevel() && reservedSessionLocks.remove(lock)) {
+            locks.removeTransactionScope(lock);
           }
-          wasRefused = false;
-          if (!hasRestarted && caller.opensWithLock() && caller.canRetry()) {
-            hasRestarted = true;
-            caller.suspend();
-            caller.restart();
-          } else {
-            attempt.answerLockCall(true);
-          }
+          results.add(new TransactionHistory.LockResult(call, true));
+          onGranted(attempt, call, version);
         },
         errorCallback);
+  }
+
+  /** A batch that only calls lock functions leaves a newer snapshot to the next query. */
+  private void onGranted(Attempt attempt, LockCall.Acquire call, long holderVersion) {
+    transaction.lockHolderVersion = Math.max(transaction.lockHolderVersion, holderVersion);
+    long snapshotVersion = Math.max(attempt.getStartVersion(), transaction.getSnapshotVersion());
+    boolean onlyLocks = batch.getStatementCount() > 0 && !batch.takesSnapshot();
+    if (holderVersion <= snapshotVersion || onlyLocks) {
+      if (!call.transactionLevel()) {
+        caller.forbidRetry();
+      }
+      attempt.answerLockCall(true);
+    } else if (undoSessionLocks() && caller.canRenewSnapshot()) {
+      caller.suspend();
+      caller.restart();
+    } else {
+      caller.abortTransaction(ClusterErrors.STALE_LOCK_HOLDER);
+    }
+  }
+
+  /** Returns false, and undoes only the last call, if the batch has released a lock. */
+  private boolean undoSessionLocks() {
+    boolean hasReleased =
+        results.stream().anyMatch(result -> !(result.call() instanceof LockCall.Acquire));
+    for (TransactionHistory.LockResult result :
+        results.subList(hasReleased ? results.size() - 1 : 0, results.size())) {
+      if (result.result() && result.call() instanceof LockCall.Acquire call) {
+        LockMode lock = new LockMode(call.name(), call.shared());
+        if (!call.transactionLevel() && locks.moveToTransactionScope(lock)) {
+          reservedSessionLocks.add(lock);
+        }
+      }
+    }
+    return !hasReleased;
+  }
+
+  private void answerCall(Attempt attempt, LockCall call, boolean result) {
+    results.add(new TransactionHistory.LockResult(call, result));
+    attempt.answerLockCall(result);
   }
 
   private void cancelStatement(Attempt attempt, SqlError error) {

@@ -8,7 +8,9 @@ import io.lazyrep.dispatcher.cluster.VersionVector;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,8 +18,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a batch waits for before it is sent: admission, its fences and, for the first batch of a
- * transaction, the barrier. One wait is pending at a time.
+ * What a batch waits for before it is sent: admission, its fences and, if it can get a new
+ * snapshot, the barrier. One wait is pending at a time.
  */
 final class Preconditions {
   private static final int APPLY_TIME_FACTOR = 4;
@@ -29,7 +31,9 @@ final class Preconditions {
   private final BooleanSupplier queueHook;
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
+  private final Batch batch;
   private FenceRequest fences;
+  private Map<String, Long> fencedVersions = Map.of();
   private long minimumVersion;
   private long startDeadlineNanos;
   private @Nullable Cancellable pending;
@@ -42,7 +46,7 @@ final class Preconditions {
       ClusterAccess cluster,
       SessionContext session,
       Transaction transaction,
-      FenceRequest fences,
+      Batch batch,
       long arrivalNanos,
       BooleanSupplier queueHook,
       Runnable readyCallback,
@@ -50,7 +54,12 @@ final class Preconditions {
     this.cluster = cluster;
     this.session = session;
     this.transaction = transaction;
-    this.fences = fences;
+    this.batch = batch;
+    fences = batch.getFences();
+    if (transaction.hasStarted() && SnapshotRenewal.isApplicable(transaction, batch)) {
+      // An idle transaction has lost its fences, which a replay needs again.
+      fences = fences.merge(new FenceRequest(transaction.history.listFencedTables(), true));
+    }
     this.arrivalNanos = arrivalNanos;
     this.queueHook = queueHook;
     this.readyCallback = readyCallback;
@@ -81,9 +90,9 @@ final class Preconditions {
             : session.getLocks().findMissingFence(fences.tables());
     if (table.isPresent()) {
       acquireFence(table.get());
-    } else if (transaction.hasStarted()) {
+    } else if (transaction.hasStarted() && !SnapshotRenewal.isApplicable(transaction, batch)) {
       proceed(readyCallback);
-    } else if (!queueHook.getAsBoolean()) {
+    } else if (transaction.hasStarted() || !queueHook.getAsBoolean()) {
       awaitBarrier();
     } else if (transaction.permit != null) {
       pending = cluster.barriers().await(() -> hasEarlyBarrier = true);
@@ -105,9 +114,22 @@ final class Preconditions {
 
   private void awaitBarrier() {
     setTimedWait(
-        cluster.barriers().await(() -> proceed(readyCallback)),
+        cluster.barriers().await(this::onBarrier),
         cluster.timeouts().startNanos(),
         ClusterErrors.NO_QUORUM);
+  }
+
+  private void onBarrier() {
+    if (!fencedVersions.isEmpty()) {
+      // DDL must see the latest rows of its tables, and can lock more of them than it names.
+      raiseMinimumVersion(cluster.versions().getCommittedVersion());
+    }
+    proceed(readyCallback);
+  }
+
+  /** The last version that accessed each table whose fence this batch has taken. */
+  Map<String, Long> getFencedVersions() {
+    return fencedVersions;
   }
 
   void awaitAfter(Duration delay) {
@@ -174,6 +196,8 @@ final class Preconditions {
                 table,
                 limit,
                 version -> {
+                  fencedVersions = fencedVersions.isEmpty() ? new HashMap<>() : fencedVersions;
+                  fencedVersions.put(table, version);
                   raiseMinimumVersion(version);
                   renewStartDeadline();
                   await();

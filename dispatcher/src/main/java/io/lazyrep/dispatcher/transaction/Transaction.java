@@ -33,6 +33,14 @@ public final class Transaction {
   /** Why a replica ended {@link #attempt}. */
   @Nullable SqlError abortError;
 
+  final TransactionHistory history = new TransactionHistory();
+
+  /** The context of its first attempt, which a replay needs too. */
+  @Nullable TransactionStart firstStart;
+
+  /** The last commit of a previous holder of its advisory locks, which its queries must see. */
+  long lockHolderVersion;
+
   boolean hasEffects;
   boolean isAdmitted;
 
@@ -99,7 +107,7 @@ public final class Transaction {
     failure = newFailure;
   }
 
-  /** Whether a replica has given it a snapshot. */
+  /** Whether a replica has run one of its batches. */
   public boolean hasStarted() {
     return attempt != null;
   }
@@ -171,12 +179,9 @@ public final class Transaction {
     savepoints.subList(index, savepoints.size()).clear();
   }
 
-  /** Makes the next statement start another attempt. The current one must have had no effect. */
-  void discardSnapshot() {
-    abortAttempt();
-    attempt = null;
-    hasEffects = false;
-    isShed = false;
+  /** A lower bound of the version of its snapshot. */
+  long getSnapshotVersion() {
+    return freshness == null ? 0 : freshness.getSnapshotVersion();
   }
 
   @Nullable TransactionId getRevealedId() {

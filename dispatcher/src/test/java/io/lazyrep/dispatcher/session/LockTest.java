@@ -129,12 +129,11 @@ class LockTest {
   @Test
   void aLaterStatementWaitsForTheVersionOfItsFence() {
     owner.query("BEGIN; SELECT events");
-    FakeReplica replica = cluster.getLastReplica(owner);
-    replica.holdApply();
+    cluster.replicas.forEach(FakeReplica::holdApply);
     other.query("UPDATE seats");
     owner.startQuery("TRUNCATE seats");
     assertThat(owner.receiveForMillis(500)).isEmpty();
-    replica.resumeApply();
+    cluster.replicas.forEach(FakeReplica::resumeApply);
     assertThat(owner.awaitReady()).isEqualTo("C:TRUNCATE Z:T");
   }
 

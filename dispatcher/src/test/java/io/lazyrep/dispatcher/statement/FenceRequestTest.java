@@ -19,6 +19,8 @@ class FenceRequestTest {
             "CREATE TABLE p1 PARTITION OF p DEFAULT", Set.of("p"),
             "DROP TABLE IF EXISTS a, b CASCADE", Set.of("a", "b"),
             "TRUNCATE TABLE a *, ONLY b", Set.of("a", "b"),
+            "DO $$ BEGIN IF true THEN ALTER TABLE a ADD b int; END IF; LOCK c NOWAIT; END $$",
+                Set.of("a", "c"),
             "LOCK a IN SHARE ROW EXCLUSIVE MODE", Set.of("a"))
         .forEach(
             (text, tables) ->

@@ -1,0 +1,221 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.cluster.ClusterErrors;
+import io.lazyrep.dispatcher.cluster.ReplicaConnection;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an open transaction a newer snapshot before its next batch, by a replay of its {@link
+ * TransactionHistory} in another attempt. That is needed for its first query, after an advisory
+ * lock whose previous holder committed later than the snapshot, and for a lock of a table that has
+ * changed since the snapshot.
+ */
+final class SnapshotRenewal implements Attempt.Listener {
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final TransactionHistory history;
+  private final Preconditions preconditions;
+  private final Runnable readyCallback;
+  private final Consumer<SqlError> abortCallback;
+  private final Freshness freshness;
+  private final ByteBuf output = Unpooled.buffer();
+  private final Deque<TransactionHistory.LockResult> lockResults = new ArrayDeque<>();
+  private @Nullable AttemptRace race;
+  private @Nullable ReplicaConnection avoidedReplica;
+
+  /** Create it once the batch's barrier has returned. */
+  SnapshotRenewal(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Preconditions preconditions,
+      Runnable readyCallback,
+      Consumer<SqlError> abortCallback) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.preconditions = preconditions;
+    this.readyCallback = readyCallback;
+    this.abortCallback = abortCallback;
+    history = transaction.history;
+    freshness = new Freshness(cluster, session, false);
+  }
+
+  /** Whether {@code batch} of an open transaction needs a barrier, and then {@link #start}. */
+  static boolean isApplicable(Transaction transaction, Batch batch) {
+    return (transaction.history.isBeforeSnapshot() && !batch.isEmpty())
+        || !batch.getFences().tables().isEmpty()
+        || missesLockHolder(transaction, batch);
+  }
+
+  /** Whether a replay can repeat the transaction. A pinned session's cursors do not roll back. */
+  static boolean canReplay(SessionContext session, Transaction transaction) {
+    ReplicaConnection pinned = session.getPinnedReplica();
+    return transaction.abortError == null
+        && (pinned == null
+            ? transaction.history.isRepeatable()
+            : pinned.isServing() && transaction.history.isBeforeSnapshot());
+  }
+
+  /** The commit of an update counts as a query, because it runs the deferred triggers. */
+  private static boolean missesLockHolder(Transaction transaction, Batch batch) {
+    return transaction.lockHolderVersion > transaction.getSnapshotVersion()
+        && (batch.takesSnapshot()
+            || transaction.hasLostAttempt()
+            || (batch.isEmpty() && transaction.isAdmitted));
+  }
+
+  /** Replays the history if {@code batch} needs that. A callback can run inside this call. */
+  void start(Batch batch) {
+    long snapshotVersion = transaction.getSnapshotVersion();
+    Set<String> earlierTables = history.listFencedTables();
+    boolean hasChangedTable = false;
+    for (Map.Entry<String, Long> fence : preconditions.getFencedVersions().entrySet()) {
+      if (fence.getValue() > snapshotVersion && earlierTables.contains(fence.getKey())) {
+        abortCallback.accept(ClusterErrors.createLostTableLock(fence.getKey()));
+        return;
+      }
+      hasChangedTable |= fence.getValue() > snapshotVersion;
+    }
+    boolean isRequired = missesLockHolder(transaction, batch);
+    boolean isUseful =
+        (hasChangedTable && !history.hasVolatileResult())
+            || (history.isBeforeSnapshot() && isOutdatedFor(batch));
+    if ((isRequired || isUseful) && canReplay(session, transaction)) {
+      // DDL can also succeed on the old snapshot, so that is kept until the replay has matched.
+      if (isRequired || history.isBeforeSnapshot() || !history.hasOnlyQueries()) {
+        Objects.requireNonNull(transaction.attempt).abort();
+      }
+      preconditions.raiseMinimumVersion(transaction.lockHolderVersion);
+      startReplay();
+    } else if (isRequired) {
+      abortCallback.accept(ClusterErrors.STALE_LOCK_HOLDER);
+    } else {
+      readyCallback.run();
+    }
+  }
+
+  private boolean isOutdatedFor(Batch batch) {
+    long requiredVersion =
+        batch.takesSnapshot()
+            ? cluster.versions().getCommittedVersion()
+            : cluster.versions().getSchemaVersion();
+    return requiredVersion > transaction.getSnapshotVersion() || transaction.hasLostAttempt();
+  }
+
+  private void startReplay() {
+    output.clear();
+    lockResults.clear();
+    lockResults.addAll(history.listLockResults());
+    race =
+        new AttemptRace(
+            cluster,
+            session,
+            transaction,
+            freshness,
+            history.createReplay(),
+            false,
+            preconditions.getMinimumVersion(),
+            this);
+    race.start(avoidedReplica);
+  }
+
+  void check(long nowNanos) {
+    boolean isLate = preconditions.isLate(nowNanos);
+    if (race != null) {
+      race.check(nowNanos);
+      if (isLate && !race.isProgressing(nowNanos)) {
+        abortCallback.accept(ClusterErrors.NO_FRESH_REPLICA);
+      }
+    } else {
+      startReplay();
+    }
+  }
+
+  /** The attempts of the replay, or null between two tries. */
+  @Nullable AttemptRace getRace() {
+    return race;
+  }
+
+  /** Aborts the replay, if one runs. */
+  void cancel() {
+    if (race != null) {
+      race.abort();
+      race = null;
+    }
+  }
+
+  @Override
+  public void onOutput(Attempt source, byte[] messages) {
+    output.writeBytes(messages);
+    source.acknowledge(messages.length);
+    if (output.readableBytes() > TransactionHistory.MAX_BYTES) {
+      rejectReplay();
+    }
+  }
+
+  @Override
+  public void onLockCall(Attempt source, LockCall call) {
+    if (call instanceof LockCall.Claim) {
+      source.answerLockCall(true);
+    } else if (!lockResults.isEmpty() && lockResults.element().call().equals(call)) {
+      source.answerLockCall(lockResults.remove().result());
+    } else {
+      rejectReplay();
+    }
+  }
+
+  @Override
+  public void onDone(Attempt source, byte[] messages, Completion completion) {
+    if (completion.outcome() instanceof Outcome.Aborted aborted) {
+      // The next check tries again.
+      race = null;
+      avoidedReplica = source.getReplica();
+      if (preconditions.isLate(cluster.getNanoTime())) {
+        abortCallback.accept(aborted.error());
+      }
+    } else if (completion.outcome() instanceof Outcome.Open open
+        && lockResults.isEmpty()
+        && history.matchesOutput(output.writeBytes(messages))
+        && freshness.checkResult(source, completion.snapshotVersion())) {
+      race = null;
+      Objects.requireNonNull(transaction.attempt).abort();
+      transaction.attempt = source;
+      transaction.freshness = freshness;
+      transaction.hasEffects = open.hasEffects();
+      session.applyCompletion(source.getReplica(), completion);
+      proceed();
+    } else {
+      rejectReplay();
+    }
+  }
+
+  private void rejectReplay() {
+    cancel();
+    if (transaction.hasLostAttempt()) {
+      abortCallback.accept(ClusterErrors.REPLAY_DIFFERS);
+    } else {
+      proceed();
+    }
+  }
+
+  private void proceed() {
+    preconditions.renewStartDeadline();
+    readyCallback.run();
+  }
+}
