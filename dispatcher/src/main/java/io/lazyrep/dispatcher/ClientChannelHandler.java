@@ -1,5 +1,7 @@
 package io.lazyrep.dispatcher;
 
+import io.lazyrep.core.memory.MemoryBudget;
+import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.dispatcher.session.ClientConnection;
 import io.lazyrep.dispatcher.session.ClientSocket;
 import io.lazyrep.dispatcher.session.SqlServer;
@@ -18,11 +20,16 @@ import org.slf4j.LoggerFactory;
 final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements ClientSocket {
   private static final Logger LOG = LoggerFactory.getLogger(ClientChannelHandler.class);
 
+  /** Such replies are not counted, because the channel's water mark bounds their sum. */
+  private static final int SMALL_REPLY_BYTES = 16 << 10;
+
   private static final int DRAIN_IDLE_SECONDS = 5;
   private static final int MAX_DRAIN_SECONDS = 30;
 
   private final Channel channel;
   private final ClientConnection connection;
+  private final Reservation unsentMemory = MemoryBudget.getNodeBudget().createReservation();
+  private long unsentBytes;
 
   /** Call it on the event loop of {@code channel}, which is also that of {@code server}. */
   ClientChannelHandler(Channel channel, SqlServer server) {
@@ -66,7 +73,26 @@ final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements
 
   @Override
   public void send(ByteBuf bytes) {
-    channel.writeAndFlush(bytes, channel.voidPromise());
+    int byteCount = bytes.readableBytes();
+    if (byteCount <= SMALL_REPLY_BYTES && unsentBytes == 0) {
+      channel.writeAndFlush(bytes, channel.voidPromise());
+      return;
+    }
+    int capacity = bytes.capacity();
+    unsentBytes += capacity;
+    channel
+        .writeAndFlush(bytes)
+        .addListener(
+            written -> {
+              unsentBytes -= capacity;
+              unsentMemory.adopt(unsentBytes);
+            });
+    if (!unsentMemory.tryResizeAllocated(unsentBytes)) {
+      LOG.warn(
+          "closing client {}, because the memory for unread results is exhausted",
+          channel.remoteAddress());
+      channel.eventLoop().execute(channel::close);
+    }
   }
 
   @Override

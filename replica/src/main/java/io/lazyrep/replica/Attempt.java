@@ -118,7 +118,7 @@ final class Attempt implements TransactionListener {
 
   @Override
   public void onOutput(byte[] messages) {
-    connection.send(new ReplicaResponse.Output(id, messages));
+    connection.sendForAttempt(id, new ReplicaResponse.Output(id, messages));
     unacknowledgedBytes += messages.length;
     updateFlowControl();
   }
@@ -143,7 +143,8 @@ final class Attempt implements TransactionListener {
     if (endsAttempt(completion.outcome())) {
       connection.removeAttempt(id);
     }
-    connection.send(
+    connection.sendForAttempt(
+        id,
         new ReplicaResponse.Done(
             id, messages, completion, agent.getAppliedVersion().get(), agent.getSchemaVersion()));
   }
@@ -151,7 +152,7 @@ final class Attempt implements TransactionListener {
   @Override
   public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
     lockCallback = resultCallback;
-    connection.send(new ReplicaResponse.LockCalled(id, call));
+    connection.sendForAttempt(id, new ReplicaResponse.LockCalled(id, call));
   }
 
   private boolean endsAttempt(Outcome outcome) {

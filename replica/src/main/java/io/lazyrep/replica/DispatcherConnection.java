@@ -38,6 +38,7 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
   private final Map<Long, Cancellable> lookups = new LinkedHashMap<>();
   private final Map<Long, SemaphoreTable.Request> permits = new LinkedHashMap<>();
   private final Set<SessionId> pinnedSessions = new LinkedHashSet<>();
+  private final AttemptResponses responses = new AttemptResponses(this::send);
   private @Nullable Link<ReplicaResponse> link;
   private int queueLength;
 
@@ -56,6 +57,7 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
     agent.removeDispatcher(this);
     permits.values().forEach(permit -> permit.release(0));
     failAll();
+    responses.discardAll();
   }
 
   @Override
@@ -63,7 +65,10 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
     if (message instanceof ReplicaRequest.Run run) {
       onRun(run);
     } else if (message instanceof ReplicaRequest.Abort abort) {
+      responses.discard(abort.attemptId());
       withAttempt(abort.attemptId(), Attempt::abort);
+    } else if (message instanceof ReplicaRequest.Accept accept) {
+      responses.onAccepted(accept.attemptId());
     } else if (message instanceof ReplicaRequest.Cancel cancel) {
       withAttempt(cancel.attemptId(), Attempt::cancel);
     } else if (message instanceof ReplicaRequest.Acknowledge acknowledge) {
@@ -213,7 +218,8 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
   }
 
   void sendOutcome(long attemptId, Outcome outcome) {
-    send(
+    responses.send(
+        attemptId,
         new ReplicaResponse.Done(
             attemptId,
             new byte[0],
@@ -222,7 +228,11 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
             agent.getSchemaVersion()));
   }
 
-  void send(ReplicaResponse response) {
+  void sendForAttempt(long attemptId, ReplicaResponse response) {
+    responses.send(attemptId, response);
+  }
+
+  private void send(ReplicaResponse response) {
     Objects.requireNonNull(link).send(response);
   }
 

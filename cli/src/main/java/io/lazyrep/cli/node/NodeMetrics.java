@@ -5,6 +5,7 @@ import io.lazyrep.cli.config.NodeCertificate;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.memory.MemoryBudget;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -42,6 +43,13 @@ final class NodeMetrics {
         .description("Whether the node has caught up and serves")
         .tag("node", node.id())
         .tag("role", NodeIds.formatRole(node.role()))
+        .register(registry);
+    MemoryBudget budget = MemoryBudget.getNodeBudget();
+    Gauge.builder("lazyrep.memory.reserved_bytes", budget::getReservedBytes)
+        .description("The memory that clients' messages, results and writesets hold")
+        .register(registry);
+    Gauge.builder("lazyrep.memory.budget_bytes", budget::getLimitBytes)
+        .description("The memory that all clients may hold together")
         .register(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);

@@ -4,9 +4,11 @@ import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.TransactionId;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -30,7 +32,7 @@ final class WritesetSubmission implements CertifierClient.Submission {
   /** The requests whose application decides the transaction. */
   private final List<CommandSender.Request> decidingRequests = new ArrayList<>(1);
 
-  private byte[] encoded = {};
+  private ByteBuf encoded = Unpooled.EMPTY_BUFFER;
   private int nextOffset;
   private Cancellable retryTimer = () -> {};
 
@@ -46,19 +48,22 @@ final class WritesetSubmission implements CertifierClient.Submission {
     if (command.writeset().estimateBytes() <= FRAGMENT_BYTES) {
       decidingRequests.add(sender.submit(command, result -> onResult(result, true)));
     } else {
-      encoded = CODEC.encode(command);
+      // A buffer that grows would hold the writeset twice.
+      encoded = Unpooled.buffer((int) command.writeset().estimateBytes() + FRAGMENT_BYTES);
+      CODEC.write(encoded, command);
       sendFragments();
     }
   }
 
   private void sendFragments() {
-    while (nextOffset < encoded.length && fragmentsInFlight.size() < MAX_FRAGMENTS_IN_FLIGHT) {
-      int endOffset = Math.min(encoded.length, nextOffset + FRAGMENT_BYTES);
-      byte[] bytes = Arrays.copyOfRange(encoded, nextOffset, endOffset);
-      boolean isLast = endOffset == encoded.length;
+    while (nextOffset < encoded.writerIndex()
+        && fragmentsInFlight.size() < MAX_FRAGMENTS_IN_FLIGHT) {
+      int endOffset = Math.min(encoded.writerIndex(), nextOffset + FRAGMENT_BYTES);
+      byte[] bytes = ByteBufUtil.getBytes(encoded, nextOffset, endOffset - nextOffset);
+      boolean isLast = endOffset == encoded.writerIndex();
       CommandSender.Request request =
           sender.submit(
-              new Command.Fragment(id, nextOffset, encoded.length, bytes),
+              new Command.Fragment(id, nextOffset, encoded.writerIndex(), bytes),
               result -> onResult(result, isLast));
       fragmentsInFlight.add(request);
       if (isLast) {
@@ -108,8 +113,8 @@ final class WritesetSubmission implements CertifierClient.Submission {
   @Override
   public boolean abandon() {
     cancelRequests();
-    if (encoded.length > 0) {
-      encoded = new byte[0];
+    if (encoded.isReadable()) {
+      encoded = Unpooled.EMPTY_BUFFER;
       sender.submit(new Command.CancelUpload(id), result -> {});
     }
     return countTransmissions() > 0;

@@ -47,6 +47,9 @@ public sealed interface ReplicaRequest {
   /** The dispatcher has consumed {@code byteCount} bytes of Output messages. */
   record Acknowledge(long attemptId, int byteCount) implements ReplicaRequest {}
 
+  /** The dispatcher has memory for the response of the attempt's Offer. */
+  record Accept(long attemptId) implements ReplicaRequest {}
+
   /** The return value of the attempt's pending lock function. */
   record LockResult(long attemptId, boolean result) implements ReplicaRequest {}
 

@@ -8,6 +8,9 @@ public sealed interface ReplicaResponse {
   /** The longest interval between two {@link Heartbeat} messages of a running replica. */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(10);
 
+  /** A larger response needs an {@link Offer}. */
+  int MAX_UNOFFERED_BYTES = 1 << 20;
+
   /**
    * Sent on connection and periodically.
    *
@@ -36,6 +39,12 @@ public sealed interface ReplicaResponse {
       long appliedVersion,
       long schemaVersion)
       implements ReplicaResponse {}
+
+  /**
+   * The attempt's next response has {@code byteCount} bytes. It and those behind it are withheld
+   * until an Accept, or dropped by an Abort.
+   */
+  record Offer(long attemptId, long byteCount) implements ReplicaResponse {}
 
   /** The running statement waits for a LockResult. */
   record LockCalled(long attemptId, LockCall call) implements ReplicaResponse {}

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Attempt {
   private final ReplicaConnection replica;
   private final long id;
   private @Nullable Listener listener;
+  private @Nullable OfferedResponse offer;
   private long sentNanos;
   private long startVersion;
   private long requiredVersion;
@@ -116,12 +118,34 @@ public final class Attempt {
     sendIfOpen(new ReplicaRequest.Abort(id));
     takeListener();
     end();
+    takeOfferedMemory().cancel();
+  }
+
+  /**
+   * Keeps the memory of the response that is being delivered reserved, until the result is
+   * cancelled.
+   */
+  public Cancellable takeOfferedMemory() {
+    OfferedResponse taken = offer;
+    offer = null;
+    return taken == null ? () -> {} : taken;
+  }
+
+  void deliverOffer(OfferedResponse offered) {
+    offer = offered;
+    offered.reserveMemory(
+        () -> sendIfOpen(new ReplicaRequest.Accept(id)),
+        refusal -> {
+          sendIfOpen(new ReplicaRequest.Abort(id));
+          deliverDone(new byte[0], Completion.of(new Outcome.Aborted(refusal), 0));
+        });
   }
 
   void deliverOutput(byte[] messages) {
     if (listener != null) {
       listener.onOutput(this, messages);
     }
+    takeOfferedMemory().cancel();
   }
 
   void deliverLockCall(LockCall call) {
@@ -138,6 +162,7 @@ public final class Attempt {
     if (receiver != null) {
       receiver.onDone(this, messages, completion);
     }
+    takeOfferedMemory().cancel();
   }
 
   private boolean continuesAfter(Outcome outcome) {

@@ -247,6 +247,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       if (attempt != null) {
         attempt.deliverOutput(output.messages());
       }
+    } else if (message instanceof ReplicaResponse.Offer offer) {
+      Attempt attempt = attempts.get(offer.attemptId());
+      if (attempt != null) {
+        attempt.deliverOffer(new OfferedResponse(scheduler, offer.byteCount()));
+      }
     } else if (message instanceof ReplicaResponse.LockCalled lockCalled) {
       Attempt attempt = attempts.get(lockCalled.attemptId());
       if (attempt != null) {

@@ -21,7 +21,7 @@ public final class ClientConnection {
 
   ClientConnection(SqlServer server, ClientSocket socket) {
     this.server = server;
-    input = new ClientInput(socket, server.inputBudget);
+    input = new ClientInput(socket);
     output = new ClientOutput(socket);
     handshake = new Handshake(server, this, input, output);
   }

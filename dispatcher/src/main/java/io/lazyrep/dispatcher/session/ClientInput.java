@@ -2,6 +2,8 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.memory.MemoryBudget;
+import io.lazyrep.core.memory.Reservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -11,28 +13,25 @@ import org.jspecify.annotations.Nullable;
 final class ClientInput {
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
+  /**
+   * The input buffer, a statement's text, its part of the script, its key and two encoded forms.
+   */
+  private static final int COPY_COUNT = 6;
+
   private final ClientSocket socket;
-  private final InputBudget budget;
+  private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-  private int reservedBytes;
+
+  /** The size of the messages that were read, and whose operations may not have ended. */
+  private long consumedBytes;
 
   /** Whether the session has asked for a message that the buffer does not hold completely. */
   private boolean isStarved;
 
   private boolean isReading = true;
 
-  /** The memory that the large incomplete messages of one event loop may take together. */
-  static final class InputBudget {
-    private long availableBytes;
-
-    InputBudget(long limitBytes) {
-      availableBytes = limitBytes;
-    }
-  }
-
-  ClientInput(ClientSocket socket, InputBudget budget) {
+  ClientInput(ClientSocket socket) {
     this.socket = socket;
-    this.budget = budget;
   }
 
   /** Takes ownership of {@code bytes}. */
@@ -53,7 +52,14 @@ final class ClientInput {
    * Consumes the message that {@link #peekType} found. The body is valid until {@link #compact}.
    */
   ByteBuf readBody() {
-    return buffer.skipBytes(1).readSlice(buffer.readInt() - Integer.BYTES);
+    ByteBuf body = buffer.skipBytes(1).readSlice(buffer.readInt() - Integer.BYTES);
+    consumedBytes += body.readableBytes();
+    return body;
+  }
+
+  /** Reports that nothing refers to the messages so far, unless it has its own reservation. */
+  void onMessagesCompleted() {
+    consumedBytes = 0;
   }
 
   /** Consumes a message that has no type byte, if it is complete. */
@@ -61,39 +67,29 @@ final class ClientInput {
     return hasMessage(0, maxBodyBytes) ? buffer.readSlice(buffer.readInt() - Integer.BYTES) : null;
   }
 
-  /**
-   * Frees the consumed bytes and applies flow control. Throws if the event loop's budget is
-   * exceeded.
-   */
+  /** Frees the consumed bytes and applies flow control. Throws if the node's budget is exceeded. */
   void compact() {
     if (buffer.isReadable()) {
       buffer.discardSomeReadBytes();
     } else {
-      release();
+      releaseBuffer();
     }
     boolean shouldRead = isStarved || buffer.readableBytes() < MAX_QUEUED_BYTES;
     if (shouldRead != isReading) {
       isReading = shouldRead;
       socket.setReading(shouldRead);
     }
-    int previousBytes = reservedBytes;
-    reserveBytes(
-        isStarved && buffer.readableBytes() > MAX_QUEUED_BYTES ? buffer.readableBytes() : 0);
-    if (reservedBytes > previousBytes && budget.availableBytes < 0) {
-      throw new SqlErrorException(
-          SqlError.CANNOT_CONNECT_NOW, "too many clients are sending large messages at once");
-    }
+    memory.resize(COPY_COUNT * (consumedBytes + buffer.readableBytes()), "a large message");
   }
 
   void release() {
-    buffer.release();
-    buffer = Unpooled.EMPTY_BUFFER;
-    reserveBytes(0);
+    releaseBuffer();
+    memory.release();
   }
 
-  private void reserveBytes(int byteCount) {
-    budget.availableBytes += reservedBytes - byteCount;
-    reservedBytes = byteCount;
+  private void releaseBuffer() {
+    buffer.release();
+    buffer = Unpooled.EMPTY_BUFFER;
   }
 
   private boolean hasMessage(int typeBytes, int maxBodyBytes) {

@@ -1,15 +1,22 @@
 package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.pgwire.BackendMessages;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the messages for a client, so that one reply takes one system call. */
 final class ClientOutput {
   private static final int MAX_BUFFERED_BYTES = 64 << 10;
+
+  /** The errors that can interrupt a large message. */
+  private static final Set<String> INPUT_REFUSALS =
+      Set.of(
+          SqlError.PROGRAM_LIMIT_EXCEEDED, SqlError.CANNOT_CONNECT_NOW, MemoryBudget.OUT_OF_MEMORY);
 
   private final ClientSocket socket;
   private final List<Runnable> writabilityCallbacks = new ArrayList<>();
@@ -64,7 +71,7 @@ final class ClientOutput {
       BackendMessages.writeFatal(getBuffer(), error);
     }
     flush();
-    if (error != null && error.sqlState().equals(SqlError.PROGRAM_LIMIT_EXCEEDED)) {
+    if (error != null && INPUT_REFUSALS.contains(error.sqlState())) {
       socket.closeAfterInput();
     } else {
       socket.close();

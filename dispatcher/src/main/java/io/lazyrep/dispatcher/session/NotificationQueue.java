@@ -2,6 +2,8 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.memory.MemoryBudget;
+import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.NotificationHub;
@@ -32,6 +34,7 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   private final ClientConnection connection;
   private final Deque<Notification> queue = new ArrayDeque<>(1);
   private final Set<String> subscriptions = new HashSet<>();
+  private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private long queuedBytes;
 
   NotificationQueue(ClusterAccess cluster, SessionContext context, ClientConnection connection) {
@@ -72,11 +75,18 @@ final class NotificationQueue implements NotificationHub.Subscriber {
     }
   }
 
+  void release() {
+    onTransactionEnd();
+    queue.clear();
+    memory.release();
+  }
+
   /** Call it only outside a transaction. */
   void deliver(ClientOutput output) {
     while (!queue.isEmpty() && output.hasCapacity()) {
       Notification notification = queue.removeFirst();
       queuedBytes -= estimateBytes(notification);
+      memory.adopt(queuedBytes);
       if (subscriptions.contains(notification.channel())) {
         BackendMessages.writeNotification(
             output.getBuffer(), 0, encode(notification.channel()), encode(notification.payload()));
@@ -95,6 +105,9 @@ final class NotificationQueue implements NotificationHub.Subscriber {
               "the session has more than "
                   + MAX_QUEUED_BYTES
                   + " bytes of undelivered notifications"));
+    } else if (!memory.tryResizeAllocated(queuedBytes)) {
+      connection.close(
+          MemoryBudget.getNodeBudget().createRefusal("the queue of notifications", queuedBytes));
     } else {
       connection.processInput();
     }

@@ -2,6 +2,8 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.memory.MemoryBudget;
+import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +14,7 @@ final class PreparedStatements {
   private static final long MAX_NAMED_BYTES = 128 << 20;
 
   private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private long namedBytes;
 
   PreparedStatement get(String name) {
@@ -36,6 +39,7 @@ final class PreparedStatements {
           SqlError.PROGRAM_LIMIT_EXCEEDED,
           "the prepared statements of a session can take at most " + MAX_NAMED_BYTES + " bytes");
     }
+    memory.resize(estimateBytes() + statement.getByteCount(), "a prepared statement");
     replace(name, statement);
   }
 
@@ -44,12 +48,25 @@ final class PreparedStatements {
     PreparedStatement previous =
         statement == null ? statements.remove(name) : statements.put(name, statement);
     namedBytes += estimateNamedBytes(name, statement) - estimateNamedBytes(name, previous);
+    memory.adopt(estimateBytes());
     return previous;
   }
 
   void removeNamed() {
     statements.keySet().removeIf(name -> !name.isEmpty());
     namedBytes = 0;
+    memory.adopt(estimateBytes());
+  }
+
+  void release() {
+    statements.clear();
+    namedBytes = 0;
+    memory.release();
+  }
+
+  private long estimateBytes() {
+    PreparedStatement unnamed = statements.get("");
+    return namedBytes + (unnamed == null ? 0 : unnamed.getByteCount());
   }
 
   private static long estimateNamedBytes(String name, @Nullable PreparedStatement statement) {

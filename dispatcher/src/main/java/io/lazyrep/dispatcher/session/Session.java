@@ -106,6 +106,9 @@ final class Session implements Pipeline.Owner {
       if (isIdle && server.isDraining()) {
         throw new SqlErrorException(SqlServer.SHUTDOWN);
       }
+      if (script == null && pipeline.isBatchEmpty()) {
+        input.onMessagesCompleted();
+      }
       hasProgressed =
           (script == null || pipeline.expectsCopyData())
               ? processMessage()
@@ -126,7 +129,8 @@ final class Session implements Pipeline.Owner {
   void release() {
     server.registry.unregister(cancelKey);
     pipeline.close();
-    notifications.onTransactionEnd();
+    notifications.release();
+    statements.release();
   }
 
   @Override

@@ -19,16 +19,12 @@ public final class SqlServer {
   static final SqlError SHUTDOWN =
       SqlError.of("57P01", "terminating connection due to administrator command");
 
-  /** The number of largest messages that may be incomplete at once. */
-  private static final int INPUT_BUDGET_MESSAGES = 2;
-
   final ClusterConfig config;
   final ClusterAccess cluster;
   final SessionRegistry registry;
   final StatusView.Source statusSource;
   final ContentionControl contention;
   final StatementCache statements = new StatementCache();
-  final ClientInput.InputBudget inputBudget;
   final int maxMessageBytes;
   final Duration authenticationTimeout;
 
@@ -53,9 +49,6 @@ public final class SqlServer {
             config.get(DispatcherSettings.CONTENTION_CONTROL),
             config.get(DispatcherSettings.MAX_ROW_QUEUE_LENGTH));
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
-    inputBudget =
-        new ClientInput.InputBudget(
-            Math.max(128L << 20, (long) INPUT_BUDGET_MESSAGES * maxMessageBytes));
     authenticationTimeout = config.get(DispatcherSettings.AUTHENTICATION_TIMEOUT);
     maxUnauthenticated = config.get(DispatcherSettings.MAX_UNAUTHENTICATED_CONNECTIONS);
   }

@@ -276,6 +276,11 @@ public final class BackendConnection {
     }
   }
 
+  /** Ends the connection with 53200 or 57P03 if the node's budget lacks memory for a message. */
+  public void limitMemory() {
+    router.limitMemory();
+  }
+
   /** Stops or resumes reading. The backend blocks once the socket buffer is full. */
   public void setReadingPaused(boolean paused) {
     channel.config().setAutoRead(!paused);

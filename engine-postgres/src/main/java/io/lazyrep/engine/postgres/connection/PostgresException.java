@@ -27,7 +27,11 @@ public final class PostgresException extends RuntimeException {
   }
 
   static PostgresException ofConnectionFailure(String message) {
-    return new PostgresException(ErrorFields.of("FATAL", SqlError.of(CONNECTION_FAILURE, message)));
+    return ofFatalError(SqlError.of(CONNECTION_FAILURE, message));
+  }
+
+  static PostgresException ofFatalError(SqlError error) {
+    return new PostgresException(ErrorFields.of("FATAL", error));
   }
 
   public String getSqlState() {

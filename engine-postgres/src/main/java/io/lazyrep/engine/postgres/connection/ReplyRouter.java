@@ -2,6 +2,8 @@ package io.lazyrep.engine.postgres.connection;
 
 import static io.lazyrep.pgwire.WireFormat.HEADER_BYTES;
 
+import io.lazyrep.core.memory.MemoryBudget;
+import io.lazyrep.core.memory.Reservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -38,6 +40,12 @@ final class ReplyRouter extends ByteToMessageDecoder {
     }
   }
 
+  /** The input buffer, the collected output or image, and the encoded response. */
+  private static final int COPY_COUNT = 3;
+
+  /** The number of connections bounds the memory of such messages. */
+  private static final int SMALL_MESSAGE_BYTES = 256 << 10;
+
   private final Queue<Request> requests = new ArrayDeque<>();
   private final Queue<ReplyHandler> handlers = new ArrayDeque<>();
   private final CompletableFuture<PostgresException> closeFuture = new CompletableFuture<>();
@@ -50,6 +58,7 @@ final class ReplyRouter extends ByteToMessageDecoder {
   private @Nullable PostgresException segmentError;
 
   private @Nullable PostgresException closeCause;
+  private @Nullable Reservation memory;
 
   ReplyRouter(Consumer<PostgresException> corruptionListener) {
     this.corruptionListener = corruptionListener;
@@ -87,15 +96,45 @@ final class ReplyRouter extends ByteToMessageDecoder {
     while (limit - start >= HEADER_BYTES) {
       int end = start + 1 + input.getInt(start + 1);
       if (end > limit) {
-        // One allocation for a large message avoids a copy for each read.
-        input.ensureWritable(end - limit);
+        if (reserveMemory(context, end - start)) {
+          // One allocation for a large message avoids a copy for each read.
+          input.ensureWritable(end - limit);
+        } else {
+          input.readerIndex(limit);
+        }
         return;
       }
       input.writerIndex(end);
       routeMessage(input.getByte(start), input);
       input.setIndex(end, limit);
       start = end;
+      if (memory != null) {
+        memory.release();
+      }
     }
+  }
+
+  /** The inherited method would keep reading while paused, because decode outputs no message. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  /** Makes a message that exceeds the node's budget end the connection, with that refusal. */
+  void limitMemory() {
+    memory = MemoryBudget.getNodeBudget().createReservation();
+  }
+
+  private boolean reserveMemory(ChannelHandlerContext context, int messageBytes) {
+    long neededBytes = (long) COPY_COUNT * messageBytes;
+    if (memory == null || messageBytes <= SMALL_MESSAGE_BYTES || memory.tryResize(neededBytes)) {
+      return true;
+    }
+    closeCause =
+        PostgresException.ofFatalError(
+            MemoryBudget.getNodeBudget().createRefusal("a large row on the replica", neededBytes));
+    context.close();
+    return false;
   }
 
   private void routeMessage(byte type, ByteBuf message) {
@@ -188,6 +227,9 @@ final class ReplyRouter extends ByteToMessageDecoder {
       closeCause = PostgresException.ofConnectionFailure("the connection to PostgreSQL was closed");
     }
     PostgresException cause = closeCause;
+    if (memory != null) {
+      memory.release();
+    }
     closeFuture.complete(cause);
     while (requests.poll() != null) {
       handlers.remove().onSkipped(cause);

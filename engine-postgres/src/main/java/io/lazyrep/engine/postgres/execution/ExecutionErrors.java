@@ -68,9 +68,9 @@ final class ExecutionErrors {
         : SqlError.of(SqlError.CANNOT_CONNECT_NOW, error.message());
   }
 
-  /** Keeps the error of a timeout that the session has set itself. */
+  /** Keeps the error of a timeout that the session has set itself, and a lack of memory. */
   static SqlError convertConnectionLoss(PostgresException cause) {
-    return cause.getSqlState().startsWith("25") ? cause.toSqlError() : ENGINE_FAILED;
+    return cause.getSqlState().matches("25...|53200|57P03") ? cause.toSqlError() : ENGINE_FAILED;
   }
 
   /** Converts the failure of a future. */

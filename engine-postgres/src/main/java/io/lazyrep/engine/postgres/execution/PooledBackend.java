@@ -90,6 +90,7 @@ final class PooledBackend {
       ServerMonitor monitor,
       Scheduler scheduler) {
     this.connection = connection;
+    connection.limitMemory();
     this.login = login;
     this.pool = pool;
     this.monitor = monitor;
