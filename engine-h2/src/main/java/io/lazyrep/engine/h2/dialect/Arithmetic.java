@@ -6,6 +6,7 @@ import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Objects;
 import org.h2.engine.SessionLocal;
 import org.h2.expression.BinaryOperation;
 import org.h2.expression.BinaryOperation.OpType;
@@ -85,8 +86,9 @@ final class Arithmetic extends Operation2 {
       left = new CastSpecification(left, TypeInfo.TYPE_DOUBLE);
       right = new CastSpecification(right, TypeInfo.TYPE_DOUBLE);
     }
-    Expression result = new BinaryOperation(operator, left, right).optimize(session);
-    type = result.getType();
+    Expression operation = new BinaryOperation(operator, left, right);
+    Expression result = operation.optimize(session);
+    type = Objects.requireNonNullElse(operation.getType(), result.getType());
     return Conversions.isFloat(type.getValueType())
         ? new CheckedValue(result, Arithmetic::checkFinite).optimize(session)
         : result;

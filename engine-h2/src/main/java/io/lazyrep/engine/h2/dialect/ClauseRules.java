@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
-import org.h2.command.dml.Delete;
 import org.h2.command.dml.Insert;
 import org.h2.command.dml.Update;
 import org.h2.command.query.Query;
@@ -34,10 +33,7 @@ final class ClauseRules {
 
   /** Returns the rule for {@code node}, which is not yet optimized. */
   Runnable createRule(Object node) {
-    if ((node instanceof Update || node instanceof Delete)
-        && H2Internals.findFieldValue(node, "fetchExpr") != null) {
-      throw new SqlErrorException("42601", "UPDATE and DELETE have no LIMIT clause");
-    } else if (node instanceof Update update) {
+    if (node instanceof Update update) {
       return createUpdateRule(update);
     } else if (node instanceof Insert insert) {
       return () -> checkInsert(insert);
@@ -51,10 +47,6 @@ final class ClauseRules {
   }
 
   private static void checkSelect(Select select) {
-    if ((Integer) H2Internals.getFieldValue(select, "qualifyIndex") >= 0
-        || select.isFetchPercent()) {
-      throw new SqlErrorException("42601", "SELECT has no QUALIFY or PERCENT clause");
-    }
     Set<String> names = new HashSet<>();
     for (Object element : (List<?>) H2Internals.getFieldValue(select, "filters")) {
       TableFilter filter = (TableFilter) element;

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2.dialect;
 
-import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,40 +110,81 @@ final class ColumnNames {
     } else if (!cursor.accept("distinct")) {
       cursor.accept("all");
     }
-    return TokenCursor.splitAtCommas(cursor.readUntil(SELECT_LIST_ENDS));
+    return TokenCursor.splitAtCommas(cursor.capture(ColumnNames::skipSelectList));
+  }
+
+  private static void skipSelectList(TokenCursor cursor) {
+    cursor.readUntil(SELECT_LIST_ENDS);
+    while (!cursor.isAtEnd()
+        && (cursor.peek(-1).isSymbol(".")
+            || Stream.of("as", "distinct").anyMatch(cursor.peek(-1)::isWord))) {
+      cursor.next();
+      cursor.readUntil(SELECT_LIST_ENDS);
+    }
   }
 
   static boolean isAsterisk(List<Token> item) {
     return item.isEmpty() || item.get(item.size() - 1).isSymbol("*");
   }
 
-  private static String deriveName(List<Token> item) {
-    TokenCursor cursor = new TokenCursor(item);
-    if (item.size() > 2 && item.get(item.size() - 2).isWord("as")) {
-      return item.get(item.size() - 1).value();
-    } else if (cursor.isAt("case")) {
-      return item.get(item.size() - 1).isWord("end") ? "case" : UNNAMED;
+  /** A cast or a {@code CASE} keeps the name of its operand, unless that {@code isFallback}. */
+  private record Name(String text, boolean isFallback) {
+    static final Name NONE = new Name(UNNAMED, true);
+
+    Name orFallback(String fallback) {
+      return isFallback ? new Name(fallback, true) : this;
     }
-    String name = readOperandName(cursor);
-    String typeName = UNNAMED;
-    while (cursor.accept("::")) {
-      typeName = cursor.accept("interval") ? "interval" : readTypeName(cursor);
-    }
-    return !cursor.isAtEnd() ? UNNAMED : name.equals(UNNAMED) ? typeName : name;
   }
 
-  private static String readOperandName(TokenCursor cursor) {
-    if (cursor.isAt("(")) {
-      List<Token> content = cursor.readGroup();
-      List<List<Token>> items =
-          new TokenCursor(content).isAt("select") ? findSelectItems(content) : List.of(content);
-      return items.isEmpty() || items.get(0).isEmpty() ? UNNAMED : deriveName(items.get(0));
-    } else if (cursor.isAt("cast", "(")) {
-      cursor.next();
+  static String deriveName(List<Token> item) {
+    return item.size() > 2 && item.get(item.size() - 2).isWord("as")
+        ? item.get(item.size() - 1).value()
+        : findName(item).text();
+  }
+
+  private static Name findName(List<Token> expression) {
+    TokenCursor cursor = new TokenCursor(expression);
+    Name name = readOperandName(cursor);
+    while (cursor.accept("::")) {
+      name =
+          name.orFallback(
+              cursor.acceptAny("interval", "regclass")
+                  ? cursor.peek(-1).value()
+                  : readTypeName(cursor));
+    }
+    return cursor.isAtEnd() ? name : Name.NONE;
+  }
+
+  /** Reads what follows {@code CASE}, and returns the name of its {@code ELSE} result. */
+  private static Name readCaseName(TokenCursor cursor) {
+    skipCaseBranches(cursor);
+    Name name =
+        cursor.accept("else") ? findName(cursor.capture(ColumnNames::skipCaseBranches)) : Name.NONE;
+    cursor.expect("end");
+    return name.orFallback("case");
+  }
+
+  private static void skipCaseBranches(TokenCursor cursor) {
+    cursor.readUntil("case", "else", "end");
+    while (cursor.accept("case")) {
+      readCaseName(cursor);
+      cursor.readUntil("case", "else", "end");
+    }
+  }
+
+  private static Name readOperandName(TokenCursor cursor) {
+    if (cursor.accept("case")) {
+      return readCaseName(cursor);
+    } else if (ExpressionGrammar.isAtSubquery(cursor)) {
+      List<List<Token>> items = findSelectItems(cursor.readGroup());
+      return new Name(items.isEmpty() ? "column1" : deriveName(items.get(0)), false);
+    } else if (cursor.isAt("(")) {
+      return findName(cursor.readGroup());
+    } else if (cursor.accept("cast")) {
       TokenCursor content = new TokenCursor(cursor.readGroup());
-      String name = deriveName(content.readUntil("as"));
+      Name name = findName(content.readUntil("as"));
       content.next();
-      return name.equals(UNNAMED) ? readTypeName(content) : name;
+      return name.orFallback(readTypeName(content));
     }
     Token token = cursor.next();
     while (cursor.accept(".")) {
@@ -152,9 +192,12 @@ final class ColumnNames {
     }
     if (!token.isIdentifier()
         || Stream.of("null", "true", "false", "not").anyMatch(token::isWord)) {
-      return UNNAMED;
-    } else if (cursor.peek(0).type() == Token.Type.STRING) {
+      return Name.NONE;
+    } else if (cursor.accept("with", "time", "zone")
+        || cursor.peek(0).type() == Token.Type.STRING) {
+      boolean hasZone = cursor.peek(-1).isWord("zone");
       cursor.next();
+      return new Name(hasZone ? "timestamptz" : token.value(), true);
     }
     String trimName =
         cursor.isAt("(", "leading") ? "ltrim" : cursor.isAt("(", "trailing") ? "rtrim" : "btrim";
@@ -165,7 +208,7 @@ final class ColumnNames {
         cursor.next();
       }
     }
-    return token.isWord("trim") ? trimName : token.value();
+    return new Name(token.isWord("trim") ? trimName : token.value(), false);
   }
 
   private static String readTypeName(TokenCursor cursor) {
@@ -175,45 +218,5 @@ final class ColumnNames {
   private static String correctName(List<Token> item, String h2Name) {
     Token last = item.get(item.size() - 1);
     return last.isIdentifier() && last.value().equals(h2Name) ? h2Name : deriveName(item);
-  }
-
-  /**
-   * For a name that is both a column and an alias, PostgreSQL groups by the former and H2 by the
-   * latter.
-   */
-  static void checkGroupingNames(List<Token> query) {
-    TokenCursor cursor = new TokenCursor(query);
-    for (cursor.readUntil("select"); !cursor.isAtEnd(); cursor.readUntil("select")) {
-      cursor.next();
-      List<List<Token>> items = TokenCursor.splitAtCommas(cursor.readUntil(SELECT_LIST_ENDS));
-      cursor.readUntil("group", "select");
-      if (cursor.accept("group", "by")) {
-        for (List<Token> key : TokenCursor.splitAtCommas(cursor.readUntil(SELECT_LIST_ENDS))) {
-          if (key.size() == 1
-              && key.get(0).isIdentifier()
-              && items.stream().anyMatch(item -> redefinesName(item, key.get(0).value()))) {
-            throw Refusals.create(
-                "GROUP BY a name that is both a column and an alias",
-                "Choose another alias, or group by position.");
-          }
-        }
-      }
-    }
-  }
-
-  private static boolean redefinesName(List<Token> item, String name) {
-    int aliasIndex = item.size() - 1;
-    if (aliasIndex < 1 || !item.get(aliasIndex).value().equals(name)) {
-      return false;
-    }
-    TokenCursor expression = new TokenCursor(item.subList(0, aliasIndex));
-    boolean usesColumn = false;
-    boolean isComputed = false;
-    while (!expression.isAtEnd()) {
-      Token token = expression.next();
-      usesColumn |= token.isIdentifier() && token.value().equals(name) && !expression.isAt("(");
-      isComputed |= !token.isIdentifier() && !token.isSymbol(".");
-    }
-    return usesColumn && isComputed;
   }
 }

@@ -7,6 +7,7 @@ import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.types.TypeCategory;
 import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.h2.result.Row;
+import org.h2.table.Column;
 import org.h2.table.Table;
 import org.h2.util.StringUtils;
 import org.h2.value.Value;
@@ -183,6 +185,7 @@ public final class DdlRunner {
         new ArrayList<>(cursor.isAt("(") ? cursor.readIdentifierList() : List.of());
     cursor.expect("as");
     List<Token> tokens = cursor.readUntil();
+    StatementGrammar.checkQuery(scope, tokens);
     ExpressionTranslator translator = new ExpressionTranslator(scope, List.of());
     String query = translator.translateSubquery(tokens);
     if (translator.hasSideEffects() || translator.getParameterCount() > 0) {
@@ -361,18 +364,26 @@ public final class DdlRunner {
           "ALTER COLUMN "
               + SqlText.quoteIdentifier(column)
               + " "
-              + readColumnChange(column, cursor, elements));
+              + readColumnChange(scope.getTable(table).getColumn(column), cursor, elements));
     }
     cursor.expectEnd();
     elements.addConstraints();
   }
 
   private static String readColumnChange(
-      String column, TokenCursor cursor, TableElements elements) {
+      Column column, TokenCursor cursor, TableElements elements) {
     if (cursor.accept("type") || cursor.accept("set", "data", "type")) {
-      return "SET DATA TYPE " + TypeName.read(cursor).h2Name();
+      TypeName type = TypeName.read(cursor);
+      if (!TypeCategory.isAssignable(column.getType(), type.type())) {
+        throw Refusals.create(
+            "changing a column to type " + type.type().getSqlName() + " from another category",
+            "Add a column and update it.");
+      }
+      return "SET DATA TYPE " + type.h2Name();
     } else if (cursor.accept("set", "default")) {
-      return "SET DEFAULT " + elements.translateValue(column, cursor.readUntil());
+      return "SET DEFAULT "
+          + elements.translateValue(
+              column.getName(), PgType.of(column.getType()), cursor.readUntil());
     }
     return Stream.of("set not null", "drop not null", "drop default")
         .filter(change -> cursor.accept(change.split(" ", -1)))

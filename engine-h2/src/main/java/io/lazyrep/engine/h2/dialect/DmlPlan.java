@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.h2.command.dml.Delete;
-import org.h2.command.dml.Insert;
 import org.h2.command.dml.Update;
 import org.h2.command.query.Select;
 import org.h2.message.DbException;
@@ -46,6 +44,7 @@ public final class DmlPlan implements Plan {
 
   public DmlPlan(NameScope scope, List<Token> tokens, List<Integer> declaredTypes) {
     this.scope = scope;
+    StatementGrammar.checkDml(scope, tokens);
     translator = new ExpressionTranslator(scope, declaredTypes);
     TokenCursor whole = new TokenCursor(tokens);
     TokenCursor cursor = new TokenCursor(whole.readUntil("returning"));
@@ -73,10 +72,6 @@ public final class DmlPlan implements Plan {
       statement = new PreparedSql(scope.session(), sql, true);
     } catch (DbException exception) {
       throw H2Errors.refineNameError(exception, tokens, translator);
-    }
-    if (Stream.of(Insert.class, Update.class, Delete.class)
-        .noneMatch(type -> type.isInstance(statement.getStatement()))) {
-      throw Refusals.create("UPDATE with FROM", "Use a subquery.");
     }
     parts.add(statement);
     List<ResultColumn> columns = null;
@@ -126,9 +121,6 @@ public final class DmlPlan implements Plan {
     while (!cursor.isAtEnd() && !cursor.isAt("on", "conflict")) {
       source.add(cursor.next());
       source.addAll(cursor.readUntil("on"));
-    }
-    if (new TokenCursor(source).isAt("set")) {
-      throw new SqlErrorException("42601", "syntax error at or near \"set\"");
     }
     String sql =
         "INSERT INTO "

@@ -14,6 +14,7 @@ import org.h2.command.QueryScope;
 import org.h2.command.query.Query;
 import org.h2.command.query.Select;
 import org.h2.command.query.SelectListColumnResolver;
+import org.h2.command.query.SelectUnion;
 import org.h2.engine.SessionLocal;
 import org.h2.expression.Alias;
 import org.h2.expression.BinaryOperation;
@@ -46,6 +47,7 @@ final class ExpressionAdapter {
   private final Set<Table> checkedTables = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private boolean hasNestedQuery;
+  private boolean isStored;
 
   ExpressionAdapter(SessionLocal session) {
     this.session = session;
@@ -55,6 +57,7 @@ final class ExpressionAdapter {
   Prepared prepareStatement(String sql, boolean isReplaceable) {
     try {
       Prepared statement = H2Internals.parseStatement(session, sql, null, null);
+      isStored = !isReplaceable;
       new Pass(statement, sql, statement, isReplaceable).adaptStatement();
       return statement;
     } catch (DbException exception) {
@@ -114,11 +117,17 @@ final class ExpressionAdapter {
       this.statement = statement;
       this.sql = sql;
       this.outermost = outermost;
-      types = new TypeResolver(session, isReplaceable);
+      types = new TypeResolver(session, isReplaceable, isStored);
       operators = new OperatorRules(types, isReplaceable, nestedPatterns::add);
     }
 
     void adaptStatement() {
+      if ((isStored || !statement.equals(outermost))
+          && statement instanceof SelectUnion union
+          && (union.getFetch() != null || union.getOffset() != null)) {
+        // H2 would apply the outer query's conditions before the limit.
+        throw TypeResolver.createNestedRefusal("LIMIT or OFFSET after UNION, INTERSECT or EXCEPT");
+      }
       new SyntaxTreeWalker(this).walkStatement(statement);
       selects.forEach(select -> GroupingRule.checkSelect(select, operandsByNode));
       statement.prepare();
@@ -144,6 +153,12 @@ final class ExpressionAdapter {
       Prepared nested =
           H2Internals.parseStatement(session, nestedSql, findVisibleScope(table), outermost);
       new Pass(nested, sql, outermost, false).adaptStatement();
+      for (int index = 0; index < table.getColumns().length; index++) {
+        if (StringTypes.isVarchar((Query) nested, index)
+            != StringTypes.isVarchar(table.getQuery(), index)) {
+          throw TypeResolver.createNestedRefusal("this mix of text and varchar constants");
+        }
+      }
     }
 
     @Override
@@ -193,7 +208,7 @@ final class ExpressionAdapter {
         return operands.get(0).getExpression();
       } else if (node instanceof Parameter
           || node instanceof Alias
-          || node instanceof Subquery
+          || (node instanceof Subquery subquery && subquery.getQuery().getColumnCount() > 1)
           || node instanceof ExpressionList) {
         operandsByNode.put(node, operands);
         return node;
@@ -202,7 +217,8 @@ final class ExpressionAdapter {
       List<Operand> inputs =
           operation == node ? operands : SyntaxTreeWalker.listOperands(operation);
       Expression result =
-          new TypedOperation(operation, inputs, () -> operators.applyRule(operation, inputs));
+          new TypedOperation(
+              operation, inputs, types, () -> operators.applyRule(operation, inputs));
       operandsByNode.put(operation, inputs);
       operandsByNode.put(result, List.of(Operand.createDetached(operation)));
       return result;

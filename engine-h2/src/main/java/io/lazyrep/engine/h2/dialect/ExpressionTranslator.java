@@ -13,62 +13,40 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.h2.expression.aggregate.Aggregate;
-import org.h2.expression.function.BuiltinFunctions;
 import org.h2.util.HasSQL;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the tokens of queries and expressions as H2's SQL. Client text reaches H2 only through
- * this class or as a quoted name, so H2 never sees a comment, an operator or a built-in function
- * that is not listed here.
+ * Rewrites the tokens that {@link StatementGrammar} has accepted as H2's SQL. Client text reaches
+ * H2 only through this class or as a quoted name.
  */
 public final class ExpressionTranslator {
   public static final String SERVER_VERSION = "15.0";
 
-  private static final int MAX_NESTING_DEPTH = 200;
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final Pattern OPERATOR = Pattern.compile("(?:[*/<>=]|<=|>=|<>|!=)?[+-]*|%|\\|\\|");
   private static final Set<String> PUNCTUATION = Set.of("(", ")", ",", ".");
 
-  /** H2's built-in functions that match PostgreSQL's, within what {@link OperatorRules} allows. */
+  /**
+   * The functions besides {@link SqlFunctions}. This class rewrites them, or H2's match
+   * PostgreSQL's within what {@link OperatorRules} allows.
+   */
   private static final Set<String> PORTABLE_FUNCTIONS =
       Set.of(
-          "count",
-          "sum",
-          "min",
-          "max",
-          "bool_and",
-          "bool_or",
-          "every",
-          "string_agg",
-          "rank",
-          "dense_rank",
-          "any",
-          "some",
-          "coalesce",
-          "nullif",
-          "greatest",
-          "least",
-          "abs",
-          "mod",
-          "floor",
-          "ceil",
-          "round",
-          "replace",
-          "concat",
-          "concat_ws",
-          "trim",
-          "random",
-          "gen_random_uuid");
+          """
+          count sum avg min max bool_and bool_or every string_agg row_number rank dense_rank
+          percent_rank cume_dist lag lead first_value last_value nth_value coalesce nullif greatest
+          least abs mod floor ceil round replace concat concat_ws trim char_length character_length
+          substr random gen_random_uuid generate_series setval transaction_timestamp version
+          current_database current_schema"""
+              .split("\\s+", -1));
 
   private static final Set<String> VOLATILE_FUNCTIONS =
       Set.of(
@@ -83,20 +61,6 @@ public final class ExpressionTranslator {
       Set.of("current_timestamp", "current_date", "localtimestamp", "transaction_timestamp");
   private static final Set<String> STATEFUL_FUNCTIONS =
       Set.of("nextval", "set_config", "pg_notify");
-  private static final Set<String> REFUSED_WORDS =
-      Set.of(
-          "ctid",
-          "xmin",
-          "xmax",
-          "tableoid",
-          "collate",
-          "current_time",
-          "localtime",
-          "array",
-          "similar",
-          "tablesample",
-          "lateral");
-
   private final NameScope scope;
   private final List<Integer> declaredParameterTypes;
   private Workspace.RowLockMode rowLockMode = Workspace.RowLockMode.NONE;
@@ -156,6 +120,10 @@ public final class ExpressionTranslator {
     return false;
   }
 
+  static boolean isKnownFunction(String name) {
+    return PORTABLE_FUNCTIONS.contains(name) || SqlFunctions.isDefined(name);
+  }
+
   static void checkNotSystemName(String name) {
     if (Catalog.isSystemName(name)) {
       throw Refusals.create("system catalogs and system functions (\"" + name + "\")");
@@ -176,18 +144,12 @@ public final class ExpressionTranslator {
   }
 
   String translate(List<Token> tokens) {
-    if (++depth > MAX_NESTING_DEPTH) {
-      throw new SqlErrorException(
-          "54001", "the statement nests more than " + MAX_NESTING_DEPTH + " levels deep");
-    } else if (depth == 1) {
+    if (++depth == 1) {
       WithQueries.checkClauses(scope, tokens);
     }
     TokenCursor cursor = new TokenCursor(tokens);
     StringBuilder sql = new StringBuilder();
     while (!cursor.isAtEnd()) {
-      if (cursor.isAt("group", "by")) {
-        ColumnNames.checkGroupingNames(tokens);
-      }
       if (cursor.isAt("values", "(") && !(isInsertSource && depth == 1)) {
         sql.append(translateValues(cursor));
         continue;
@@ -284,16 +246,7 @@ public final class ExpressionTranslator {
   private @Nullable String translateKeyword(TokenCursor cursor) {
     String word = cursor.peek(0).value();
     String now = SqlFunctions.getH2Name("now") + "()";
-    if (REFUSED_WORDS.contains(word)
-        || cursor.isAt("at", "time", "zone")
-        || cursor.isAt("table", "(")
-        || cursor.isAt("from", "only")
-        || (cursor.isAt("from", "dual") && scope.findRelation(new ObjectName(null, "dual")) == null)
-        || cursor.isAt("position", "(")
-        || cursor.isAt("current_timestamp", "(")) {
-      throw cursor.createRefusal();
-    } else if (!cursor.peek(-1).isWord("as")
-        && (cursor.accept("isnull") || cursor.accept("notnull"))) {
+    if (!cursor.peek(-1).isWord("as") && (cursor.accept("isnull") || cursor.accept("notnull"))) {
       return word.equals("isnull") ? "IS NULL" : "IS NOT NULL";
     } else if (cursor.accept("for", "update") || cursor.accept("for", "no", "key", "update")) {
       rowLockMode = Workspace.RowLockMode.EXCLUSIVE;
@@ -372,7 +325,7 @@ public final class ExpressionTranslator {
         : SqlText.quoteIdentifier(name);
   }
 
-  /** Returns null if the name needs no translation. H2 rejects those that it does not know. */
+  /** Returns null if the name needs no translation. */
   private @Nullable String translateCall(String name, TokenCursor cursor) {
     calledFunctions.add(name);
     if (subqueryDepth > 0 && VOLATILE_FUNCTIONS.contains(name)) {
@@ -413,12 +366,6 @@ public final class ExpressionTranslator {
       return formatNextValue(sequence);
     } else if (SqlFunctions.isDefined(canonicalName)) {
       return SqlFunctions.getH2Name(canonicalName);
-    }
-    String upperName = name.toUpperCase(Locale.ROOT);
-    if (!PORTABLE_FUNCTIONS.contains(name)
-        && (BuiltinFunctions.isBuiltinFunction(scope.session().getDatabase(), upperName)
-            || Aggregate.getAggregateType(upperName) != null)) {
-      throw Refusals.create("the function " + name + "()");
     }
     return null;
   }
@@ -473,7 +420,7 @@ public final class ExpressionTranslator {
         : SqlText.quoteLiteral(text);
   }
 
-  private String formatLiteral(String text, TypeName type) {
+  String formatLiteral(String text, TypeName type) {
     Value value = TextInput.parseValue(text, type.type(), scope::zone);
     String literal = value.getSQL(HasSQL.DEFAULT_SQL_FLAGS);
     return "CAST(" + literal + " AS " + type.h2Name() + ")";

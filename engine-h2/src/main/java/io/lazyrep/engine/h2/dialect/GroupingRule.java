@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.types.Refusals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -9,13 +10,19 @@ import java.util.regex.Pattern;
 import org.h2.command.query.Select;
 import org.h2.expression.Expression;
 import org.h2.expression.ExpressionColumn;
+import org.h2.expression.Subquery;
 import org.h2.expression.aggregate.Aggregate;
+import org.h2.expression.condition.ConditionInQuery;
+import org.h2.expression.condition.ExistsPredicate;
 import org.h2.index.Index;
 import org.h2.table.Column;
 import org.h2.table.TableFilter;
 import org.h2.util.HasSQL;
 
-/** Rejects an ungrouped column. H2 accepts one as long as its values in each group are equal. */
+/**
+ * Rejects an ungrouped column, which H2 accepts as long as its values in each group are equal, and
+ * an aggregate that PostgreSQL assigns to an outer query.
+ */
 final class GroupingRule {
   private static final Pattern QUALIFIER = Pattern.compile("\"[^\"]*\"\\.");
 
@@ -45,8 +52,7 @@ final class GroupingRule {
   private void checkExpression(Expression expression) {
     if (expression instanceof ExpressionColumn reference) {
       TableFilter filter = reference.getTableFilter();
-      if (filter != null
-          && select.equals(filter.getSelect())
+      if (isOwnColumn(reference)
           && !isKey(filter, reference.getColumn())
           && !isGroupedByPrimaryKey(filter)) {
         throw new SqlErrorException(
@@ -55,12 +61,43 @@ final class GroupingRule {
                 + reference.getColumn().getName()
                 + "\" must appear in the GROUP BY clause or be used in an aggregate function");
       }
-    } else if (!(expression instanceof Aggregate aggregate && aggregate.getOverCondition() == null)
-        && keys.stream().noneMatch(key -> formatKey(key).equals(formatKey(expression)))) {
+    } else if (expression instanceof Aggregate aggregate && aggregate.getOverCondition() == null) {
+      checkAggregate(aggregate);
+    } else if (expression instanceof Subquery
+        || expression instanceof ExistsPredicate
+        || expression instanceof ConditionInQuery) {
+      listColumns(expression).forEach(this::checkExpression);
+    } else if (keys.stream().noneMatch(key -> formatKey(key).equals(formatKey(expression)))) {
       for (Operand operand : operandsByNode.getOrDefault(expression, List.of())) {
         checkExpression(operand.getExpression());
       }
     }
+  }
+
+  private void checkAggregate(Aggregate aggregate) {
+    List<ExpressionColumn> columns = listColumns(aggregate);
+    if (!columns.isEmpty() && columns.stream().noneMatch(this::isOwnColumn)) {
+      throw Refusals.create(
+          "an aggregate that reads no column of its own query", "Move it to the outer query.");
+    }
+  }
+
+  private boolean isOwnColumn(ExpressionColumn reference) {
+    return reference.getTableFilter() != null
+        && select.equals(reference.getTableFilter().getSelect());
+  }
+
+  /** Returns the references in {@code node}, including those in its subqueries. */
+  private List<ExpressionColumn> listColumns(Object node) {
+    List<ExpressionColumn> columns = new ArrayList<>();
+    SyntaxTreeWalker.visitAll(
+        node,
+        each -> {
+          if (each instanceof ExpressionColumn reference) {
+            columns.add(reference);
+          }
+        });
+    return columns;
   }
 
   /** Returns the text of {@code expression} without the qualifiers of its columns. */

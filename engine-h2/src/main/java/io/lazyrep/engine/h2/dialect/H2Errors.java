@@ -100,6 +100,6 @@ public final class H2Errors {
         SqlError.FEATURE_NOT_SUPPORTED,
         "the embedded engine cannot run this statement",
         getMessage(exception),
-        "Correct the statement if it is invalid, or use a cluster with the postgres engine.");
+        "Correct the statement if it is invalid. " + Refusals.ENGINE_HINT);
   }
 }

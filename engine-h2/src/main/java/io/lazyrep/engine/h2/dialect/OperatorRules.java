@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.h2.command.query.Query;
@@ -19,6 +20,7 @@ import org.h2.expression.ExpressionColumn;
 import org.h2.expression.Parameter;
 import org.h2.expression.SearchedCase;
 import org.h2.expression.SimpleCase;
+import org.h2.expression.Subquery;
 import org.h2.expression.UnaryOperation;
 import org.h2.expression.ValueExpression;
 import org.h2.expression.aggregate.Aggregate;
@@ -48,6 +50,7 @@ import org.h2.expression.function.TrimFunction;
 import org.h2.schema.FunctionAlias;
 import org.h2.value.TypeInfo;
 import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The operand types that each operator and function accepts. One without a rule is refused. */
 final class OperatorRules {
@@ -66,14 +69,22 @@ final class OperatorRules {
     this.nestedPatternListener = nestedPatternListener;
   }
 
-  /** Checks and coerces the optimized {@code operands} of {@code node}. */
-  void applyRule(Expression node, List<Operand> operands) {
-    if (node.isWhenConditionOperand()) {
-      throw Refusals.create("a predicate as the WHEN operand of a simple CASE");
-    } else if (node instanceof Comparison || node instanceof BetweenPredicate) {
+  /**
+   * Checks and coerces the optimized {@code operands} of {@code node}. Returns the type of the
+   * result, or null if H2 derives it correctly.
+   */
+  @Nullable TypeInfo applyRule(Expression node, List<Operand> operands) {
+    if (node instanceof Comparison || node instanceof BetweenPredicate) {
       resolveComparison(operands);
     } else if (node instanceof NullIfFunction) {
       resolveNullIf(operands.get(0), operands.get(1));
+    } else if (node instanceof Subquery subquery) {
+      subquery.getQuery().prepare();
+      Operand column = Operand.listColumns(subquery.getQuery()).get(0);
+      if (column.getExpression().isConstant()) {
+        TypeResolver.checkNotPadded(column);
+      }
+      return column.getType();
     } else if (node instanceof ConditionInList) {
       resolveInList(operands);
     } else if (node instanceof ConditionInQuery) {
@@ -86,14 +97,10 @@ final class OperatorRules {
         || node instanceof ConditionNot
         || node instanceof BooleanTest) {
       operands.forEach(types::requireBoolean);
-    } else if (node instanceof CoalesceFunction) {
-      types.resolveAlternatives(operands, TypeResolver.DATATYPE_MISMATCH);
-    } else if (node instanceof SearchedCase) {
-      resolveSearchedCase(operands);
-    } else if (node instanceof SimpleCase) {
-      resolveComparison(selectOperands(operands, "operand", "operands"));
-      types.resolveAlternatives(
-          selectOperands(operands, "result", "elseResult"), TypeResolver.DATATYPE_MISMATCH);
+    } else if (node instanceof CoalesceFunction
+        || node instanceof SearchedCase
+        || node instanceof SimpleCase) {
+      return resolveChoice(node, operands);
     } else if (node instanceof Arithmetic arithmetic) {
       resolveArithmetic(arithmetic.getOperator(), operands.get(0), operands.get(1));
     } else if (node instanceof UnaryOperation) {
@@ -124,7 +131,12 @@ final class OperatorRules {
     } else if (node instanceof JavaFunction) {
       resolveJavaFunction(node, operands);
     } else if (node instanceof Aggregate aggregate) {
-      selectOperands(operands, "filterCondition").forEach(types::requireBoolean);
+      for (Operand filter : selectOperands(operands, "filterCondition")) {
+        types.requireBoolean(filter);
+        if (filter.getExpression().isConstant()) {
+          throw Refusals.create("FILTER with a constant condition");
+        }
+      }
       resolveAggregate(aggregate, selectOperands(operands, "args"));
     } else if (node instanceof WindowFunction function) {
       resolveWindowFunction(function, selectOperands(operands, "args"));
@@ -133,6 +145,7 @@ final class OperatorRules {
         || (node instanceof RandFunction && operands.isEmpty()))) {
       throw Refusals.create("the expression " + node.getTraceSQL());
     }
+    return null;
   }
 
   /** Must follow the optimization, in which H2 chooses to add floating-point values as decimals. */
@@ -176,6 +189,14 @@ final class OperatorRules {
 
   /** PostgreSQL converts several constants to one type, which matters for {@code real}. */
   private void resolveInList(List<Operand> operands) {
+    List<Operand> fields = operands.get(0).expandRow();
+    if (fields.stream()
+            .map(field -> GroupingRule.formatKey(field.getExpression()))
+            .distinct()
+            .count()
+        < fields.size()) {
+      throw Refusals.create("IN with a row whose fields have the same name");
+    }
     if (operands.get(0).getValueType() == Value.REAL
         && operands.stream()
                 .skip(1)
@@ -188,17 +209,37 @@ final class OperatorRules {
     }
   }
 
-  /** Conditions alternate with results, and an {@code ELSE} result is last. */
-  private void resolveSearchedCase(List<Operand> operands) {
-    List<Operand> results = new ArrayList<>();
-    for (int index = 0; index < operands.size(); index++) {
-      if (index % 2 == 0 && index + 1 < operands.size()) {
+  private TypeInfo resolveChoice(Expression node, List<Operand> operands) {
+    if (node instanceof SimpleCase) {
+      types.resolveAsText(selectOperands(operands, "operand").get(0));
+      resolveComparison(selectOperands(operands, "operand", "operands"));
+    } else if (node instanceof SearchedCase) {
+      for (int index = 0; index + 1 < operands.size(); index += 2) {
         types.requireBoolean(operands.get(index));
-      } else {
+      }
+    }
+    return Objects.requireNonNullElse(
+        types.resolveAlternatives(
+            selectAlternatives(node, operands), TypeResolver.DATATYPE_MISMATCH),
+        TypeInfo.TYPE_VARCHAR);
+  }
+
+  /** Returns the {@code operands} of which {@code node} chooses one, with {@code ELSE} first. */
+  static List<Operand> selectAlternatives(Expression node, List<Operand> operands) {
+    List<Operand> results = new ArrayList<>();
+    if (node instanceof CoalesceFunction) {
+      results.addAll(operands);
+    } else if (node instanceof SimpleCase) {
+      results.addAll(selectOperands(operands, "elseResult"));
+      results.addAll(selectOperands(operands, "result"));
+    } else if (node instanceof SearchedCase) {
+      // Conditions alternate with results, and an ELSE result is last.
+      results.addAll(operands.subList(operands.size() / 2 * 2, operands.size()));
+      for (int index = 1; index < operands.size(); index += 2) {
         results.add(operands.get(index));
       }
     }
-    types.resolveAlternatives(results, TypeResolver.DATATYPE_MISMATCH);
+    return results;
   }
 
   private void resolveArithmetic(BinaryOperation.OpType operator, Operand left, Operand right) {
@@ -304,9 +345,6 @@ final class OperatorRules {
    * In H2, an underscore matches one UTF-16 code unit. Other patterns keep their use of indexes.
    */
   private void resolveLike(CompareLike like, List<Operand> operands) {
-    if (H2Internals.getFieldValue(like, "likeType") == CompareLike.LikeType.REGEXP) {
-      throw Refusals.create("regular expressions");
-    }
     operands.forEach(operand -> requireString(operand, "LIKE"));
     Expression pattern = operands.get(1).getExpression();
     if (!(pattern.isConstant()
@@ -459,9 +497,6 @@ final class OperatorRules {
   private void resolveWindowFunction(WindowFunction function, List<Operand> arguments) {
     WindowFunctionType type = (WindowFunctionType) H2Internals.getFieldValue(function, "type");
     String name = type.getSQL().toLowerCase(Locale.ROOT) + "()";
-    if (type == WindowFunctionType.NTILE || type == WindowFunctionType.RATIO_TO_REPORT) {
-      throw Refusals.create("the function " + name);
-    }
     if (!arguments.isEmpty() && types.getCategory(arguments.get(0)) == TypeCategory.UNKNOWN) {
       throw Refusals.create(name + " of an untyped value", "Cast the argument.");
     }

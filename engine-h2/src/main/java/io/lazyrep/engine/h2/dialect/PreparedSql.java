@@ -73,12 +73,13 @@ final class PreparedSql {
                 .toList());
     List<Plan.ResultColumn> columns = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
-      columns.add(describeColumn(names.get(i), query.getExpressions().get(i)));
+      columns.add(describeColumn(names.get(i), query, i));
     }
     return columns;
   }
 
-  private static Plan.ResultColumn describeColumn(String name, Expression expression) {
+  private static Plan.ResultColumn describeColumn(String name, Query query, int index) {
+    Expression expression = query.getExpressions().get(index);
     TypeInfo h2Type = expression.getType();
     PgType type = PgType.of(h2Type);
     boolean isTableColumn =
@@ -92,7 +93,7 @@ final class PreparedSql {
             && h2Type.getPrecision() < PgType.UNLIMITED_LENGTH)) {
       type = type == PgType.TEXT ? PgType.VARCHAR : type;
       modifier = (int) h2Type.getPrecision() + Plan.ResultColumn.MODIFIER_OFFSET;
-    } else if (type == PgType.TEXT && h2Type.getPrecision() == PgType.UNLIMITED_LENGTH) {
+    } else if (type == PgType.TEXT && StringTypes.isVarchar(query, index)) {
       type = PgType.VARCHAR;
     } else if (isTableColumn
         && type == PgType.NUMERIC

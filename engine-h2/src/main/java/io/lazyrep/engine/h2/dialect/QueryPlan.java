@@ -32,6 +32,7 @@ public final class QueryPlan implements Plan {
   private final boolean locksOnlyItsResult;
 
   public QueryPlan(NameScope scope, List<Token> tokens, List<Integer> declaredTypes) {
+    StatementGrammar.checkQuery(scope, tokens);
     ExpressionTranslator translator = new ExpressionTranslator(scope, declaredTypes);
     session = scope.session();
     try {

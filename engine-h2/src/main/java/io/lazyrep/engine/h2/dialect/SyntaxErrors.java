@@ -16,8 +16,6 @@ public final class SyntaxErrors {
   private static final Set<String> CLOSERS =
       Set.of(",", ";", ")", "from", "where", "order", "having", "limit", "and", "or");
 
-  private static final Set<String> JOIN_QUALIFIERS = Set.of("on", "using", "cross", "natural");
-
   private SyntaxErrors() {}
 
   /** Throws 42601 for such an error in any of the statements that {@code tokens} contain. */
@@ -44,9 +42,6 @@ public final class SyntaxErrors {
     if (depth > 0 || needsOperand) {
       throw new SqlErrorException("42601", "syntax error at end of input");
     }
-    if (isQuery) {
-      checkJoinConditions(tokens);
-    }
   }
 
   /**
@@ -65,33 +60,11 @@ public final class SyntaxErrors {
         || (followsNumber && beforePrevious.isWord("limit") && token.isSymbol(","))
         || (previous.isSymbol(",") && token.isSymbol(")"))
         || (previous.isSymbol("=") && token.isSymbol("=") && token.start() > previous.end())
-        || (beforePrevious.isWord("in") && previous.isSymbol("(") && token.isSymbol(")"))
-        || (beforePrevious.isSymbol("*")
-            && previous.isWord("except")
-            && token.isSymbol("(")
-            && index + 1 < tokens.size()
-            && !tokens.get(index + 1).isWord("select"));
+        || (beforePrevious.isWord("in") && previous.isSymbol("(") && token.isSymbol(")"));
   }
 
   private static boolean isLiteral(Token token) {
     return token.type() == Token.Type.NUMBER || token.type() == Token.Type.STRING;
-  }
-
-  /** H2 takes a join without a condition for a cross join. */
-  private static void checkJoinConditions(List<Token> tokens) {
-    int missingCount = 0;
-    for (int index = 1; index < tokens.size(); index++) {
-      Token token = tokens.get(index);
-      Token previous = tokens.get(index - 1);
-      if (token.isWord("join") && !previous.isSymbol(".") && !previous.isWord("as")) {
-        missingCount++;
-      } else if (isIn(token, JOIN_QUALIFIERS)) {
-        missingCount--;
-      }
-    }
-    if (missingCount > 0) {
-      throw new SqlErrorException("42601", "syntax error: JOIN needs ON or USING");
-    }
   }
 
   private static boolean isIn(Token token, Set<String> values) {

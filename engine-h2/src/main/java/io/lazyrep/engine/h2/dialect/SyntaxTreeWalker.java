@@ -60,6 +60,22 @@ final class SyntaxTreeWalker {
     return operands;
   }
 
+  /** Passes {@code root} and the nodes below it to {@code action}. */
+  static void visitAll(Object root, Consumer<Object> action) {
+    new SyntaxTreeWalker(
+            new Visitor() {
+              @Override
+              public Object visitNode(Object node, List<Operand> operands) {
+                action.accept(node);
+                return node;
+              }
+
+              @Override
+              public void visitNestedQuery(QueryExpressionTable table) {}
+            })
+        .walkNode(root);
+  }
+
   void walkStatement(Prepared statement) {
     walkNode(statement);
   }

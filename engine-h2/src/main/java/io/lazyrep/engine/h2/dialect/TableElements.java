@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -80,10 +81,23 @@ final class TableElements {
     foreignKeySteps.forEach(Runnable::run);
   }
 
-  /** Translates the default or the generation expression of {@code column}. */
-  String translateValue(String column, List<Token> tokens) {
-    return translateExpression(
-        tokens, "UPDATE " + table.toSql() + " SET " + SqlText.quoteIdentifier(column) + " = ");
+  /**
+   * Translates the default or the generation expression of {@code column}. As in PostgreSQL, a
+   * literal is converted once, with the time zone of this session.
+   */
+  String translateValue(String column, PgType type, List<Token> tokens) {
+    String sql =
+        translateExpression(
+            tokens, "UPDATE " + table.toSql() + " SET " + SqlText.quoteIdentifier(column) + " = ");
+    List<Token> content = OutputNames.stripParentheses(tokens);
+    return content.size() == 1
+            && content.get(0).type() == Token.Type.STRING
+            && !Set.of(PgType.TEXT, PgType.VARCHAR, PgType.BPCHAR).contains(type)
+        ? "("
+            + new ExpressionTranslator(edit.getScope(), List.of())
+                .formatLiteral(content.get(0).value(), new TypeName(type, type.getH2Name()))
+            + ")"
+        : sql;
   }
 
   /** {@code statementPrefix} and the expression form a statement that checks its type. */
@@ -92,6 +106,7 @@ final class TableElements {
         .anyMatch(token -> token.isWord("select") || token.type() == Token.Type.PARAMETER)) {
       throw Refusals.create("subqueries and parameters in a table definition");
     }
+    StatementGrammar.checkExpression(edit.getScope(), tokens);
     ExpressionTranslator translator = new ExpressionTranslator(edit.getScope(), List.of());
     String sql = "(" + translator.translate(tokens) + ")";
     if (translator.hasCalled("set_config") || translator.hasCalled("pg_notify")) {
@@ -133,7 +148,7 @@ final class TableElements {
                 "check",
                 "references",
                 "generated"));
-        value = " DEFAULT " + translateValue(name, expression);
+        value = " DEFAULT " + translateValue(name, type.type(), expression);
       } else if (cursor.accept("generated", "always", "as", "identity")
           || cursor.accept("generated", "by", "default", "as", "identity")) {
         attributes =
@@ -148,7 +163,7 @@ final class TableElements {
         if (ExpressionTranslator.isMutable(expression)) {
           throw new SqlErrorException("42P17", "generation expression is not immutable");
         }
-        value = " GENERATED ALWAYS AS " + translateValue(name, expression);
+        value = " GENERATED ALWAYS AS " + translateValue(name, type.type(), expression);
         cursor.expect("stored");
       } else if (!cursor.accept("null")) {
         readConstraint(cursor, constraintName, name);

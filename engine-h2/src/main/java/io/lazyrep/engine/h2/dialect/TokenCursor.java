@@ -11,7 +11,9 @@ import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A position in a list of tokens, for the statement parsers. */
 public final class TokenCursor {
@@ -95,6 +97,22 @@ public final class TokenCursor {
     return matches;
   }
 
+  /** Skips one token if it is among {@code texts}. */
+  boolean acceptAny(String... texts) {
+    return Arrays.stream(texts).anyMatch(this::accept);
+  }
+
+  boolean hasToken(int offset) {
+    return index + offset < tokens.size();
+  }
+
+  /** Returns the tokens that {@code production} reads. */
+  List<Token> capture(Consumer<TokenCursor> production) {
+    int start = index;
+    production.accept(this);
+    return tokens.subList(start, index);
+  }
+
   public void expect(String... texts) {
     if (!accept(texts)) {
       throw createRefusal();
@@ -160,6 +178,6 @@ public final class TokenCursor {
   public SqlErrorException createRefusal() {
     return Refusals.create(
         "the syntax at or near \"" + peek(0).value() + "\"",
-        "Correct the statement if it is invalid, or use a cluster with the postgres engine.");
+        "Correct the statement if it is invalid.");
   }
 }

@@ -7,11 +7,13 @@ import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.engine.h2.types.TextInput;
 import io.lazyrep.engine.h2.types.TypeCategory;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.h2.engine.SessionLocal;
 import org.h2.expression.Expression;
 import org.h2.expression.ExpressionColumn;
@@ -36,9 +38,14 @@ final class TypeResolver {
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final SessionLocal session;
   private final boolean isReplaceable;
+  private final boolean isStored;
 
-  /** {@code isReplaceable} is false if H2 executes the statement from its SQL text. */
-  TypeResolver(SessionLocal session, boolean isReplaceable) {
+  /**
+   * {@code isReplaceable} is false if H2 executes the statement from its SQL text, and {@code
+   * isStored} is true if other sessions will parse that text.
+   */
+  TypeResolver(SessionLocal session, boolean isReplaceable, boolean isStored) {
+    this.isStored = isStored;
     this.session = session;
     this.isReplaceable = isReplaceable;
   }
@@ -46,6 +53,7 @@ final class TypeResolver {
   /** Must precede the optimization, whose constants look like literals. */
   void registerLiteral(Expression expression) {
     if (expression instanceof ValueExpression
+        && !expression.isNullConstant()
         && expression.getType().getValueType() == Value.VARCHAR) {
       untypedLiterals.add(expression);
     }
@@ -65,7 +73,7 @@ final class TypeResolver {
   static SqlErrorException createNestedRefusal(String feature) {
     return Refusals.create(
         feature + " in a view, a table definition, a WITH query or a subquery in FROM",
-        "Move it to the outer query, or use a cluster with the postgres engine.");
+        "Move it to the outer query.");
   }
 
   TypeCategory getCategory(Operand operand) {
@@ -109,18 +117,21 @@ final class TypeResolver {
             .filter(TypeResolver::isPadded)
             .forEach(padded -> castOperand(padded, TypeInfo.TYPE_VARCHAR));
         return;
+      } else if (isPadded(operand)
+          && operand.getExpression().isConstant()
+          && operands.stream()
+              .anyMatch(
+                  each ->
+                      each.getValueType() == Value.VARCHAR
+                          && StringTypes.isVarchar(each.getExpression()))) {
+        throw createPaddingRefusal();
       }
     }
   }
 
-  /** The length of a computed string is H2's estimate, and no type modifier. */
   private static boolean isText(Operand operand) {
-    long length = operand.getType().getPrecision();
     return operand.getValueType() == Value.VARCHAR
-        && length != PgType.UNLIMITED_LENGTH
-        && (length > PgType.UNLIMITED_LENGTH
-            || !(operand.getExpression() instanceof ExpressionColumn
-                || operand.getExpression() instanceof Parameter));
+        && !StringTypes.isVarchar(operand.getExpression());
   }
 
   static boolean isPadded(Operand operand) {
@@ -146,9 +157,46 @@ final class TypeResolver {
     }
   }
 
-  /** Resolves the alternatives for one result, such as the branches of a {@code CASE}. */
-  void resolveAlternatives(List<Operand> operands, String sqlState) {
+  /**
+   * Returns {@code result}, into which H2 has optimized an operation, with the {@code expected}
+   * type. H2 ignores the types of NULL constants and of branches that it has eliminated.
+   */
+  Expression restoreType(Expression result, TypeInfo expected, boolean isVarchar) {
+    int valueType = expected.getValueType();
+    boolean keepsType = result.getType().getValueType() == valueType;
+    if (!keepsType && !isReplaceable) {
+      throw createNestedRefusal(
+          "an expression whose type depends on a NULL or an unreachable branch");
+    } else if (keepsType
+        && (valueType != Value.VARCHAR
+            || (!result.isConstant() && StringTypes.isVarchar(result) == isVarchar))) {
+      return result;
+    }
+    TypeInfo type =
+        switch (valueType) {
+          case Value.VARCHAR ->
+              TypeInfo.getTypeInfo(valueType, isVarchar ? PgType.UNLIMITED_LENGTH : -1, 0, null);
+          case Value.NUMERIC -> Arithmetic.NUMERIC_TYPE;
+          case Value.TIME, Value.TIMESTAMP, Value.TIMESTAMP_TZ ->
+              TypeInfo.getTypeInfo(valueType, -1, 6, null);
+          default -> expected;
+        };
+    return new Cast(result, type).optimize(session);
+  }
+
+  /**
+   * Resolves the alternatives for one result, such as the branches of a {@code CASE}. Returns their
+   * common type, or null if none has a type.
+   */
+  @Nullable TypeInfo resolveAlternatives(List<Operand> operands, String sqlState) {
+    boolean hasLiteral = operands.stream().anyMatch(this::isUntypedLiteral);
     TypeInfo type = unifyTypes(operands, sqlState);
+    if (hasLiteral
+        && !isReplaceable
+        && type != null
+        && TypeCategory.of(type) != TypeCategory.STRING) {
+      throw createNestedRefusal("an untyped literal as an alternative to another type than text");
+    }
     if (!operands.stream()
         .allMatch(
             operand ->
@@ -164,6 +212,7 @@ final class TypeResolver {
         }
       }
     }
+    return type;
   }
 
   static List<List<Operand>> transposeRows(List<List<Operand>> rows) {
@@ -273,6 +322,16 @@ final class TypeResolver {
     if (!isReplaceable(operand) && !isSameConversionInH2(text, value)) {
       throw Refusals.create(
           "this untyped literal as type " + TypeCategory.formatType(type), "Cast the literal.");
+    }
+    if (isStored
+        && Stream.of(ZoneOffset.MIN, ZoneOffset.MAX)
+            .anyMatch(
+                zone ->
+                    !value.equals(
+                        TextInput.parseValue(text.getString(), PgType.of(type), () -> zone)))) {
+      throw Refusals.create(
+          "an untyped timestamptz literal without an offset in a view or a table definition",
+          "Cast the literal.");
     }
     operand.setExpression(ValueExpression.get(value));
   }

@@ -1,6 +1,9 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.types.TypeCategory;
 import java.util.List;
+import java.util.function.Supplier;
 import org.h2.api.ErrorCode;
 import org.h2.engine.SessionLocal;
 import org.h2.expression.Expression;
@@ -8,12 +11,11 @@ import org.h2.expression.ExpressionList;
 import org.h2.expression.Operation1;
 import org.h2.expression.SearchedCase;
 import org.h2.expression.SimpleCase;
-import org.h2.expression.TypedValueExpression;
-import org.h2.expression.ValueExpression;
-import org.h2.expression.function.JavaFunction;
+import org.h2.expression.aggregate.Aggregate;
 import org.h2.message.DbException;
+import org.h2.value.TypeInfo;
 import org.h2.value.Value;
-import org.h2.value.ValueNull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps an operation until H2 optimizes it. It runs a rule at the only time at which the operands
@@ -21,11 +23,18 @@ import org.h2.value.ValueNull;
  */
 final class TypedOperation extends Operation1 {
   private final List<Operand> operands;
-  private final Runnable rule;
+  private final Supplier<@Nullable TypeInfo> rule;
+  private final TypeResolver types;
   private boolean isOptimized;
 
-  TypedOperation(Expression operation, List<Operand> operands, Runnable rule) {
+  /** {@code rule} is as {@link OperatorRules#applyRule}. */
+  TypedOperation(
+      Expression operation,
+      List<Operand> operands,
+      TypeResolver types,
+      Supplier<@Nullable TypeInfo> rule) {
     super(operation);
+    this.types = types;
     this.operands = operands;
     this.rule = rule;
   }
@@ -33,17 +42,17 @@ final class TypedOperation extends Operation1 {
   @Override
   public Expression optimize(SessionLocal session) {
     if (!isOptimized) {
-      if (optimizeOperands(session)) {
-        rule.run();
-      }
       Expression operation = arg;
-      arg = arg.optimize(session);
-      if (operation instanceof JavaFunction && arg.isNullConstant()) {
-        arg = TypedValueExpression.get(ValueNull.INSTANCE, operation.getType());
-      }
-      if (arg instanceof ValueExpression && arg.getType().getValueType() == Value.VARCHAR) {
-        // The result can be an operand's own node, which must not count as an untyped literal.
-        arg = ValueExpression.get(arg.getValue(session));
+      optimizeOperands(session);
+      TypeInfo ruleType = rule.get();
+      boolean isVarchar = StringTypes.isVarchar(operation);
+      arg = operation.optimize(session);
+      TypeInfo expected = ruleType != null ? ruleType : operation.getType();
+      // H2 replaces count(1) with count(*), and leaves the former with the type of its argument.
+      if (expected != null
+          && TypeCategory.of(expected) != TypeCategory.UNKNOWN
+          && !(operation instanceof Aggregate)) {
+        arg = types.restoreType(arg, expected, isVarchar);
       }
       type = arg.getType();
       isOptimized = true;
@@ -51,8 +60,7 @@ final class TypedOperation extends Operation1 {
     return arg;
   }
 
-  /** Returns false if a constant fails in a branch. H2 fails again if that branch is reachable. */
-  private boolean optimizeOperands(SessionLocal session) {
+  private void optimizeOperands(SessionLocal session) {
     try {
       for (Operand operand : operands) {
         for (Operand field :
@@ -62,11 +70,10 @@ final class TypedOperation extends Operation1 {
           field.setExpression(field.getExpression().optimize(session));
         }
       }
-      return true;
     } catch (DbException exception) {
       if (exception.getErrorCode() == ErrorCode.DIVISION_BY_ZERO_1
           && (arg instanceof SearchedCase || arg instanceof SimpleCase)) {
-        return false;
+        throw Refusals.create("a constant division by zero in CASE");
       }
       throw exception;
     }

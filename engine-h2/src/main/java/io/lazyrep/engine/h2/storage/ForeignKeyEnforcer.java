@@ -14,12 +14,17 @@ import org.h2.value.ValueNull;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces foreign keys at the end of a statement, as PostgreSQL does: first the referential
- * actions, then the checks. Checks see only the snapshot, so each new reference is also logged for
- * certification.
+ * Enforces foreign keys at the end of a statement, as PostgreSQL does: first the referential action
+ * of each write in the order of the writes, then the checks of new references. Checks see only the
+ * snapshot, so each new reference is also logged for certification.
  */
 final class ForeignKeyEnforcer {
   private record Write(StoredTable table, Value @Nullable [] oldRow, Value @Nullable [] newRow) {}
+
+  private interface ReleasedKeyHandler {
+    void handleKey(
+        ForeignKey key, ConstraintActionType action, Value[] oldRow, Value @Nullable [] newRow);
+  }
 
   private final Workspace workspace;
   private final RowWriter writer;
@@ -37,27 +42,14 @@ final class ForeignKeyEnforcer {
   }
 
   void enforceKeys() {
-    // Actions append to the list.
-    for (int i = 0; i < writes.size(); i++) {
-      Write write = writes.get(i);
-      for (ForeignKey key : write.table().getIncomingKeys()) {
-        if (write.oldRow() != null
-            && Rows.hasDistinctKey(write.oldRow(), write.newRow(), key.parentColumns())) {
-          runAction(key, write.oldRow(), write.newRow());
-        }
-      }
+    // Actions append the next generation of writes.
+    for (int start = 0, end; start < writes.size(); start = end) {
+      end = writes.size();
+      forEachReleasedKey(start, end, this::runAction);
+      forEachReleasedKey(start, end, this::checkNoOrphans);
     }
     for (Write write : writes) {
       session.checkCanceled();
-      for (ForeignKey key : write.table().getIncomingKeys()) {
-        Value[] oldRow = write.oldRow();
-        if (oldRow != null
-            && Rows.hasDistinctKey(oldRow, write.newRow(), key.parentColumns())
-            && hasChild(key, oldRow, key.parentColumns())
-            && findParent(key, oldRow, key.parentColumns()) == null) {
-          throw createStillReferencedError(key, oldRow);
-        }
-      }
       for (ForeignKey key : write.table().getOutgoingKeys()) {
         if (write.newRow() != null
             && Rows.hasDistinctKey(write.newRow(), write.oldRow(), key.childColumns())) {
@@ -89,12 +81,43 @@ final class ForeignKeyEnforcer {
     return parentRow;
   }
 
-  private void runAction(ForeignKey key, Value[] oldRow, Value @Nullable [] newRow) {
-    ConstraintActionType action = newRow == null ? key.deleteAction() : key.updateAction();
-    if (action.isNoActionOrRestrict()) {
-      if (action == ConstraintActionType.RESTRICT && hasChild(key, oldRow, key.parentColumns())) {
-        throw createStillReferencedError(key, oldRow);
+  /** An equal value with another representation, such as 1.00 for 1.0, is a change too. */
+  private static boolean changesKey(ForeignKey key, Value[] oldRow, Value @Nullable [] newRow) {
+    for (int column : key.parentColumns()) {
+      if (newRow == null || !oldRow[column].equals(newRow[column])) {
+        return !Rows.hasNull(oldRow, key.parentColumns());
       }
+    }
+    return false;
+  }
+
+  private void forEachReleasedKey(int start, int end, ReleasedKeyHandler handler) {
+    for (int index = start; index < end; index++) {
+      session.checkCanceled();
+      Write write = writes.get(index);
+      for (ForeignKey key : write.table().getIncomingKeys()) {
+        if (write.oldRow() != null && changesKey(key, write.oldRow(), write.newRow())) {
+          ConstraintActionType action =
+              write.newRow() == null ? key.deleteAction() : key.updateAction();
+          handler.handleKey(key, action, write.oldRow(), write.newRow());
+        }
+      }
+    }
+  }
+
+  /** Except under {@code RESTRICT}, another parent row may have taken the key. */
+  private void checkNoOrphans(
+      ForeignKey key, ConstraintActionType action, Value[] oldRow, Value @Nullable [] newRow) {
+    if (hasChild(key, oldRow, key.parentColumns())
+        && (action == ConstraintActionType.RESTRICT
+            || findParent(key, oldRow, key.parentColumns()) == null)) {
+      throw createStillReferencedError(key, oldRow);
+    }
+  }
+
+  private void runAction(
+      ForeignKey key, ConstraintActionType action, Value[] oldRow, Value @Nullable [] newRow) {
+    if (action.isNoActionOrRestrict()) {
       return;
     }
     List<Value[]> children = findChildren(key, oldRow, key.parentColumns(), Integer.MAX_VALUE);

@@ -2,10 +2,15 @@ package io.lazyrep.engine.h2.storage;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -101,45 +106,75 @@ public final class RowWriter {
     recordWrite(table, row, null);
   }
 
-  /** Unique keys are checked after the last row, so that the rows may exchange their keys. */
+  /**
+   * Updates one row at a time, as PostgreSQL does, so referential actions follow in the same order.
+   * A row that releases a unique key precedes the row that takes it. Rows that exchange their keys
+   * have no such order, and fail.
+   */
   void updateRows(StoredTable table, List<Value[]> oldRows, List<Value[]> newRows) {
-    TableLayout layout = table.getLayout();
-    List<Value[]> movedRows = new ArrayList<>();
-    for (int i = 0; i < oldRows.size(); i++) {
-      session.checkCanceled();
-      Value[] newRow = newRows.get(i);
-      boolean keepsKey = layout.getKeyOrder().compare(oldRows.get(i), newRow) == 0;
-      workspace.writeRow(table, oldRows.get(i), keepsKey ? newRow : null);
-      if (!keepsKey) {
-        movedRows.add(newRow);
-      }
-    }
-    for (Value[] row : movedRows) {
-      for (TableLayout.UniqueKey key : layout.uniqueKeys()) {
-        checkUniqueKey(table, key, row, 0);
-      }
-      workspace.writeRow(table, null, row);
-    }
-    for (int i = 0; i < oldRows.size(); i++) {
-      for (TableLayout.UniqueKey key : layout.uniqueKeys()) {
-        if (Rows.hasDistinctKey(newRows.get(i), oldRows.get(i), key.columns())) {
-          checkUniqueKey(table, key, newRows.get(i), 1);
+    Map<Value[], Integer> indexesByOldRow = new TreeMap<>(table.getLayout().getKeyOrder());
+    BitSet startedIndexes = new BitSet();
+    Deque<Integer> pendingIndexes = new ArrayDeque<>(1);
+    for (int first = 0; first < oldRows.size(); first = startedIndexes.nextClearBit(first)) {
+      pendingIndexes.push(first);
+      while (!pendingIndexes.isEmpty()) {
+        session.checkCanceled();
+        int index = pendingIndexes.element();
+        startedIndexes.set(index);
+        Value[] newRow = newRows.get(index);
+        TableLayout.UniqueKey key = findViolatedKey(table, oldRows.get(index), newRow);
+        if (key == null) {
+          updateRow(table, oldRows.get(pendingIndexes.pop()), newRow);
+          continue;
         }
+        for (int i = indexesByOldRow.size(); i < oldRows.size(); i++) {
+          indexesByOldRow.put(oldRows.get(i), i);
+        }
+        Integer holderIndex = indexesByOldRow.get(findDuplicates(table, key, newRow, 1).get(0));
+        if (holderIndex == null || startedIndexes.get(holderIndex)) {
+          throw createDuplicateError(table, key, newRow);
+        }
+        pendingIndexes.push(holderIndex);
       }
-      recordWrite(table, oldRows.get(i), newRows.get(i));
     }
+  }
+
+  private TableLayout.@Nullable UniqueKey findViolatedKey(
+      StoredTable table, Value[] oldRow, Value[] newRow) {
+    for (TableLayout.UniqueKey key : table.getLayout().uniqueKeys()) {
+      if (Rows.hasDistinctKey(newRow, oldRow, key.columns())
+          && !findDuplicates(table, key, newRow, 1).isEmpty()) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  private void updateRow(StoredTable table, Value[] oldRow, Value[] newRow) {
+    if (table.getLayout().getKeyOrder().compare(oldRow, newRow) == 0) {
+      workspace.writeRow(table, oldRow, newRow);
+    } else {
+      workspace.writeRow(table, oldRow, null);
+      workspace.writeRow(table, null, newRow);
+    }
+    recordWrite(table, oldRow, newRow);
   }
 
   /** Fails if more than {@code allowedCount} stored rows have the {@code key} of {@code row}. */
   void checkUniqueKey(StoredTable table, TableLayout.UniqueKey key, Value[] row, int allowedCount) {
     if (findDuplicates(table, key, row, allowedCount + 1).size() > allowedCount) {
-      throw new SqlErrorException(
-          new SqlError(
-              "23505",
-              "duplicate key value violates unique constraint \"" + key.name() + "\"",
-              describeKey(table, key.columns(), row) + " already exists.",
-              null));
+      throw createDuplicateError(table, key, row);
     }
+  }
+
+  private static SqlErrorException createDuplicateError(
+      StoredTable table, TableLayout.UniqueKey key, Value[] row) {
+    return new SqlErrorException(
+        new SqlError(
+            "23505",
+            "duplicate key value violates unique constraint \"" + key.name() + "\"",
+            describeKey(table, key.columns(), row) + " already exists.",
+            null));
   }
 
   static String describeKey(StoredTable table, int[] columns, Value[] row) {

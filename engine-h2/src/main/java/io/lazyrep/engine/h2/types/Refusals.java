@@ -5,14 +5,21 @@ import io.lazyrep.core.SqlErrorException;
 
 /** Creates the error for SQL that the embedded engine cannot run as PostgreSQL would. */
 public final class Refusals {
+  /** Ends the hint of every refusal. */
+  public static final String ENGINE_HINT =
+      "For all of PostgreSQL's SQL, create the cluster with --engine postgres.";
+
   private Refusals() {}
 
   public static SqlErrorException create(String feature) {
-    return create(feature, "Use a cluster with the postgres engine.");
+    return create(feature, "");
   }
 
+  /** {@code alternative} says how to get the same effect on this engine. */
   public static SqlErrorException create(String feature, String alternative) {
     return new SqlErrorException(
-        SqlError.ofUnsupported("the embedded engine does not support " + feature, alternative));
+        SqlError.ofUnsupported(
+            "the embedded engine does not support " + feature,
+            (alternative + " " + ENGINE_HINT).strip()));
   }
 }

@@ -53,7 +53,7 @@ public final class TextOutput {
     int digitCount = isSubnormal ? 1 : exactDigitCount;
     do {
       shortest = exact.round(new MathContext(digitCount++, RoundingMode.HALF_EVEN));
-    } while ((isSingle ? shortest.floatValue() : shortest.doubleValue()) != number);
+    } while (!isNearest(shortest, number, isSingle));
     shortest = shortest.stripTrailingZeros();
     int exponent = shortest.precision() - shortest.scale() - 1;
     if (exponent >= -4 && exponent < exactDigitCount) {
@@ -61,6 +61,17 @@ public final class TextOutput {
     }
     return shortest.scaleByPowerOfTen(-exponent).toPlainString()
         + String.format(Locale.ROOT, "e%+03d", exponent);
+  }
+
+  /** Whether {@code decimal} is strictly nearer to {@code number} than to both of its neighbors. */
+  private static boolean isNearest(BigDecimal decimal, double number, boolean isSingle) {
+    double magnitude = Math.abs(number);
+    BigDecimal error = decimal.abs().subtract(new BigDecimal(magnitude));
+    double gap =
+        error.signum() < 0
+            ? magnitude - (isSingle ? Math.nextDown((float) magnitude) : Math.nextDown(magnitude))
+            : isSingle ? Math.ulp((float) magnitude) : Math.ulp(magnitude);
+    return error.add(error).abs().compareTo(new BigDecimal(gap)) < 0;
   }
 
   private static String formatTimestamp(LocalDateTime timestamp) {

@@ -25,7 +25,11 @@ public enum TypeCategory {
     } else if (DataType.isIntervalType(valueType)) {
       return INTERVAL;
     }
-    return switch (PgType.of(type)) {
+    return of(PgType.of(type));
+  }
+
+  private static TypeCategory of(PgType type) {
+    return switch (type) {
       case BOOL -> BOOLEAN;
       case INT2, INT4, INT8, NUMERIC, FLOAT4, FLOAT8 -> NUMBER;
       case TEXT, VARCHAR, BPCHAR -> STRING;
@@ -38,6 +42,10 @@ public enum TypeCategory {
 
   /** Whether PostgreSQL stores a value of {@code source} in a column of {@code target}. */
   public static boolean isAssignable(TypeInfo source, TypeInfo target) {
+    return isAssignable(source, PgType.of(target));
+  }
+
+  public static boolean isAssignable(TypeInfo source, PgType target) {
     TypeCategory from = of(source);
     TypeCategory to = of(target);
     return from == to
