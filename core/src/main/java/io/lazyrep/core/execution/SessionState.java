@@ -27,6 +27,12 @@ public record SessionState(
   /** Starts the variable of each custom parameter that the session has assigned. */
   public static final String CUSTOM_SETTING_PREFIX = "setting:";
 
+  /**
+   * The variable that is present while the session's replica has state that a rollback does not
+   * restore, such as the position of a held cursor. No statement may then run a second time.
+   */
+  public static final String UNREPEATABLE_KEY = "unrepeatable";
+
   public SessionState(
       String user,
       Map<String, String> startupParameters,

@@ -180,6 +180,11 @@ public final class SessionContext {
     return pinnedReplica == null ? resolutionContext : null;
   }
 
+  /** Whether a statement that runs a second time may find state that its first run has changed. */
+  boolean hasUnrepeatableState() {
+    return pinnedReplica != null && state.variables().containsKey(SessionState.UNREPEATABLE_KEY);
+  }
+
   @Nullable ReplicaConnection getPinnedReplica() {
     return pinnedReplica;
   }

@@ -17,10 +17,10 @@ import io.lazyrep.replica.engine.TransactionListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.h2.message.DbException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +49,6 @@ final class OperationRunner {
   }
 
   private final TransactionState transaction;
-  private final Map<String, Portal> portals = new HashMap<>();
   private final SessionSettings initialSettings;
   private @Nullable SessionSettings reportedSettings;
   private @Nullable Map<String, String> reportedVariables;
@@ -117,6 +116,10 @@ final class OperationRunner {
         return new Progress.Suspended(NO_BYTES);
       }
       endCopy();
+      if (operationIndex < operations.size()
+          && operations.get(operationIndex) instanceof Operation.Execute execute) {
+        Optional.ofNullable(transaction.findPortal(execute.portal())).ifPresent(Portal::markFailed);
+      }
       byte[] response = WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error));
       return complete(output, new Outcome.Failed(operationIndex, error.sqlState(), response));
     } finally {
@@ -127,15 +130,16 @@ final class OperationRunner {
   /** Returns false if the output filled up before the operation's last row. */
   private boolean runOperation(Operation operation, ByteBuf output) {
     if (operation instanceof Operation.Bind bind) {
-      if (!bind.portal().isEmpty() && portals.containsKey(bind.portal())) {
-        throw new SqlErrorException("42P03", "cursor \"" + bind.portal() + "\" already exists");
-      }
-      portals.put(
+      transaction.addPortal(
           bind.portal(), createPortal(bind.statement(), BindArguments.decode(bind.arguments())));
       BackendMessages.writeBindComplete(output);
     } else if (operation instanceof Operation.Execute execute) {
       if (sendingPortal == null) {
-        startPortal(getPortal(execute.portal()), output);
+        Portal portal = getPortal(execute.portal());
+        if (portal.isFinished()) {
+          throw new SqlErrorException("55000", "portal \"" + execute.portal() + "\" cannot be run");
+        }
+        startPortal(portal, output);
       }
       return sendRows(output, execute.maxRows());
     } else if (operation instanceof Operation.Query query) {
@@ -148,8 +152,10 @@ final class OperationRunner {
       }
       return sendRows(output, 0);
     } else if (operation instanceof Operation.Parse parse) {
-      transaction.findPlan(parse.statement());
-      BackendMessages.writeParseComplete(output);
+      Plan plan = transaction.findPlan(parse.statement());
+      output.writeBytes(
+          Signatures.createResult(parse.statement(), plan, transaction.getSettings())
+              .encodeMessage());
     } else if (operation instanceof Operation.DescribeStatement describe) {
       Plan.Signature signature = transaction.findPlan(describe.statement()).getSignature();
       BackendMessages.writeParameterDescription(
@@ -158,7 +164,7 @@ final class OperationRunner {
     } else if (operation instanceof Operation.DescribePortal describe) {
       getPortal(describe.portal()).writeDescription(output);
     } else if (operation instanceof Operation.ClosePortal close) {
-      portals.remove(close.portal());
+      transaction.closePortal(close.portal());
       BackendMessages.writeCloseComplete(output);
     } else if (operation instanceof Operation.Echo echo) {
       output.writeBytes(echo.messages());
@@ -177,7 +183,7 @@ final class OperationRunner {
   }
 
   private Portal getPortal(String name) {
-    Portal portal = portals.get(name);
+    Portal portal = transaction.findPortal(name);
     if (portal == null) {
       throw new SqlErrorException("34000", "portal \"" + name + "\" does not exist");
     }

@@ -1,8 +1,10 @@
 package io.lazyrep.engine.h2;
 
+import io.lazyrep.core.execution.Signature;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.h2.dialect.CopyPlan;
 import io.lazyrep.engine.h2.dialect.DmlPlan;
+import io.lazyrep.engine.h2.dialect.LiteralZone;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.Plan;
 import io.lazyrep.engine.h2.dialect.QueryPlan;
@@ -79,17 +81,32 @@ final class Planner {
   }
 
   Plan createPlan(Statement statement) {
+    Signature signature = statement.signature();
+    String zone = signature == null ? null : signature.literalSettings();
+    Plan plan =
+        zone == null
+            ? buildPlan(statement)
+            : LiteralZone.createPlanIn(Parameters.parseZone(zone), () -> buildPlan(statement));
+    // A schema change discards all plans, so one check of each is enough.
+    Signatures.checkResultType(statement, plan);
+    storePlan(statement, plan);
+    return plan;
+  }
+
+  private Plan buildPlan(Statement statement) {
     NameScope scope = Objects.requireNonNull(activeScope);
     List<Token> tokens = TokenCursor.tokenizeBytes(statement.text());
     SyntaxErrors.checkTokens(tokens);
     StatementKind kind = StatementKind.classify(tokens);
-    Plan plan =
-        switch (kind) {
-          case QUERY -> new QueryPlan(scope, tokens, statement.parameterTypes());
-          case DML -> new DmlPlan(scope, tokens, statement.parameterTypes());
-          case COPY_IN, COPY_OUT -> new CopyPlan(scope, tokens);
-          default -> UtilityStatements.planStatement(kind, tokens, scope);
-        };
+    return switch (kind) {
+      case QUERY -> new QueryPlan(scope, tokens, statement.parameterTypes());
+      case DML -> new DmlPlan(scope, tokens, statement.parameterTypes());
+      case COPY_IN, COPY_OUT -> new CopyPlan(scope, tokens);
+      default -> UtilityStatements.planStatement(kind, tokens, scope);
+    };
+  }
+
+  private void storePlan(Statement statement, Plan plan) {
     plans.put(new PlanKey(Objects.requireNonNull(activeKey), statement), plan);
     cachedTextLength += statement.text().length();
     Iterator<PlanKey> oldestFirst = plans.keySet().iterator();
@@ -97,7 +114,6 @@ final class Planner {
       cachedTextLength -= oldestFirst.next().statement().text().length();
       oldestFirst.remove();
     }
-    return plan;
   }
 
   /** H2 retains the results of a plan's subqueries and views, which are large after a long run. */

@@ -35,6 +35,11 @@ final class Portal {
   private final Supplier<ZoneId> zone;
   private Plan.@Nullable Result result;
   private int nextRowIndex;
+  private boolean hasFailed;
+
+  /** The number of earlier Bind messages in its transaction. */
+  long bindIndex;
+
   private final @Nullable CopyPlan copy;
 
   Portal(Statement statement, Plan plan, BindArguments arguments, Supplier<ZoneId> zone) {
@@ -71,11 +76,19 @@ final class Portal {
     if (result == null) {
       Plan plan = transaction.findPlan(statement);
       if (!Objects.equals(plan.getSignature().columns(), columns)) {
-        throw new SqlErrorException(
-            SqlError.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        throw new SqlErrorException(SqlError.RESULT_TYPE_CHANGED);
       }
       result = transaction.executePlan(statement, plan, parameters);
     }
+  }
+
+  void markFailed() {
+    hasFailed = true;
+  }
+
+  /** Whether it has failed, or has run and has no result from which another Execute could fetch. */
+  boolean isFinished() {
+    return hasFailed || (result != null && !returnsRows());
   }
 
   /** Whether it is a {@code COPY FROM STDIN} that has not received its data. */

@@ -66,7 +66,8 @@ final class TransactionState implements FunctionContext {
     }
   }
 
-  private record Savepoint(String name, Workspace.Mark mark, SessionSettings settings) {}
+  private record Savepoint(
+      String name, Workspace.Mark mark, SessionSettings settings, long bindCount) {}
 
   private final ExecutionServices services;
   private final LocalRowLocks.Holder rowLocks;
@@ -78,6 +79,8 @@ final class TransactionState implements FunctionContext {
   /** Until a statement reads, each one starts a new workspace, so that SET takes no snapshot. */
   private @Nullable Workspace workspace;
 
+  private final Map<String, Portal> portals = new HashMap<>();
+  private long bindCount;
   private boolean hasSnapshot;
   private @Nullable NameScope scope;
   private boolean isInline;
@@ -269,12 +272,29 @@ final class TransactionState implements FunctionContext {
     rowLocks.close();
   }
 
+  /** Throws 42P03 for a duplicate. The portal lasts until its savepoint is rolled back. */
+  void addPortal(String name, Portal portal) {
+    if (!name.isEmpty() && portals.containsKey(name)) {
+      throw new SqlErrorException("42P03", "cursor \"" + name + "\" already exists");
+    }
+    portal.bindIndex = bindCount++;
+    portals.put(name, portal);
+  }
+
+  @Nullable Portal findPortal(String name) {
+    return portals.get(name);
+  }
+
+  void closePortal(String name) {
+    portals.remove(name);
+  }
+
   boolean hasSavepoints() {
     return !savepoints.isEmpty();
   }
 
   void createSavepoint(String name) {
-    savepoints.add(new Savepoint(name, getWorkspace().createMark(), settings));
+    savepoints.add(new Savepoint(name, getWorkspace().createMark(), settings, bindCount));
     hasSnapshot = true;
   }
 
@@ -287,6 +307,7 @@ final class TransactionState implements FunctionContext {
     savepoints.subList(index + 1, savepoints.size()).clear();
     getWorkspace().rollbackTo(savepoints.get(index).mark());
     settings = savepoints.get(index).settings();
+    portals.values().removeIf(portal -> portal.bindIndex >= savepoints.get(index).bindCount());
   }
 
   private int findSavepoint(String name) {
@@ -316,7 +337,9 @@ final class TransactionState implements FunctionContext {
 
   @Override
   public @Nullable String findSetting(String name) {
-    return settings.findValue(name.toLowerCase(Locale.ROOT));
+    String key = name.toLowerCase(Locale.ROOT);
+    String value = settings.findValue(key);
+    return value != null ? value : getVariables().get(SessionState.CUSTOM_SETTING_PREFIX + key);
   }
 
   @Override
@@ -328,6 +351,11 @@ final class TransactionState implements FunctionContext {
           "25001", "transaction read-write mode must be set before any query");
     }
     settings = newSettings;
+    if (Parameters.findDefinition(key) == null) {
+      // A custom parameter stays defined after a rollback or a RESET.
+      changedVariables = new HashMap<>(getVariables());
+      changedVariables.put(SessionState.CUSTOM_SETTING_PREFIX + key, "");
+    }
     return Objects.requireNonNullElse(settings.findValue(key), "");
   }
 

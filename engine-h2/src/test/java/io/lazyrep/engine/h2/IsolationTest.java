@@ -152,7 +152,7 @@ class IsolationTest extends EngineTest {
     TestEngine.Client client = database.begin(false);
     client.query(
         "SET TIME ZONE 'Asia/Tokyo'; SAVEPOINT a; SET app.name = 'lost'; ROLLBACK TO a; SET LOCAL application_name = 'local'");
-    assertThat(getRows(client.query(query))).containsExactly("2030-01-01 09:00:00+09,NULL");
+    assertThat(getRows(client.query(query))).containsExactly("2030-01-01 09:00:00+09,");
     assertThat(getRows(database.execute(query))).containsExactly("2030-01-01 00:00:00+00,NULL");
     Completion completion = client.run(List.of(), true).completion();
     assertThat(((Outcome.Finished) completion.outcome()).settings())

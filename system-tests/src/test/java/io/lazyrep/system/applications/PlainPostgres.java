@@ -44,6 +44,10 @@ final class PlainPostgres implements AutoCloseable {
     return "postgresql://127.0.0.1:" + ports.getBasePort() + "/" + TestCluster.DATABASE;
   }
 
+  int getPort() {
+    return ports.getBasePort();
+  }
+
   String getJdbcUrl() {
     return "jdbc:" + getUri();
   }

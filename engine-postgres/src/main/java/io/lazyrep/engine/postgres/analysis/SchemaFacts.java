@@ -15,14 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param immutableFunctions the built-in functions whose result depends only on their arguments
  * @param routineEffects what all user routines together may do to a session
  * @param loginState changes when an open backend may no longer match a new one of its role
- * @param readOnlyRoles the roles whose stored settings make transactions read-only by default
  */
 public record SchemaFacts(
     SafeObjects safeObjects,
     Set<Long> immutableFunctions,
     SessionEffects routineEffects,
-    String loginState,
-    Set<String> readOnlyRoles) {
+    String loginState) {
 
   private static final String IMMUTABLE_FUNCTIONS =
       "SELECT oid::int8 FROM pg_proc WHERE oid < 16384 AND provolatile = 'i'";
@@ -44,16 +42,6 @@ public record SchemaFacts(
         (SELECT datacl FROM pg_database WHERE datname = current_database())))
       """;
 
-  private static final String READ_ONLY_ROLES =
-      """
-      SELECT rolname FROM pg_authid r
-      WHERE (SELECT split_part(setting, '=', 2)::boolean
-             FROM pg_db_role_setting, unnest(setconfig) AS setting
-             WHERE starts_with(setting, 'default_transaction_read_only=') AND setrole IN (0, r.oid)
-               AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-             ORDER BY setrole DESC, setdatabase DESC LIMIT 1)
-      """;
-
   /** Reads the catalogs in one round trip on a superuser's {@code connection}. */
   public static CompletableFuture<SchemaFacts> load(BackendConnection connection) {
     return connection
@@ -71,7 +59,6 @@ public record SchemaFacts(
     CompletableFuture<SafeObjects> safeObjects = SafeObjects.enqueueLoad(connection, previous);
     CompletableFuture<QueryResult> bodies = connection.enqueue(ROUTINE_BODIES);
     CompletableFuture<QueryResult> loginState = connection.enqueue(LOGIN_STATE);
-    CompletableFuture<QueryResult> readOnlyRoles = connection.enqueue(READ_ONLY_ROLES);
     return connection
         .sync()
         .thenApply(
@@ -81,10 +68,7 @@ public record SchemaFacts(
                     immutableFunctions,
                     SessionEffects.ofRoutines(
                         bodies.join().rows().stream().map(SchemaFacts::readBody).toList()),
-                    loginState.join().getOnlyRow().getString(0),
-                    readOnlyRoles.join().rows().stream()
-                        .map(row -> row.getString(0))
-                        .collect(Collectors.toSet())));
+                    loginState.join().getOnlyRow().getString(0)));
   }
 
   private static String readBody(Row row) {

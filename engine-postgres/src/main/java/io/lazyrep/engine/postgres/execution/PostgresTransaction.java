@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -322,6 +323,14 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
       state = previous;
       return listener != null;
     };
+  }
+
+  /** See {@link SessionState#UNREPEATABLE_KEY}. */
+  void setUnrepeatable(boolean isUnrepeatable) {
+    variables.update(
+        -1,
+        map ->
+            map.compute(SessionState.UNREPEATABLE_KEY, (key, old) -> isUnrepeatable ? "" : null));
   }
 
   /** Whether the backend has reported a parameter since the transaction began. */

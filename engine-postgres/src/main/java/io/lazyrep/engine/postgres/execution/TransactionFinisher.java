@@ -23,6 +23,15 @@ import org.jspecify.annotations.Nullable;
  * {@link ApplyCoordinator} commits it as its version.
  */
 final class TransactionFinisher {
+  /** Finds held cursors and temporary sequences, which a rollback does not move back. */
+  private static final String HAS_UNREPEATABLE_STATE =
+      """
+      SELECT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
+        OR EXISTS (SELECT FROM pg_catalog.pg_sequence, pg_catalog.pg_class c
+                   WHERE c.oid OPERATOR(pg_catalog.=) seqrelid
+                     AND relnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema())
+      """;
+
   private final PostgresTransaction transaction;
   private final TransactionExecutor executor;
   private final TransactionStart start;
@@ -164,7 +173,18 @@ final class TransactionFinisher {
     backend.isRetired = true;
     CompletableFuture<Void> committed = action.apply(backend.connection);
     committed
-        .thenCompose(ignored -> effects.getSettingTracker().findLocalObjects())
+        .thenCompose(
+            ignored ->
+                backend
+                    .connection
+                    .enqueue(HAS_UNREPEATABLE_STATE)
+                    .thenCombine(
+                        effects.getSettingTracker().findLocalObjects(),
+                        (result, localObjects) -> {
+                          transaction.setUnrepeatable(
+                              backend.isSeeded || result.getOnlyRow().getBoolean(0));
+                          return localObjects;
+                        }))
         .whenComplete(
             (localObjects, failure) -> {
               boolean isAwaited = endCommit.getAsBoolean();
