@@ -31,6 +31,14 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
     } else if (message instanceof ReplicaAdminRequest.Rebuild request) {
       agent.requestRebuild(new RebuildCause(request.reason(), RebuildCause.Kind.DAMAGED));
       link.send(new ReplicaAdminResponse.Accepted());
+    } else if (message instanceof ReplicaAdminRequest.ReadApplyState) {
+      ApplyFailures failures = agent.getApplyFailures();
+      link.send(
+          new ReplicaAdminResponse.ApplyState(
+              agent.getAppliedVersion().get(),
+              agent.isServing(),
+              failures.getFailure(),
+              failures.listSkippedVersions()));
     } else {
       throw new IllegalStateException("unhandled request " + message.getClass());
     }

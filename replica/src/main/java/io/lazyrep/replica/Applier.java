@@ -1,6 +1,7 @@
 package io.lazyrep.replica;
 
 import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.SkippedVersions;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Scheduler;
@@ -63,12 +64,15 @@ final class Applier implements CertifierClient.StreamListener {
   private final RetainedLocks retainedLocks;
   private final Collection<String> heldTables;
   private final ApplyPacing pacing;
+  private final ApplyFailures failures;
   private final Listener listener;
   private final Deque<CommittedWriteset> queue = new ArrayDeque<>();
   private final PriorityQueue<SnapshotRequest> snapshotRequests =
       new PriorityQueue<>(Comparator.comparingLong(SnapshotRequest::version));
   private CertifierClient.@Nullable Subscription subscription;
   private @Nullable Cancellable intervalTimer;
+  private Cancellable skipRequest = () -> {};
+  private SkippedVersions skippedVersions = SkippedVersions.NONE;
   private long queuedBytes;
   private long receivedVersion;
   private long startedVersion;
@@ -86,6 +90,7 @@ final class Applier implements CertifierClient.StreamListener {
       RetainedLocks retainedLocks,
       Collection<String> heldTables,
       ApplyPacing pacing,
+      ApplyFailures failures,
       Listener listener) {
     this.scheduler = scheduler;
     this.engine = engine;
@@ -93,6 +98,7 @@ final class Applier implements CertifierClient.StreamListener {
     this.retainedLocks = retainedLocks;
     this.heldTables = heldTables;
     this.pacing = pacing;
+    this.failures = failures;
     this.listener = listener;
     this.lastBatchNanoTime = scheduler.getNanoTime();
   }
@@ -101,11 +107,18 @@ final class Applier implements CertifierClient.StreamListener {
     receivedVersion = position.version();
     startedVersion = position.version();
     startedHash = position.hash();
-    subscription = certifier.subscribe(position, this);
+    // A version is skipped only while every replica fails at it, and so starts here again.
+    skipRequest =
+        certifier.readSkippedVersions(
+            skipped -> {
+              skippedVersions = skipped;
+              subscription = certifier.subscribe(position, this);
+            });
   }
 
   void stop() {
     isStopped = true;
+    skipRequest.cancel();
     if (subscription != null) {
       subscription.cancel();
     }
@@ -142,8 +155,11 @@ final class Applier implements CertifierClient.StreamListener {
         throw new IllegalStateException(
             "expectedVersion=" + receivedVersion + ", actualVersion=" + writeset.version());
       }
-      queue.add(writeset);
-      queuedBytes += getSize(writeset);
+      if (skippedVersions.contains(writeset)) {
+        failures.recordSkip(writeset.version());
+      }
+      queue.add(skippedVersions.filterWriteset(writeset));
+      queuedBytes += getSize(queue.getLast());
     }
     listener.onCommittedVersion(receivedVersion);
     advance();
@@ -207,6 +223,7 @@ final class Applier implements CertifierClient.StreamListener {
   private List<CommittedWriteset> takeBatch() {
     List<CommittedWriteset> batch = new ArrayList<>();
     long lastVersion = Math.min(getNextSnapshotVersion(), startedVersion + MAX_BATCH_WRITESETS);
+    lastVersion = Math.min(lastVersion, failures.getBatchLimit(startedVersion + 1));
     long batchBytes = 0;
     while (!queue.isEmpty() && batchBytes < MAX_BATCH_BYTES) {
       CommittedWriteset next = queue.element();
@@ -248,13 +265,14 @@ final class Applier implements CertifierClient.StreamListener {
         engine.apply(batch),
         () -> {
           if (!isStopped) {
+            failures.recordApplied(last.version());
             listener.onApplied(last.version(), batch.size());
             retainedLocks.endApply();
             isEngineBusy = false;
             advance();
           }
         },
-        this::fail);
+        cause -> fail(batch, cause));
   }
 
   private void openSnapshot(SnapshotRequest request) {
@@ -281,8 +299,9 @@ final class Applier implements CertifierClient.StreamListener {
         });
   }
 
-  private void fail(Throwable cause) {
+  private void fail(List<CommittedWriteset> batch, Throwable cause) {
     if (!isStopped) {
+      failures.recordFailure(batch, cause, engine);
       listener.onFailure(cause);
     }
   }

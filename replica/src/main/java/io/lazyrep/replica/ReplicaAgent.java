@@ -50,6 +50,7 @@ public final class ReplicaAgent {
   private final Rebuilder rebuilder;
   private final RecoveryPolicy recovery;
   private final ImageService images = new ImageService(this);
+  private final ApplyFailures applyFailures = new ApplyFailures();
   private final SemaphoreTable semaphores;
   private final RetainedLocks retainedLocks;
   private final ApplyPacing pacing;
@@ -132,7 +133,12 @@ public final class ReplicaAgent {
     boolean isUp = isServing;
     long applied = appliedVersion.get();
     String progress = "applied version " + applied + " of " + Math.max(applied, committedVersion);
-    String detail = isUp ? "" : lastFailure.isEmpty() ? progress : progress + "; " + lastFailure;
+    String detail =
+        isUp
+            ? ""
+            : lastFailure.isEmpty()
+                ? progress
+                : progress + "; " + applyFailures.describeFailure() + lastFailure;
     String rebuildDetail = rebuilder.getDetail();
     return new NodeStatus(
         isUp,
@@ -228,6 +234,7 @@ public final class ReplicaAgent {
             retainedLocks,
             heldTables,
             pacing,
+            applyFailures,
             new ApplierEvents());
     isHistoryVerified = false;
     applier.start(certifier, position);
@@ -349,6 +356,10 @@ public final class ReplicaAgent {
 
   Scheduler getScheduler() {
     return reactor;
+  }
+
+  ApplyFailures getApplyFailures() {
+    return applyFailures;
   }
 
   ApplyPacing getPacing() {

@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.SkippedVersions;
 import io.lazyrep.core.certification.Verdict;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
@@ -44,6 +45,11 @@ final class FakeCertifier implements CertifierClient {
       deliveredCount = log.size();
       listener.onWritesets(writesets);
     }
+  }
+
+  @Override
+  public Cancellable readSkippedVersions(Consumer<SkippedVersions> callback) {
+    return scheduler.schedule(Duration.ZERO, () -> callback.accept(SkippedVersions.NONE));
   }
 
   @Override

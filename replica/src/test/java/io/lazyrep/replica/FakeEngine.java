@@ -12,6 +12,7 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
@@ -90,6 +91,11 @@ final class FakeEngine implements Engine {
           position = batch.get(batch.size() - 1).getPosition();
         },
         scheduler);
+  }
+
+  @Override
+  public void describeChanges(CommittedWriteset writeset, ChangeReport report) {
+    report.addDetail(() -> "version " + writeset.version());
   }
 
   @Override

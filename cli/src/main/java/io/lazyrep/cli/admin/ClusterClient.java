@@ -1,6 +1,8 @@
 package io.lazyrep.cli.admin;
 
 import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
@@ -48,6 +50,19 @@ public final class ClusterClient implements AutoCloseable {
           return certifier::close;
         });
     return version;
+  }
+
+  /** Logs {@code command} with a certifier quorum, at least once. */
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
+    CompletableFuture<CommandResult> result = new CompletableFuture<>();
+    runUntilDone(
+        result,
+        () -> {
+          RemoteCertifierClient certifier = new RemoteCertifierClient(reactor, cluster);
+          certifier.submit(command, result::complete);
+          return certifier::close;
+        });
+    return result;
   }
 
   /** Sends {@code request} on a connection of its own, and again after each reconnection. */

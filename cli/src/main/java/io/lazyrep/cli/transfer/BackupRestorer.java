@@ -3,6 +3,7 @@ package io.lazyrep.cli.transfer;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.cli.transfer.BackupDirectory.Manifest;
+import io.lazyrep.core.certification.SkippedVersions;
 import io.lazyrep.core.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,7 +52,12 @@ public final class BackupRestorer {
             new ProgressReporter(
                 "Replaying the log up to version " + version,
                 () -> "at version " + engine.getPosition().version())) {
-          backup.readLog(manifest, version, engine::applyWritesets);
+          SkippedVersions skipped = SkippedVersions.fromCounters(manifest.counters());
+          backup.readLog(
+              manifest,
+              version,
+              writesets ->
+                  engine.applyWritesets(writesets.stream().map(skipped::filterWriteset).toList()));
         }
         Roles.resetOwnerPassword(engineDirectory, cluster);
         seeder.seedCluster(engine, manifest.counters());

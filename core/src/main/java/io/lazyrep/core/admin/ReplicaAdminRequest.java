@@ -22,4 +22,7 @@ public sealed interface ReplicaAdminRequest {
 
   /** Takes the replica out of service, and replaces its data with a peer's or a backup. */
   record Rebuild(String reason) implements ReplicaAdminRequest {}
+
+  /** Asks for a {@link ReplicaAdminResponse.ApplyState}. */
+  record ReadApplyState() implements ReplicaAdminRequest {}
 }

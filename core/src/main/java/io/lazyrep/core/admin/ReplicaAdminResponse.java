@@ -1,6 +1,8 @@
 package io.lazyrep.core.admin;
 
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Replies to {@link ReplicaAdminRequest}. */
 public sealed interface ReplicaAdminResponse {
@@ -10,4 +12,15 @@ public sealed interface ReplicaAdminResponse {
   record Accepted() implements ReplicaAdminResponse {}
 
   record Refused(String reason, long appliedVersion) implements ReplicaAdminResponse {}
+
+  /**
+   * @param failure null unless apply is stopped before a writeset that has failed
+   * @param skippedVersions those that the replica has omitted since its process started
+   */
+  record ApplyState(
+      long appliedVersion,
+      boolean isServing,
+      @Nullable ApplyFailure failure,
+      List<Long> skippedVersions)
+      implements ReplicaAdminResponse {}
 }

@@ -97,6 +97,9 @@ public interface CertifierClient extends AutoCloseable {
    */
   Cancellable reserveBlock(String name, long count, LongConsumer callback);
 
+  /** Answers with every version that an operator skipped before this call. */
+  Cancellable readSkippedVersions(Consumer<SkippedVersions> callback);
+
   /** Streams every writeset after {@code position}, and switches source when one falls behind. */
   Subscription subscribe(LogPosition position, StreamListener listener);
 

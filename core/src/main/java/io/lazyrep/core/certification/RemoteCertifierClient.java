@@ -117,6 +117,15 @@ public final class RemoteCertifierClient implements CertifierClient {
   }
 
   @Override
+  public Cancellable readSkippedVersions(Consumer<SkippedVersions> callback) {
+    return submit(
+        new Command.ReadCounters(),
+        result ->
+            callback.accept(
+                SkippedVersions.fromCounters(((CommandResult.Counters) result).values())));
+  }
+
+  @Override
   public Subscription subscribe(LogPosition position, StreamListener listener) {
     WritesetStream stream =
         new WritesetStream(reactor, nodeIds, barriers, position, listener, streams::remove);

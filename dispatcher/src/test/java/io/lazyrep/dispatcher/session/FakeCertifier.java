@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.SkippedVersions;
 import io.lazyrep.core.certification.Verdict;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
@@ -155,6 +156,11 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Cancellable reserveBlock(String name, long count, LongConsumer callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Cancellable readSkippedVersions(Consumer<SkippedVersions> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -14,6 +14,7 @@ import io.lazyrep.engine.h2.backup.CheckpointImage;
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.LocalRowLocks;
 import io.lazyrep.engine.h2.storage.WritesetApplier;
+import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineImage;
@@ -156,6 +157,11 @@ public final class H2Engine implements Engine {
         changesSchema || byteCount > MAX_INLINE_APPLY_BYTES ? applyThread : Runnable::run;
     return runOn(executor, () -> WritesetApplier.applyBatch(previous, batch))
         .thenAccept(next -> publishState(generation, next));
+  }
+
+  @Override
+  public void describeChanges(CommittedWriteset writeset, ChangeReport report) {
+    WritesetApplier.describeChanges(getState(), writeset, report);
   }
 
   @Override

@@ -48,6 +48,14 @@ public interface Engine extends AutoCloseable {
    */
   CompletableFuture<Void> apply(List<CommittedWriteset> batch);
 
+  /**
+   * Adds the changes of {@code writeset}, for which {@link #apply} has just failed, to {@code
+   * report}.
+   */
+  default void describeChanges(CommittedWriteset writeset, ChangeReport report) {
+    report.addDetail(() -> "changes of " + writeset.tables());
+  }
+
   /** Opens a snapshot of the applied version. The agent applies nothing until it is open. */
   CompletableFuture<EngineSnapshot> openSnapshot();
 

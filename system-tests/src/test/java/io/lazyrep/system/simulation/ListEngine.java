@@ -18,6 +18,7 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
@@ -115,6 +116,11 @@ final class ListEngine implements Engine {
   @Override
   public CompletableFuture<Optional<String>> fetchVerifier(String user) {
     return CompletableFuture.completedFuture(Optional.of(SimulatedClient.VERIFIER));
+  }
+
+  @Override
+  public void describeChanges(CommittedWriteset writeset, ChangeReport report) {
+    report.addDetail(() -> "version " + writeset.version());
   }
 
   @Override

@@ -2,10 +2,14 @@ package io.lazyrep.engine.h2.storage;
 
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.engine.ChangeReport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.h2.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the next database state from committed writesets. It stores row images as they are: the
@@ -17,6 +21,9 @@ public final class WritesetApplier {
 
   private Catalog catalog;
   private TableData[] tables;
+
+  /** If present, it gets the rows in the place of the tables. */
+  private @Nullable ChangeReport report;
 
   private WritesetApplier(DatabaseState state) {
     catalog = state.getCatalog();
@@ -34,6 +41,14 @@ public final class WritesetApplier {
     return new DatabaseState(position, applier.catalog, applier.tables);
   }
 
+  /** Adds the changes of the writeset that follows {@code state} to {@code report}. */
+  public static void describeChanges(
+      DatabaseState state, CommittedWriteset writeset, ChangeReport report) {
+    WritesetApplier reader = new WritesetApplier(state);
+    reader.report = report;
+    reader.applyChanges(Unpooled.wrappedBuffer(writeset.changes()), writeset.version());
+  }
+
   private void applyChanges(ByteBuf input, long version) {
     int tableIndex = -1;
     while (input.isReadable()) {
@@ -48,8 +63,12 @@ public final class WritesetApplier {
           }
           tableIndex = table.getLayout().tableIndex();
         }
-        case TRUNCATE -> tables[tableIndex] = TableData.createEmpty(tables[tableIndex].layout());
+        case TRUNCATE -> {
+          reportChange("TRUNCATE " + tables[tableIndex].layout().name());
+          tables[tableIndex] = TableData.createEmpty(tables[tableIndex].layout());
+        }
         case SCHEMA -> {
+          reportChange("a schema change");
           Catalog newCatalog = new Catalog(WritesetBuilder.SCHEMA_CODEC.read(input));
           tables = DatabaseState.migrateTables(catalog, tables, newCatalog);
           catalog = newCatalog;
@@ -71,6 +90,11 @@ public final class WritesetApplier {
     } else {
       row = ValueCodec.readRow(input, layout.getRowLength());
     }
+    if (report != null) {
+      Value[] values = row;
+      report.addRow(tag.name(), layout.name(), () -> formatRow(values, layout));
+      return table;
+    }
     Value[] oldRow = table.findByKey(row);
     if ((oldRow == null) != (tag == ChangeTag.INSERT)) {
       throw new IllegalStateException(
@@ -78,5 +102,18 @@ public final class WritesetApplier {
               .formatted(version, tag, layout.name(), oldRow == null ? "missing" : "present"));
     }
     return table.replaceRow(oldRow, tag == ChangeTag.DELETE ? null : row, nodeOwner);
+  }
+
+  private void reportChange(String text) {
+    if (report != null) {
+      report.addDetail(() -> text);
+    }
+  }
+
+  /** A deletion has only the values of its key. */
+  private static String formatRow(Value[] row, TableLayout layout) {
+    return Arrays.stream(row, 0, layout.columnDefinitions().size())
+        .map(value -> value == null ? "?" : value.getTraceSQL())
+        .collect(Collectors.joining(", ", "(", ")"));
   }
 }

@@ -1,0 +1,155 @@
+package io.lazyrep.cli.admin;
+
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.admin.ApplyFailure;
+import io.lazyrep.core.admin.ReplicaAdminRequest;
+import io.lazyrep.core.admin.ReplicaAdminResponse;
+import io.lazyrep.core.admin.ReplicaAdminResponse.ApplyState;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.SkippedVersions;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.writeset.LogPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Gets all replicas past a version that none can apply. No transaction has then seen its changes,
+ * so no later writeset depends on them.
+ */
+public final class VersionSkipper {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final ClusterClient client;
+  private final long version;
+  private final List<String> replicaIds;
+  private final Duration timeout;
+
+  /** The last answer of each replica. One that did not answer has none. */
+  private final Map<String, ApplyState> states = new TreeMap<>();
+
+  public VersionSkipper(
+      ClusterClient client, long version, Collection<String> absentIds, Duration timeout) {
+    List<String> allIds =
+        client.getCluster().getNodes(Role.REPLICA).stream().map(NodeConfig::id).toList();
+    if (!allIds.containsAll(absentIds) || absentIds.containsAll(allIds)) {
+      throw new CommandException(
+          "--without: expected some but not all of " + allIds + ", got " + absentIds);
+    }
+    this.client = client;
+    this.version = version;
+    this.replicaIds = allIds.stream().filter(id -> !absentIds.contains(id)).toList();
+    this.timeout = timeout;
+  }
+
+  /** Throws unless every replica fails at the version repeatedly. */
+  public ApplyFailure waitForCommonFailure() {
+    long committedVersion = waitForQuorum(client.requestCommittedVersion());
+    if (version < 1 || version > committedVersion) {
+      throw new CommandException(
+          "VERSION: expected 1 to %d, got %d".formatted(committedVersion, version));
+    }
+    pollReplicas(state -> state.appliedVersion() >= version || hasRepeatedFailure(state));
+    if (!matchesAllReplicas(this::failsAtVersion)) {
+      throw new CommandException(
+          "version %d was not skipped, because not every replica fails at it:%n%s"
+              .formatted(version, describeReplicas()));
+    }
+    return Objects.requireNonNull(states.values().iterator().next().failure());
+  }
+
+  public void recordDecision(LogPosition position) {
+    CompletableFuture<CommandResult> result =
+        client.submitCommand(SkippedVersions.createCommand(position));
+    waitForQuorum(result);
+  }
+
+  /** Waits until each replica serves or fails at a later version, and returns a line for each. */
+  public List<String> waitForReplicas() {
+    pollReplicas(
+        state ->
+            state.appliedVersion() >= version && (state.isServing() || hasRepeatedFailure(state)));
+    if (!matchesAllReplicas(state -> state.skippedVersions().contains(version))) {
+      throw new CommandException(
+          "not every replica has confirmed the skip; run 'verify' once all are up:%n%s"
+              .formatted(describeReplicas()));
+    }
+    return describeReplicas().lines().toList();
+  }
+
+  private <T> T waitForQuorum(CompletableFuture<T> result) {
+    Polling.waitForAll(timeout, List.of(result));
+    return Polling.takeResult(result)
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    "no certifier quorum answered within " + timeout.toSeconds() + " s"));
+  }
+
+  private boolean failsAtVersion(ApplyState state) {
+    ApplyFailure failure = state.failure();
+    return failure != null && failure.isRepeated() && failure.position().version() == version;
+  }
+
+  private static boolean hasRepeatedFailure(ApplyState state) {
+    return state.failure() != null && state.failure().isRepeated();
+  }
+
+  private boolean matchesAllReplicas(Predicate<ApplyState> condition) {
+    return states.size() == replicaIds.size() && states.values().stream().allMatch(condition);
+  }
+
+  private void pollReplicas(Predicate<ApplyState> isSettled) {
+    Polling.waitUntil(
+        timeout,
+        () -> {
+          Polling.sleep(POLL_INTERVAL);
+          fetchStates();
+          return matchesAllReplicas(isSettled);
+        });
+  }
+
+  private void fetchStates() {
+    List<CompletableFuture<ReplicaAdminResponse>> responses = new ArrayList<>();
+    for (String id : replicaIds) {
+      responses.add(
+          client.call(ReplicaAdminRequest.PROTOCOL, id, new ReplicaAdminRequest.ReadApplyState()));
+    }
+    Polling.waitForAll(REPLY_TIMEOUT, responses);
+    states.clear();
+    for (int index = 0; index < responses.size(); index++) {
+      String id = replicaIds.get(index);
+      Polling.takeResult(responses.get(index))
+          .ifPresent(response -> states.put(id, (ApplyState) response));
+    }
+  }
+
+  private String describeReplicas() {
+    return replicaIds.stream()
+        .map(id -> "  " + id + " " + describeReplica(id))
+        .collect(Collectors.joining(System.lineSeparator()));
+  }
+
+  private String describeReplica(String id) {
+    ApplyState state = states.get(id);
+    if (state == null) {
+      return "does not answer; start it, or name it in --without";
+    }
+    ApplyFailure failure = state.failure();
+    return (state.skippedVersions().contains(version) ? "has skipped it and " : "")
+        + (failure != null && failure.isRepeated()
+            ? "cannot apply version " + failure.position().version() + ": " + failure.error()
+            : (state.isServing() ? "is up" : "is recovering")
+                + " at version "
+                + state.appliedVersion());
+  }
+}
