@@ -43,7 +43,7 @@ class RefusedStatementsTest {
           "CREATE TYPE color AS ENUM ('red'); CREATE TABLE other (id color) PARTITION BY HASH (id)",
           "CREATE TABLE other (created_at timestamptz DEFAULT 'now')",
           "CREATE TABLE other (day date DEFAULT 'today')",
-          "CREATE DOMAIN moment AS timestamptz; ALTER TABLE items ADD created_at moment DEFAULT now()",
+          "CREATE TABLE other AS SELECT circle(point(0, 0), -1)",
           "CREATE FUNCTION add_table() RETURNS void LANGUAGE sql AS 'CREATE TABLE other ()'; SELECT add_table()",
           "CREATE TEMP TABLE staging (id int); CREATE TABLE other (LIKE staging); DROP TABLE staging",
           "CREATE TEMP TABLE staging (id int); DROP TABLE staging, items",
