@@ -29,10 +29,6 @@
       <artifactId>h2</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.lazyrep</groupId>
       <artifactId>lazyrep-core</artifactId>
       <version>${project.version}</version>

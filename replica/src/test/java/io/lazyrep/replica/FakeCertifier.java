@@ -2,6 +2,8 @@ package io.lazyrep.replica;
 
 import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.certification.SkippedVersions;
@@ -112,7 +114,7 @@ final class FakeCertifier implements CertifierClient {
   }
 
   @Override
-  public Cancellable reserveBlock(String name, long count, LongConsumer callback) {
+  public Cancellable submit(Command command, Consumer<CommandResult> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -15,7 +15,6 @@ import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +48,7 @@ public final class CertifierState {
   private final LockTable locks;
   private final LockCommitVersions lockCommits;
   private final UploadTable uploads;
-  private final Map<String, Long> counters;
+  private final CounterTable counters;
   private List<CommittedWriteset> newCommits = new ArrayList<>();
   private LogPosition position;
   private long logBytes;
@@ -79,7 +78,7 @@ public final class CertifierState {
     locks = new LockTable(image.locks());
     lockCommits = new LockCommitVersions(position.version());
     uploads = new UploadTable(image.uploads());
-    counters = new LinkedHashMap<>(image.counters());
+    counters = new CounterTable(image.counters());
     storage = image.storage();
   }
 
@@ -98,15 +97,23 @@ public final class CertifierState {
               ? findProtectedVersion(lock)
               : locks.isInCycle(grant) ? CertifierClient.LOCK_CYCLE : CertifierClient.LOCK_BUSY);
     } else if (command instanceof Command.ReserveBlock block) {
-      long first = counters.getOrDefault(block.name(), 0L);
-      counters.put(block.name(), first + Math.min(block.count(), Long.MAX_VALUE - first));
-      return new CommandResult.Value(first);
+      return new CommandResult.Value(counters.reserveBlock(block));
+    } else if (command instanceof Command.DrawValues draw) {
+      return counters.drawValues(draw, position.version());
+    } else if (command instanceof Command.SetValue set) {
+      return counters.setValue(set);
+    } else if (command instanceof Command.ReadPosition read) {
+      return counters.readPosition(read.sequence());
+    } else if (command instanceof Command.ReturnValues values) {
+      counters.returnValues(values);
+    } else if (command instanceof Command.DropCounters drop) {
+      counters.dropCounters(drop.counterNames());
     } else if (command instanceof Command.Seed seed) {
       return new CommandResult.Value(adoptBackup(seed.backup()) ? 1 : 0);
     } else if (command instanceof Command.ReadCounters) {
-      return new CommandResult.Counters(new LinkedHashMap<>(counters));
+      return new CommandResult.Counters(counters.exportImage());
     } else if (command instanceof Command.RaiseCounter raise) {
-      counters.merge(raise.name(), raise.value(), Math::max);
+      counters.raiseField(raise.name(), raise.value());
     } else if (command instanceof Command.Unlock unlock) {
       locks.unlock(
           clientId,
@@ -309,7 +316,7 @@ public final class CertifierState {
             conflicts.exportImage(),
             locks.exportImage(),
             uploads.exportImage(),
-            new LinkedHashMap<>(counters),
+            counters.exportImage(),
             storage);
     return new StateSnapshot(image, window.captureGenerations());
   }

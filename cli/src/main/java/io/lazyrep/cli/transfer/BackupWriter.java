@@ -150,7 +150,7 @@ public final class BackupWriter {
     } finally {
       loop.getReactor().execute(subscription::cancel);
     }
-    // Counters only grow, so these exceed every number that a copied writeset has used.
+    // Read after the log, so that they include every value that a copied writeset has drawn.
     var counters =
         (CommandResult.Counters)
             BlockingReactor.waitForResult(loop.submitCommand(new Command.ReadCounters()));

@@ -91,11 +91,8 @@ public interface CertifierClient extends AutoCloseable {
   /** Releases a lock. A session's lock calls take effect in call order. */
   void unlock(SessionId session, LockName name, boolean shared, Runnable callback);
 
-  /**
-   * Reserves {@code count} consecutive numbers of the counter {@code name}, which starts at 0 and
-   * is never reused. The callback gets the first one. Engines map the numbers to sequence values.
-   */
-  Cancellable reserveBlock(String name, long count, LongConsumer callback);
+  /** Logs {@code command}, at least once, and reports the result of one application. */
+  Cancellable submit(Command command, Consumer<CommandResult> callback);
 
   /** Answers with every version that an operator skipped before this call. */
   Cancellable readSkippedVersions(Consumer<SkippedVersions> callback);

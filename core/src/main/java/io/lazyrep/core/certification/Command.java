@@ -29,7 +29,7 @@ public sealed interface Command {
   @Tag(0x2010)
   record Unlock(SessionId session, LockName name, boolean shared) implements Command {}
 
-  /** As in {@link CertifierClient#reserveBlock}. */
+  /** Counts draws from a sequence. Only logs of format 1 contain it. */
   @Tag(0x0057)
   record ReserveBlock(String name, long count) implements Command {}
 
@@ -71,11 +71,42 @@ public sealed interface Command {
   @Tag(0x2bfd)
   record Seed(BackupInfo backup) implements Command {}
 
-  /** Returns every counter of {@link ReserveBlock}. */
+  /** Returns the stored fields of every sequence counter. */
   @Tag(0x2e6d)
   record ReadCounters() implements Command {}
 
-  /** Makes the counter {@code name} at least {@code value}. */
+  /** Makes the field {@code name} of {@link ReadCounters} at least {@code value}. */
   @Tag(0x642f)
   record RaiseCounter(String name, long value) implements Command {}
+
+  /**
+   * Draws up to {@code count} consecutive values, and returns a {@link CommandResult.Grant}.
+   *
+   * @param isCached whether the replica keeps some of them for later transactions
+   */
+  @Tag(0x5e01)
+  record DrawValues(SequenceDefinition sequence, long count, boolean isCached, SessionId session)
+      implements Command {}
+
+  /** Shortens the grant with {@code changeNumber}, unless the counter has changed since. */
+  @Tag(0x5e02)
+  record ReturnValues(String counterName, long changeNumber, long lastUsedValue)
+      implements Command {}
+
+  /**
+   * Implements {@code setval}, and returns the {@link CommandResult.Position}.
+   *
+   * @param token identifies a repetition of the command, which has no effect
+   */
+  @Tag(0x5e03)
+  record SetValue(String counterName, long value, boolean isCalled, long token)
+      implements Command {}
+
+  /** Returns the {@link CommandResult.Position} of a sequence. */
+  @Tag(0x5e04)
+  record ReadPosition(SequenceDefinition sequence) implements Command {}
+
+  /** Frees the counters of sequences whose drop or restart has committed. */
+  @Tag(0x5e05)
+  record DropCounters(List<String> counterNames) implements Command {}
 }

@@ -15,6 +15,31 @@ public sealed interface CommandResult {
   /** The fragment was dropped, and the upload must start again at offset 0. */
   record UploadRejected() implements CommandResult {}
 
-  /** The next number of each counter, by name. */
+  /** The fields of all sequence counters, by key. */
   record Counters(Map<String, Long> values) implements CommandResult {}
+
+  /**
+   * Consecutive values of a sequence. {@code count} is 0 if it is exhausted.
+   *
+   * @param epoch as in {@link Position}
+   * @param followsOtherSession whether the previous grant went to another session
+   * @param followsWithoutCommit whether nothing has committed since the previous grant
+   */
+  record Grant(
+      long firstValue,
+      long count,
+      long changeNumber,
+      long epoch,
+      boolean followsOtherSession,
+      boolean followsWithoutCommit)
+      implements CommandResult {}
+
+  /**
+   * The state of a sequence counter.
+   *
+   * @param epoch rises with every {@code setval}
+   * @param hasCaches whether a replica has ever cached its values
+   */
+  record Position(long value, boolean isCalled, long epoch, boolean hasCaches)
+      implements CommandResult {}
 }

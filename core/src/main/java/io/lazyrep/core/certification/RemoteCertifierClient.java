@@ -100,20 +100,12 @@ public final class RemoteCertifierClient implements CertifierClient {
   }
 
   @Override
-  public Cancellable reserveBlock(String name, long count, LongConsumer callback) {
-    if (count < 1) {
-      throw new IllegalArgumentException("count must be positive, got " + count);
-    }
-    return submitForValue(new Command.ReserveBlock(name, count), callback);
-  }
-
-  /** Logs {@code command}, at least once, and reports the result of one application. */
   public Cancellable submit(Command command, Consumer<CommandResult> callback) {
     return commands.submit(command, callback);
   }
 
-  private Cancellable submitForValue(Command command, LongConsumer callback) {
-    return submit(command, result -> callback.accept(((CommandResult.Value) result).value()));
+  private void submitForValue(Command command, LongConsumer callback) {
+    submit(command, result -> callback.accept(((CommandResult.Value) result).value()));
   }
 
   @Override

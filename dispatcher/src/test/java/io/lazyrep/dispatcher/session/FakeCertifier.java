@@ -2,6 +2,8 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.certification.SkippedVersions;
@@ -155,7 +157,7 @@ final class FakeCertifier implements CertifierClient {
   }
 
   @Override
-  public Cancellable reserveBlock(String name, long count, LongConsumer callback) {
+  public Cancellable submit(Command command, Consumer<CommandResult> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -2,6 +2,7 @@ package io.lazyrep.engine.h2;
 
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.LocalRowLocks;
+import io.lazyrep.replica.sequence.SequenceAllocator;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 

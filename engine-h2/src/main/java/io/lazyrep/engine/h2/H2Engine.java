@@ -21,6 +21,7 @@ import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import io.lazyrep.replica.sequence.SequenceAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
@@ -34,6 +35,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +79,9 @@ public final class H2Engine implements Engine {
             context.reactor(),
             workers,
             this::getState,
-            new SequenceAllocator(context.reactor(), context.certifier()),
+            new SequenceAllocator(
+                context.reactor(),
+                (command, callback) -> context.certifier().submit(command, callback)),
             ThreadLocal.withInitial(() -> new Planner(cluster.database())),
             new HeapGuard(),
             new LocalRowLocks());
@@ -99,6 +103,7 @@ public final class H2Engine implements Engine {
   public CompletableFuture<LogPosition> start() {
     int generation = ++startCount;
     state = null;
+    services.sequences().forgetCounters();
     return runOn(applyThread, this::loadState)
         .thenApply(
             loaded -> {
@@ -211,7 +216,16 @@ public final class H2Engine implements Engine {
 
   private void publishState(int generation, DatabaseState next) {
     if (generation == startCount) {
+      DatabaseState previous = state;
       state = next;
+      if (previous == null || previous.getCatalog() != next.getCatalog()) {
+        services
+            .sequences()
+            .retainCounters(
+                next.getCatalog().getDefinition().sequences().stream()
+                    .map(SequenceDrawer::getCounterName)
+                    .collect(Collectors.toSet()));
+      }
     }
   }
 

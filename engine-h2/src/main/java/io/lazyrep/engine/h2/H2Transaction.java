@@ -1,10 +1,12 @@
 package io.lazyrep.engine.h2;
 
+import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import io.lazyrep.replica.sequence.TransactionSequences;
 import java.util.List;
 
 /**
@@ -15,6 +17,7 @@ import java.util.List;
 final class H2Transaction implements EngineTransaction {
   private final ExecutionServices services;
   private final TransactionListener listener;
+  private final SequenceDrawer sequences;
   private final TransactionState state;
   private final OperationRunner runner;
   private final boolean retainsLocks;
@@ -26,7 +29,14 @@ final class H2Transaction implements EngineTransaction {
   H2Transaction(ExecutionServices services, TransactionStart start, TransactionListener listener) {
     this.services = services;
     this.listener = listener;
-    state = new TransactionState(services, start.state(), start.isReadOnly());
+    sequences =
+        new SequenceDrawer(
+            services.eventLoop(),
+            new TransactionSequences(
+                services.sequences(),
+                start.session(),
+                next -> listener.onLockCall(new LockCall.Claim(), result -> next.run())));
+    state = new TransactionState(services, start.state(), start.isReadOnly(), sequences);
     retainsLocks = start.mode() == TransactionStart.Mode.RETAIN_LOCKS;
     runner = new OperationRunner(state);
   }
@@ -52,6 +62,7 @@ final class H2Transaction implements EngineTransaction {
   @Override
   public void abort() {
     isAborted = true;
+    sequences.close();
     state.releaseRowLocks();
     state.requestCancel();
   }
@@ -73,10 +84,7 @@ final class H2Transaction implements EngineTransaction {
       return;
     }
     if (progress instanceof OperationRunner.Progress.Completed completed) {
-      if (endsLocks(completed.completion().outcome())) {
-        state.releaseRowLocks();
-      }
-      listener.onComplete(completed.messages(), completed.completion());
+      sequences.releaseLeases().thenRun(() -> reportCompletion(completed));
       return;
     }
     byte[] messages = ((OperationRunner.Progress.Suspended) progress).messages();
@@ -87,6 +95,16 @@ final class H2Transaction implements EngineTransaction {
     if (!isOutputPaused) {
       resume();
     }
+  }
+
+  private void reportCompletion(OperationRunner.Progress.Completed completed) {
+    if (isAborted) {
+      return;
+    }
+    if (endsLocks(completed.completion().outcome())) {
+      state.releaseRowLocks();
+    }
+    listener.onComplete(completed.messages(), completed.completion());
   }
 
   private boolean endsLocks(Outcome outcome) {

@@ -20,7 +20,6 @@ import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.Token;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -71,6 +70,10 @@ final class TransactionState implements FunctionContext {
 
   private final ExecutionServices services;
   private final LocalRowLocks.Holder rowLocks;
+
+  /** Null in a transaction of the engine itself, which draws no values. */
+  private final @Nullable SequenceDrawer sequences;
+
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final Instant startTime = Instant.now();
   private SessionSettings settings;
@@ -88,7 +91,12 @@ final class TransactionState implements FunctionContext {
   private @Nullable SqlError interruption;
   private @Nullable SessionLocal runningSession;
 
-  TransactionState(ExecutionServices services, SessionState state, boolean isReadOnly) {
+  TransactionState(
+      ExecutionServices services,
+      SessionState state,
+      boolean isReadOnly,
+      @Nullable SequenceDrawer sequences) {
+    this.sequences = sequences;
     this.services = services;
     rowLocks = services.rowLocks().createHolder();
     settings = SessionSettings.of(state, isReadOnly);
@@ -96,7 +104,7 @@ final class TransactionState implements FunctionContext {
 
   static Analysis analyzeStatement(
       ExecutionServices services, DatabaseState snapshot, SessionState state, Statement statement) {
-    TransactionState transaction = new TransactionState(services, state, false);
+    TransactionState transaction = new TransactionState(services, state, false, null);
     transaction.workspace = new Workspace(snapshot, transaction, transaction.rowLocks);
     transaction.hasSnapshot = true;
     try {
@@ -363,21 +371,17 @@ final class TransactionState implements FunctionContext {
   public long drawSequenceValue(String sequenceName) {
     checkWritable("nextval()");
     SchemaDefinition.Sequence sequence = getScope().getSequence(ObjectName.parse(sequenceName));
-    long number = services.sequences().drawNumber(sequence.counter(), this::requireWorker);
-    BigInteger value =
-        BigInteger.valueOf(number)
-            .multiply(BigInteger.valueOf(sequence.increment()))
-            .add(BigInteger.valueOf(sequence.start()));
-    if (value.bitLength() >= Long.SIZE
-        || value.longValue() < sequence.minimum()
-        || value.longValue() > sequence.maximum()) {
-      throw new SqlErrorException(
-          "2200H", "nextval: reached the limit of sequence " + sequence.name());
-    }
+    SequenceDrawer drawer = Objects.requireNonNull(sequences);
+    String lastValue = getVariables().get(sequence.counter());
+    Long sessionValue = lastValue == null ? null : Long.valueOf(lastValue);
+    long value =
+        isInline
+            ? drawer.tryDrawValue(sequence, sessionValue).orElseThrow(WorkerRequiredException::new)
+            : drawer.drawValue(sequence, sessionValue);
     changedVariables = new HashMap<>(getVariables());
-    changedVariables.put(sequence.counter(), value.toString());
-    changedVariables.put(LAST_VALUE_KEY, value.toString());
-    return value.longValue();
+    changedVariables.put(sequence.counter(), Long.toString(value));
+    changedVariables.put(LAST_VALUE_KEY, Long.toString(value));
+    return value;
   }
 
   @Override

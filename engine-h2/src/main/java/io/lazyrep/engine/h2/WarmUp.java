@@ -35,7 +35,8 @@ final class WarmUp {
             new HeapGuard(),
             new LocalRowLocks());
     TransactionState transaction =
-        new TransactionState(services, new SessionState("", Map.of(), Map.of(), Map.of()), false);
+        new TransactionState(
+            services, new SessionState("", Map.of(), Map.of(), Map.of()), false, null);
     OperationRunner runner = new OperationRunner(transaction);
     runner.beginRun(
         STATEMENTS.stream()

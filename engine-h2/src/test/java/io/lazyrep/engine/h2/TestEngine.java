@@ -3,6 +3,9 @@ package io.lazyrep.engine.h2;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.SequenceDefinition;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
@@ -37,7 +40,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** An engine on its own event loop, whose writesets commit in the order of their submission. */
@@ -65,16 +67,14 @@ final class TestEngine implements AutoCloseable {
             Map.of());
     NettyReactor reactor =
         createFake(
-            NettyReactor.class, "execute", arguments -> loop.execute((Runnable) arguments[0]));
+            NettyReactor.class,
+            Map.of(
+                "execute",
+                arguments -> loop.execute((Runnable) arguments[0]),
+                "getNanoTime",
+                arguments -> {}));
     CertifierClient certifier =
-        createFake(
-            CertifierClient.class,
-            "reserveBlock",
-            arguments -> {
-              long count = (Long) arguments[1];
-              ((LongConsumer) arguments[2])
-                  .accept(counters.merge((String) arguments[0], count, Long::sum) - count);
-            });
+        createFake(CertifierClient.class, Map.of("submit", this::answerCommand));
     engine =
         new H2Engine(
             new EngineContext(
@@ -88,17 +88,29 @@ final class TestEngine implements AutoCloseable {
     version = waitFor(callOnLoop(engine::start)).version();
   }
 
-  /** Implements the one method of {@code type} that the engine may call. */
-  private static <T> T createFake(
-      Class<T> type, String methodName, Consumer<Object[]> implementation) {
+  /** Grants one value at a time. */
+  @SuppressWarnings("unchecked")
+  private void answerCommand(Object[] arguments) {
+    if (arguments[0] instanceof Command.DrawValues draw) {
+      SequenceDefinition sequence = draw.sequence();
+      long number = counters.merge(sequence.counterName(), 1L, Long::sum) - 1;
+      long value = sequence.origin().value() + number * sequence.increment();
+      long count = value < sequence.minValue() || value > sequence.maxValue() ? 0 : 1;
+      ((Consumer<CommandResult>) arguments[1])
+          .accept(new CommandResult.Grant(value, count, 0, 0, false, false));
+    }
+  }
+
+  /** Implements the methods of {@code type} that the engine may call. They return 0 or null. */
+  private static <T> T createFake(Class<T> type, Map<String, Consumer<Object[]>> implementations) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
             (proxy, method, arguments) -> {
-              assertThat(method.getName()).isEqualTo(methodName);
-              implementation.accept(arguments);
-              return null;
+              assertThat(implementations).containsKey(method.getName());
+              implementations.get(method.getName()).accept(arguments);
+              return method.getReturnType() == long.class ? Long.valueOf(0) : null;
             }));
   }
 
@@ -226,7 +238,8 @@ final class TestEngine implements AutoCloseable {
 
     @Override
     public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
-      throw new AssertionError("unexpected " + call);
+      assertThat(call).isInstanceOf(LockCall.Claim.class);
+      resultCallback.accept(true);
     }
   }
 }

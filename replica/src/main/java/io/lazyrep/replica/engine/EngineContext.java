@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  *
  * @param directory the engine's own subdirectory of the node's data directory
  * @param reactor the agent's event loop
- * @param certifier for sequence blocks; belongs to {@code reactor}
+ * @param certifier for sequence values; belongs to {@code reactor}
  * @param failureHandler takes the replica out of service and restarts the engine; called on {@code
  *     reactor} when the database dies or stops responding
  */

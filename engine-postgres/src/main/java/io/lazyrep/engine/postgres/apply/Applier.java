@@ -149,8 +149,7 @@ public final class Applier {
         .thenCompose(
             steps -> {
               recordRewrites(steps, getCatalog(), writeset.version());
-              List<Step> bounds =
-                  steps.stream().filter(Step.SequenceBound.class::isInstance).toList();
+              List<Step> bounds = steps.stream().filter(SequencePositions::isPosition).toList();
               return commit.get().thenCompose(committed -> runRowSteps(planner, bounds, 0));
             })
         .thenRun(() -> position = writeset.getPosition());

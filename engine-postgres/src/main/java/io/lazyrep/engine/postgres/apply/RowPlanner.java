@@ -37,18 +37,14 @@ final class RowPlanner {
   List<Supplier<Call>> planSteps(List<Step> steps) {
     List<Supplier<Call>> calls = new ArrayList<>();
     Map<TableName, RowCoalescer> coalescers = new LinkedHashMap<>();
-    Map<String, long[]> boundRanges = new LinkedHashMap<>(0);
+    SequencePositions positions = new SequencePositions();
     for (Step step : steps) {
       if (step instanceof Step.Rows rows) {
         coalescers
             .computeIfAbsent(rows.table(), name -> new RowCoalescer(getTable(name)))
             .add(rows);
-      } else if (step instanceof Step.SequenceBound bound) {
-        boundRanges.merge(
-            bound.counterName(),
-            new long[] {bound.value(), bound.value()},
-            (first, second) ->
-                new long[] {Math.min(first[0], second[0]), Math.max(first[1], second[1])});
+      } else if (SequencePositions.isPosition(step)) {
+        positions.add(step);
       } else if (step instanceof Step.Truncate truncate) {
         truncate.tables().forEach(coalescers::remove);
         calls.add(() -> new Call(buildTruncate(truncate), new Object[0]));
@@ -72,13 +68,9 @@ final class RowPlanner {
                     new Object[] {table.oid()}));
       }
     }
-    boundRanges.forEach(
-        (counterName, range) ->
-            calls.add(
-                () ->
-                    new Call(
-                        "SELECT lazyrep_internal.advance_sequence($1::text, $2::int8, $3::int8)",
-                        new Object[] {counterName, range[0], range[1]})));
+    for (Object[] arguments : positions.listArguments()) {
+      calls.add(() -> new Call(SequencePositions.STORE_SQL, arguments));
+    }
     return calls;
   }
 

@@ -2,6 +2,8 @@ package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.replica.sequence.SequenceAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -10,6 +12,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,12 +21,29 @@ import org.slf4j.LoggerFactory;
 public final class AgentCalls {
   private static final Logger LOG = LoggerFactory.getLogger(AgentCalls.class);
 
+  private static final String COUNTER_NAMES =
+      "SELECT counter_name FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id";
+
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
 
   public AgentCalls(Scheduler scheduler, CertifierClient certifier, Path socketDirectory) {
     this.socketDirectory = socketDirectory;
-    sequences = new SequenceAllocator(scheduler, certifier);
+    sequences =
+        new SequenceAllocator(
+            scheduler, (command, callback) -> certifier.submit(command, callback));
+  }
+
+  /** Must follow the start and each schema change. {@code connection} is a superuser's. */
+  public CompletableFuture<Void> dropUnusedCounters(BackendConnection connection) {
+    return connection
+        .query(COUNTER_NAMES)
+        .thenAccept(
+            result ->
+                sequences.retainCounters(
+                    result.rows().stream()
+                        .map(row -> row.getString(0))
+                        .collect(Collectors.toSet())));
   }
 
   SequenceAllocator getSequences() {

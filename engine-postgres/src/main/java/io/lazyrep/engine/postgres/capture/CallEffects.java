@@ -17,12 +17,12 @@ public final class CallEffects {
   /** No client can create a table in this schema. */
   private static final String ADVISORY_LOCK_TABLE = "lazyrep_internal.advisory_locks";
 
-  private final Map<String, Step.SequenceBound> boundsBySequence = new LinkedHashMap<>(0);
+  private final Map<String, Step.SequencePosition> boundsBySequence = new LinkedHashMap<>(0);
   private final Set<Long> exclusiveLockKeys = new LinkedHashSet<>(0);
   private final Set<Long> sharedLockKeys = new LinkedHashSet<>(0);
 
   /** Records the latest value of the sequence {@code schema.name}. */
-  public void setSequenceBound(String sequence, Step.SequenceBound bound) {
+  public void setSequenceBound(String sequence, Step.SequencePosition bound) {
     boundsBySequence.put(sequence, bound);
   }
 
@@ -32,13 +32,13 @@ public final class CallEffects {
     (isShared ? sharedLockKeys : exclusiveLockKeys).add(Hashing.combine(seed, name.key()));
   }
 
-  Collection<Step.SequenceBound> getSequenceBounds() {
+  Collection<Step.SequencePosition> getSequenceBounds() {
     return boundsBySequence.values();
   }
 
   /**
-   * A draw conflicts with a reset, whose origin would not include the drawn value. Advisory locks
-   * matter only to a transaction that changes something.
+   * A draw conflicts with a change of its sequence's definition. Advisory locks matter only to a
+   * transaction that changes something.
    */
   List<TableAccess> listAccesses(
       Set<String> resetSequences, long snapshotVersion, boolean hasChanges) {

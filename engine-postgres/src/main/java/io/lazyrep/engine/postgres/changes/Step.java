@@ -39,7 +39,16 @@ public sealed interface Step {
   @Tag(0x8292)
   record AgentStatement(String sql) implements Step {}
 
-  /** The last value that was drawn from the certifier counter of a sequence. */
+  /** A called {@link SequencePosition} of epoch 0. Only writesets of format 1 contain it. */
   @Tag(0xb6e4)
   record SequenceBound(String counterName, long value) implements Step {}
+
+  /**
+   * The last value that the transaction drew from the certifier counter of a sequence, or set.
+   *
+   * @param epoch rises with every {@code setval}
+   */
+  @Tag(0x5e01)
+  record SequencePosition(String counterName, long epoch, long value, boolean isCalled)
+      implements Step {}
 }

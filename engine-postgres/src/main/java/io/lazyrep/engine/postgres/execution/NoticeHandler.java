@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.engine.postgres.calls.AgentCalls;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
@@ -9,6 +10,7 @@ import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
   private final PostgresTransaction transaction;
   private final AgentCalls agentCalls;
   private final int processId;
+  private final SessionId session;
   private final TransactionEffects effects;
   private final ReplyCollector replies;
   private final SessionVariables variables;
@@ -29,12 +32,14 @@ final class NoticeHandler implements TransactionCalls.Listener {
       PostgresTransaction transaction,
       AgentCalls agentCalls,
       int processId,
+      SessionId session,
       TransactionEffects effects,
       ReplyCollector replies,
       SessionVariables variables) {
     this.transaction = transaction;
     this.agentCalls = agentCalls;
     this.processId = processId;
+    this.session = session;
     this.effects = effects;
     this.replies = replies;
     this.variables = variables;
@@ -80,7 +85,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
     if (calls == null) {
       calls =
           new TransactionCalls(
-              agentCalls, processId, capture.getCallEffects(), variables::getAll, this);
+              agentCalls, processId, session, capture.getCallEffects(), variables::getAll, this);
     }
     calls.handleCall(notice);
   }
@@ -93,6 +98,12 @@ final class NoticeHandler implements TransactionCalls.Listener {
   @Override
   public void onCallFailure(SqlError error) {
     transaction.abortWith(error);
+  }
+
+  /** Returns null unless the run must wait until its unused sequence values are returned. */
+  @Nullable CompletableFuture<Void> releaseSequenceLeases() {
+    CompletableFuture<Void> release = calls == null ? null : calls.releaseLeases();
+    return release == null || release.isDone() ? null : release;
   }
 
   /** Stores the session variables that the calls of a run with {@code operationCount} have set. */

@@ -147,6 +147,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
             this,
             executor.getAgentCalls(),
             acquired.connection.getProcessId(),
+            start.session(),
             writer.getEffects(),
             replies,
             variables);
@@ -266,6 +267,11 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   }
 
   private void onSegmentEnd() {
+    CompletableFuture<Void> release = Objects.requireNonNull(notices).releaseSequenceLeases();
+    if (release != null) {
+      continueAfter(release, released -> onSegmentEnd());
+      return;
+    }
     if (getWriter().getSnapshotCheck().needsAnalyses(snapshotVersion)) {
       continueAfter(getWriter().getSnapshotCheck().completeAnalyses(), analyzed -> onSegmentEnd());
       return;

@@ -123,6 +123,7 @@ public final class TransactionExecutor {
             executor ->
                 executor
                     .reloadTypesAndDefaults()
+                    .thenCompose(ignored -> executor.agentCalls.dropUnusedCounters(catalog.join()))
                     .thenApply(
                         ignored -> {
                           executor.pool.updateLogins(executor.roleDefaults);
@@ -191,6 +192,7 @@ public final class TransactionExecutor {
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
         .thenCompose(ignored -> schemaChanges.apply(batch))
+        .thenCompose(ignored -> agentCalls.dropUnusedCounters(catalogConnection))
         .thenCompose(ignored -> reloadTypesAndDefaults())
         .thenCompose(ignored -> schemaFacts.reload(catalogConnection))
         .thenAccept(

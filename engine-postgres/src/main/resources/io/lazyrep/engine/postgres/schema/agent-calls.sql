@@ -43,11 +43,6 @@ BEGIN
   RETURN substr(reply, length(token) + 1);
 END $$;
 
--- Names travel as hexadecimal UTF-8, which no client encoding changes.
-CREATE OR REPLACE FUNCTION lazyrep_internal.encode_name(relation regclass) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT encode(convert_to(nspname || '.' || relname, 'UTF8'), 'hex')
-        FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE pg_class.oid = relation);
-
 REVOKE ALL ON FUNCTION lazyrep_internal.send_to_agent, lazyrep_internal.call_agent FROM PUBLIC;
 
 -- Advisory locks --------------------------------------------------------------------------------

@@ -1,0 +1,192 @@
+package io.lazyrep.certifier.state;
+
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.SessionId;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The positions of the sequence counters. Snapshots and backups store them as one map of numbers,
+ * in which the key of a field is the field's prefix followed by the counter's name.
+ */
+final class CounterTable {
+  /**
+   * A dropped counter stays until this many later ones are dropped, because older transactions and
+   * a running backup can still read it.
+   */
+  static final int RETAINED_DROP_COUNT = 1024;
+
+  /** One grant takes at most this fraction of the remaining values, so that none runs out early. */
+  private static final BigInteger MAX_GRANT_DIVISOR = BigInteger.valueOf(16);
+
+  private enum Field {
+    /** The count of {@link Command.ReserveBlock}, which only logs of format 1 contain. */
+    RESERVED_COUNT(""),
+    VALUE("value:"),
+    IS_CALLED("called:"),
+    /** Increases with every change of the position. */
+    CHANGE_NUMBER("change:"),
+    /** The change number of the last {@link Command.SetValue}. */
+    EPOCH("epoch:"),
+    SET_TOKEN("token:"),
+    HAS_CACHES("cached:"),
+    DROP_NUMBER("dropped:");
+
+    final String prefix;
+
+    Field(String prefix) {
+      this.prefix = prefix;
+    }
+  }
+
+  private record Draw(SessionId session, long committedVersion) {}
+
+  private final Map<String, Long> fields;
+
+  /** Only a hint for the replicas, and therefore not stored. */
+  private final Map<String, Draw> lastDraws = new HashMap<>();
+
+  CounterTable(Map<String, Long> image) {
+    fields = new LinkedHashMap<>(image);
+  }
+
+  Map<String, Long> exportImage() {
+    return new LinkedHashMap<>(fields);
+  }
+
+  void raiseField(String key, long value) {
+    fields.merge(key, value, Math::max);
+  }
+
+  long reserveBlock(Command.ReserveBlock block) {
+    long first = getField(Field.RESERVED_COUNT, block.name());
+    fields.put(block.name(), first + Math.min(block.count(), Long.MAX_VALUE - first));
+    return first;
+  }
+
+  CommandResult.Position readPosition(SequenceDefinition sequence) {
+    String name = sequence.counterName();
+    if (fields.containsKey(Field.VALUE.prefix + name)) {
+      return getStoredPosition(name);
+    }
+    SequenceDefinition.Origin origin = sequence.origin();
+    long reservedCount = getField(Field.RESERVED_COUNT, name);
+    if (reservedCount == 0) {
+      return new CommandResult.Position(origin.value(), origin.isCalled(), 0, false);
+    }
+    BigInteger step = BigInteger.valueOf(origin.increment());
+    BigInteger min = BigInteger.valueOf(sequence.minValue());
+    BigInteger max = BigInteger.valueOf(sequence.maxValue());
+    BigInteger value =
+        BigInteger.valueOf(origin.isCalled() ? reservedCount : reservedCount - 1)
+            .multiply(step)
+            .add(BigInteger.valueOf(origin.value()));
+    BigInteger excess = step.signum() > 0 ? value.subtract(max) : min.subtract(value);
+    if (sequence.cycles() && excess.signum() > 0) {
+      BigInteger cycleLength = max.subtract(min).divide(step.abs()).add(BigInteger.ONE);
+      BigInteger index = excess.subtract(BigInteger.ONE).divide(step.abs()).mod(cycleLength);
+      value = (step.signum() > 0 ? min : max).add(index.multiply(step));
+    }
+    return new CommandResult.Position(value.min(max).max(min).longValueExact(), true, 0, false);
+  }
+
+  CommandResult.Grant drawValues(Command.DrawValues draw, long committedVersion) {
+    SequenceDefinition sequence = draw.sequence();
+    String name = sequence.counterName();
+    CommandResult.Position position = readPosition(sequence);
+    boolean ascends = sequence.increment() > 0;
+    BigInteger step = BigInteger.valueOf(sequence.increment());
+    BigInteger end = BigInteger.valueOf(ascends ? sequence.maxValue() : sequence.minValue());
+    BigInteger first =
+        BigInteger.valueOf(position.value()).add(position.isCalled() ? step : BigInteger.ZERO);
+    if (first.compareTo(end) == step.signum()) {
+      if (!sequence.cycles()) {
+        return new CommandResult.Grant(0, 0, 0, position.epoch(), false, false);
+      }
+      first = BigInteger.valueOf(ascends ? sequence.minValue() : sequence.maxValue());
+    }
+    BigInteger count =
+        end.subtract(first)
+            .divide(step)
+            .divide(MAX_GRANT_DIVISOR)
+            .min(BigInteger.valueOf(draw.count()))
+            .max(BigInteger.ONE);
+    BigInteger last = first.add(count.subtract(BigInteger.ONE).multiply(step));
+    long changeNumber = storePosition(name, last.longValueExact(), true);
+    if (draw.isCached()) {
+      setField(Field.HAS_CACHES, name, 1);
+    }
+    Draw previous = lastDraws.put(name, new Draw(draw.session(), committedVersion));
+    return new CommandResult.Grant(
+        first.longValueExact(),
+        count.longValueExact(),
+        changeNumber,
+        position.epoch(),
+        previous != null && !previous.session().equals(draw.session()),
+        previous != null && previous.committedVersion() == committedVersion);
+  }
+
+  void returnValues(Command.ReturnValues command) {
+    if (getField(Field.CHANGE_NUMBER, command.counterName()) == command.changeNumber()) {
+      storePosition(command.counterName(), command.lastUsedValue(), true);
+    }
+  }
+
+  CommandResult.Position setValue(Command.SetValue command) {
+    String name = command.counterName();
+    if (getField(Field.EPOCH, name) == 0 || getField(Field.SET_TOKEN, name) != command.token()) {
+      setField(Field.EPOCH, name, storePosition(name, command.value(), command.isCalled()));
+      setField(Field.SET_TOKEN, name, command.token());
+    }
+    return getStoredPosition(name);
+  }
+
+  void dropCounters(List<String> names) {
+    String prefix = Field.DROP_NUMBER.prefix;
+    List<Map.Entry<String, Long>> earlierDrops =
+        fields.entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith(prefix))
+            .map(Map.Entry::copyOf)
+            .sorted(Map.Entry.comparingByValue())
+            .toList();
+    long number = earlierDrops.isEmpty() ? 0 : earlierDrops.get(earlierDrops.size() - 1).getValue();
+    for (int index = 0; index < earlierDrops.size() - RETAINED_DROP_COUNT; index++) {
+      String name = earlierDrops.get(index).getKey().substring(prefix.length());
+      lastDraws.remove(name);
+      for (Field field : Field.values()) {
+        fields.remove(field.prefix + name);
+      }
+    }
+    for (String name : names) {
+      fields.putIfAbsent(prefix + name, ++number);
+    }
+  }
+
+  private CommandResult.Position getStoredPosition(String name) {
+    return new CommandResult.Position(
+        getField(Field.VALUE, name),
+        getField(Field.IS_CALLED, name) != 0,
+        getField(Field.EPOCH, name),
+        getField(Field.HAS_CACHES, name) != 0);
+  }
+
+  /** Returns the new change number. */
+  private long storePosition(String name, long value, boolean isCalled) {
+    setField(Field.VALUE, name, value);
+    setField(Field.IS_CALLED, name, isCalled ? 1 : 0);
+    return fields.merge(Field.CHANGE_NUMBER.prefix + name, 1L, Long::sum);
+  }
+
+  private long getField(Field field, String name) {
+    return fields.getOrDefault(field.prefix + name, 0L);
+  }
+
+  private void setField(Field field, String name, long value) {
+    fields.put(field.prefix + name, value);
+  }
+}

@@ -1,0 +1,151 @@
+package io.lazyrep.engine.postgres.calls;
+
+import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.engine.postgres.capture.CallEffects;
+import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.replica.sequence.SequenceAllocator;
+import io.lazyrep.replica.sequence.SequenceLease;
+import io.lazyrep.replica.sequence.TransactionSequences;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Answers the sequence functions of one transaction. See sequences.sql. */
+final class SequenceCalls {
+  /** The prefix of the session variables that hold {@code currval} and {@code lastval}. */
+  static final String VARIABLE_PREFIX = "sequence:";
+
+  private static final String LAST_VALUE_VARIABLE = VARIABLE_PREFIX;
+
+  /** The index of the first field after those of {@code describe_sequence}. */
+  private static final int ARGUMENT_INDEX = 12;
+
+  private record Sequence(String oid, String name, String key, SequenceDefinition definition) {
+    static Sequence parse(String[] fields) {
+      return new Sequence(
+          fields[1],
+          new String(HexFormat.of().parseHex(fields[2]), StandardCharsets.UTF_8),
+          fields[3],
+          new SequenceDefinition(
+              fields[4],
+              new SequenceDefinition.Origin(
+                  Long.parseLong(fields[5]),
+                  TransactionCalls.isTrue(fields[6]),
+                  Long.parseLong(fields[7])),
+              Long.parseLong(fields[8]),
+              Long.parseLong(fields[9]),
+              Long.parseLong(fields[10]),
+              TransactionCalls.isTrue(fields[11])));
+    }
+  }
+
+  private record SequenceAndLease(Sequence sequence, SequenceLease lease) {}
+
+  private final SequenceAllocator allocator;
+  private final TransactionSequences leases;
+  private final CallEffects effects;
+  private final Supplier<Map<String, String>> sessionVariables;
+  private final Map<String, SequenceAndLease> leasesByOid = new HashMap<>();
+  private final Map<String, String> newVariables = new HashMap<>();
+
+  SequenceCalls(
+      SequenceAllocator allocator,
+      TransactionSequences leases,
+      CallEffects effects,
+      Supplier<Map<String, String>> sessionVariables) {
+    this.allocator = allocator;
+    this.leases = leases;
+    this.effects = effects;
+    this.sessionVariables = sessionVariables;
+  }
+
+  /** Replies with a value, the count of further ones and their increment, or with nothing. */
+  void leaseValues(String[] fields, Consumer<String> reply, BooleanSupplier isAwaited) {
+    Sequence sequence = Sequence.parse(fields);
+    String sessionValue = getCurrentValue(sequence.key());
+    leases.lease(
+        sequence.definition(),
+        sessionValue.isEmpty() ? null : Long.valueOf(sessionValue),
+        lease -> {
+          if (lease == null) {
+            reply.accept("");
+          } else if (isAwaited.getAsBoolean()) {
+            leasesByOid.put(sequence.oid(), new SequenceAndLease(sequence, lease));
+            long value = lease.takeValue().orElseThrow();
+            recordValue(sequence, lease.getEpoch(), value, true);
+            reply.accept(
+                value + " " + lease.getRemainingCount() + " " + sequence.definition().increment());
+          }
+        });
+  }
+
+  /** Returns false if {@code value} is not the next of the lease, which a client can forge. */
+  boolean confirmDraw(String oid, long value) {
+    SequenceAndLease entry = leasesByOid.get(oid);
+    if (entry == null || !entry.lease().takeValue().equals(OptionalLong.of(value))) {
+      return false;
+    }
+    recordValue(entry.sequence(), entry.lease().getEpoch(), value, true);
+    return true;
+  }
+
+  void setValue(String[] fields, Consumer<String> reply) {
+    Sequence sequence = Sequence.parse(fields);
+    long value = Long.parseLong(fields[ARGUMENT_INDEX]);
+    boolean isCalled = TransactionCalls.isTrue(fields[ARGUMENT_INDEX + 1]);
+    leases.setValue(
+        sequence.definition().counterName(),
+        value,
+        isCalled,
+        epoch -> {
+          recordValue(sequence, epoch, value, isCalled);
+          reply.accept("");
+        });
+  }
+
+  /** The transaction's unused values are returned first, because they are no part of the answer. */
+  void readPosition(String[] fields, Consumer<String> reply) {
+    leases.releaseLeases();
+    allocator.readPosition(
+        Sequence.parse(fields).definition(),
+        position -> reply.accept(Long.toString(position.value())));
+  }
+
+  void setCurrentValue(String sequenceKey, long value) {
+    newVariables.put(VARIABLE_PREFIX + sequenceKey, Long.toString(value));
+    newVariables.put(LAST_VALUE_VARIABLE, Long.toString(value));
+  }
+
+  /** Returns {@code currval}, or an empty string if it is undefined. */
+  String getCurrentValue(String sequenceKey) {
+    return getVariable(VARIABLE_PREFIX + sequenceKey);
+  }
+
+  String getLastValue() {
+    return getVariable(LAST_VALUE_VARIABLE);
+  }
+
+  Map<String, String> takeNewVariables() {
+    Map<String, String> taken = Map.copyOf(newVariables);
+    newVariables.clear();
+    return taken;
+  }
+
+  private void recordValue(Sequence sequence, long epoch, long value, boolean isCalled) {
+    effects.setSequenceBound(
+        sequence.name(),
+        new Step.SequencePosition(sequence.definition().counterName(), epoch, value, isCalled));
+    if (isCalled) {
+      setCurrentValue(sequence.key(), value);
+    }
+  }
+
+  private String getVariable(String name) {
+    return newVariables.getOrDefault(name, sessionVariables.get().getOrDefault(name, ""));
+  }
+}

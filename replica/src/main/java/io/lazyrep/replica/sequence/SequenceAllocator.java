@@ -1,0 +1,282 @@
+package io.lazyrep.replica.sequence;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leases the values of the certifier's counters to the transactions of one replica. It belongs to
+ * the event loop.
+ *
+ * <p>A lease normally comes from the certifier, so values rise across the cluster without gaps.
+ * While several sessions draw concurrently the counter is busy, and the replica caches twice the
+ * values that it took from its previous cache.
+ */
+public final class SequenceAllocator {
+  /** Counts from the request, so that {@link #setValue} can outwait every replica's cache. */
+  static final Duration CACHE_LIFETIME = Duration.ofMillis(100);
+
+  /** A return of values only avoids a gap, so a transaction does not wait longer for it. */
+  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final long MAX_CACHED_COUNT = 1024;
+  private static final int BUSY_SCORE = 4;
+  private static final int MAX_SCORE = 6;
+  private static final int MAX_COUNTER_COUNT = 10_000;
+
+  /** Logs a command, as {@code CertifierClient.submit} does. */
+  public interface CommandSink {
+    Cancellable submit(Command command, Consumer<CommandResult> callback);
+  }
+
+  /** {@code sessionValue} is the session's last value of the sequence, if it has one. */
+  record Request(
+      SequenceDefinition sequence,
+      SessionId session,
+      long count,
+      @Nullable Long sessionValue,
+      Consumer<@Nullable SequenceLease> callback) {}
+
+  private static final class Counter {
+    /** Rises with each grant that shows concurrent sessions. */
+    int score;
+
+    long lastUseNanos;
+    @Nullable SessionId lastSession;
+    boolean hasSeveralSessions;
+    @Nullable SequenceLease cache;
+    long cacheExpiryNanos;
+
+    /** The values that were requested since the last cache was. */
+    long demandCount;
+
+    /** The requests that wait for the next cache. Null unless that is being fetched. */
+    @Nullable List<Request> waiters;
+
+    /** The values of the next cache for which no request waits. */
+    long unclaimedCount;
+  }
+
+  private final Scheduler scheduler;
+  private final CommandSink certifier;
+  private final Cache<String, Counter> counters =
+      Caffeine.newBuilder().maximumSize(MAX_COUNTER_COUNT).executor(Runnable::run).build();
+  private Set<String> liveCounterNames = Set.of();
+
+  public SequenceAllocator(Scheduler scheduler, CommandSink certifier) {
+    this.scheduler = scheduler;
+    this.certifier = certifier;
+  }
+
+  /** Drops the counters that the previous call named and {@code counterNames} lacks. */
+  public void retainCounters(Set<String> counterNames) {
+    List<String> dropped =
+        liveCounterNames.stream().filter(name -> !counterNames.contains(name)).sorted().toList();
+    liveCounterNames = counterNames;
+    if (!dropped.isEmpty()) {
+      certifier.submit(new Command.DropCounters(dropped), result -> {});
+    }
+  }
+
+  /** Must precede a return to an older schema, whose missing counters are not dropped. */
+  public void forgetCounters() {
+    liveCounterNames = Set.of();
+    counters.invalidateAll();
+  }
+
+  public void readPosition(SequenceDefinition sequence, Consumer<CommandResult.Position> callback) {
+    certifier.submit(
+        new Command.ReadPosition(sequence),
+        result -> callback.accept((CommandResult.Position) result));
+  }
+
+  /** Whether concurrent sessions draw from the sequence, so that it has gaps anyway. */
+  boolean isBusy(SequenceDefinition sequence) {
+    Counter counter = counters.getIfPresent(sequence.counterName());
+    return counter != null && !isIdle(counter) && counter.score >= BUSY_SCORE;
+  }
+
+  /** Returns null unless the cache has values that follow {@code sessionValue}. */
+  @Nullable SequenceLease leaseFromCache(
+      SequenceDefinition sequence, SessionId session, long count, @Nullable Long sessionValue) {
+    Counter counter = counters.getIfPresent(sequence.counterName());
+    if (counter == null
+        || counter.cache == null
+        || counter.cache.getRemainingCount() == 0
+        || scheduler.getNanoTime() - counter.cacheExpiryNanos >= 0
+        || !counter.cache.getSequence().equals(sequence)
+        || (sessionValue != null
+            && !sequence.isAfter(counter.cache.getNextValue(), sessionValue))) {
+      return null;
+    }
+    SequenceLease lease = counter.cache.splitOff(count);
+    counter.demandCount += lease.getRemainingCount();
+    recordUse(counter, session);
+    return lease;
+  }
+
+  /** The callback gets null if the sequence is exhausted, and may run inside this call. */
+  void lease(Request request) {
+    SequenceDefinition sequence = request.sequence();
+    SequenceLease cached =
+        leaseFromCache(sequence, request.session(), request.count(), request.sessionValue());
+    if (cached != null) {
+      request.callback().accept(cached);
+      return;
+    }
+    Counter counter = counters.get(sequence.counterName(), name -> new Counter());
+    if (isIdle(counter)) {
+      counter.score = 0;
+      counter.demandCount = 0;
+    }
+    recordUse(counter, request.session());
+    if (counter.score < BUSY_SCORE || sequence.cycles()) {
+      leaseUncached(counter, request);
+    } else if (counter.waiters == null) {
+      fetchCache(counter, request);
+    } else if (request.count() <= counter.unclaimedCount) {
+      counter.unclaimedCount -= request.count();
+      counter.waiters.add(request);
+    } else {
+      counter.demandCount += request.count();
+      leaseUncached(counter, request);
+    }
+  }
+
+  /** Takes one value without a cache, so that it exceeds all that were drawn before this call. */
+  public void drawOrderedValue(
+      SequenceDefinition sequence, SessionId session, Consumer<Long> callback) {
+    certifier.submit(
+        new Command.DrawValues(sequence, 1, false, session),
+        result -> callback.accept(((CommandResult.Grant) result).firstValue()));
+  }
+
+  /** Ends {@code lease}. Its remaining values are used again unless later ones were drawn. */
+  CompletableFuture<Void> release(SequenceLease lease) {
+    SequenceLease unused = lease.splitOff(Long.MAX_VALUE);
+    if (unused.getRemainingCount() == 0
+        || lease.getChangeNumber() == SequenceLease.NOT_RETURNABLE) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    SequenceDefinition sequence = lease.getSequence();
+    Cancellable timeout = scheduler.schedule(RETURN_TIMEOUT, () -> completion.complete(null));
+    certifier.submit(
+        new Command.ReturnValues(
+            sequence.counterName(),
+            lease.getChangeNumber(),
+            unused.getNextValue() - sequence.increment()),
+        result -> {
+          timeout.cancel();
+          completion.complete(null);
+        });
+    return completion;
+  }
+
+  /** The callback gets the new epoch, once no replica can serve an older value from its cache. */
+  void setValue(Command.SetValue command, Consumer<Long> callback) {
+    certifier.submit(
+        command,
+        result -> {
+          CommandResult.Position position = (CommandResult.Position) result;
+          if (position.hasCaches()) {
+            // The margin covers the drift between the clocks of two replicas.
+            scheduler.schedule(
+                CACHE_LIFETIME.plus(CACHE_LIFETIME.dividedBy(4)),
+                () -> callback.accept(position.epoch()));
+          } else {
+            callback.accept(position.epoch());
+          }
+        });
+  }
+
+  private void leaseUncached(Counter counter, Request request) {
+    certifier.submit(
+        new Command.DrawValues(request.sequence(), request.count(), false, request.session()),
+        result -> {
+          CommandResult.Grant grant = (CommandResult.Grant) result;
+          updateScore(counter, grant);
+          request.callback().accept(grant.count() == 0 ? null : createLease(request, grant));
+        });
+  }
+
+  private void fetchCache(Counter counter, Request request) {
+    List<Request> waiters = new ArrayList<>();
+    counter.waiters = waiters;
+    long cachedCount = Math.min(Math.max(1, 2 * counter.demandCount), MAX_CACHED_COUNT);
+    counter.demandCount = 0;
+    counter.unclaimedCount = cachedCount;
+    long expiryNanos = scheduler.getNanoTime() + CACHE_LIFETIME.toNanos();
+    certifier.submit(
+        new Command.DrawValues(
+            request.sequence(), request.count() + cachedCount, true, request.session()),
+        result -> {
+          CommandResult.Grant grant = (CommandResult.Grant) result;
+          updateScore(counter, grant);
+          SequenceLease cache = createLease(request, grant);
+          SequenceLease lease = cache.splitOff(request.count());
+          counter.waiters = null;
+          counter.cache = cache;
+          counter.cacheExpiryNanos = expiryNanos;
+          request.callback().accept(grant.count() == 0 ? null : lease);
+          serveWaiters(counter, waiters);
+        });
+  }
+
+  /** A waiter that the new cache cannot serve does not wait for another one. */
+  private void serveWaiters(Counter counter, List<Request> waiters) {
+    for (Request waiter : waiters) {
+      SequenceLease lease =
+          leaseFromCache(
+              waiter.sequence(), waiter.session(), waiter.count(), waiter.sessionValue());
+      if (lease != null) {
+        waiter.callback().accept(lease);
+      } else {
+        leaseUncached(counter, waiter);
+      }
+    }
+  }
+
+  private static SequenceLease createLease(Request request, CommandResult.Grant grant) {
+    return new SequenceLease(
+        request.sequence(), grant.firstValue(), grant.count(), grant.epoch(), grant.changeNumber());
+  }
+
+  /**
+   * Sessions that take turns have a commit between their draws, and so never make a counter busy.
+   * Caches hide most draws from the certifier, so any second session keeps a counter busy.
+   */
+  private static void updateScore(Counter counter, CommandResult.Grant grant) {
+    boolean isBusy = counter.score >= BUSY_SCORE;
+    if (grant.followsOtherSession() || (isBusy && counter.hasSeveralSessions)) {
+      if (isBusy || grant.followsWithoutCommit()) {
+        counter.score = Math.min(counter.score + 1, MAX_SCORE);
+      }
+    } else {
+      counter.score = Math.max(counter.score - 1, 0);
+    }
+    counter.hasSeveralSessions = false;
+  }
+
+  private void recordUse(Counter counter, SessionId session) {
+    counter.hasSeveralSessions |= !session.equals(counter.lastSession);
+    counter.lastSession = session;
+    counter.lastUseNanos = scheduler.getNanoTime();
+  }
+
+  private boolean isIdle(Counter counter) {
+    return scheduler.getNanoTime() - counter.lastUseNanos > CACHE_LIFETIME.toNanos();
+  }
+}

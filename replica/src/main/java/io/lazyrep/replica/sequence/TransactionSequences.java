@@ -1,0 +1,154 @@
+package io.lazyrep.replica.sequence;
+
+import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.SessionId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequence leases of one transaction attempt. They grow with the number of values that the
+ * current run has drawn, and end with the run. It belongs to the event loop.
+ */
+public final class TransactionSequences {
+  /** The size of the second lease of a run. The first has one value, so it needs no return. */
+  private static final long MIN_BULK_COUNT = 8;
+
+  private static final long MAX_LEASE_COUNT = 1 << 16;
+
+  /** The remainder of a busy sequence's lease is lost, so the lease is this fraction of its use. */
+  private static final long BUSY_LEASE_DIVISOR = 4;
+
+  private static final CompletableFuture<Void> NOTHING_TO_RETURN =
+      CompletableFuture.completedFuture(null);
+
+  private static final class Usage {
+    @Nullable SequenceLease lease;
+    long leasedCount;
+  }
+
+  private final SequenceAllocator allocator;
+  private final SessionId session;
+  private final Consumer<Runnable> claimAttempt;
+  private final Map<String, Usage> usagesByCounter = new HashMap<>();
+  private boolean isClaimed;
+  private boolean isClosed;
+
+  /** {@code claimAttempt} makes the call {@code LockCall.Claim}, and then runs its argument. */
+  public TransactionSequences(
+      SequenceAllocator allocator, SessionId session, Consumer<Runnable> claimAttempt) {
+    this.allocator = allocator;
+    this.session = session;
+    this.claimAttempt = claimAttempt;
+  }
+
+  /**
+   * Provides a lease with at least one value. The callback gets null if the sequence is exhausted.
+   * It may run inside this call, and does not run after {@link #close}.
+   *
+   * @param sessionValue the session's last value, which the lease follows unless it was reset
+   */
+  public void lease(
+      SequenceDefinition sequence,
+      @Nullable Long sessionValue,
+      Consumer<@Nullable SequenceLease> callback) {
+    Usage usage = usagesByCounter.computeIfAbsent(sequence.counterName(), name -> new Usage());
+    SequenceLease current = usage.lease;
+    if (current != null && current.getRemainingCount() > 0) {
+      if (current.getSequence().equals(sequence)) {
+        callback.accept(current);
+        return;
+      }
+      // The certifier applies the return before the next draw.
+      allocator.release(current);
+    }
+    boolean isBusy = allocator.isBusy(sequence);
+    SequenceAllocator.Request request =
+        new SequenceAllocator.Request(
+            sequence,
+            session,
+            computeLeaseCount(sequence, usage.leasedCount, isBusy),
+            sessionValue,
+            lease -> {
+              if (!isClosed) {
+                usagesByCounter.putIfAbsent(sequence.counterName(), usage);
+                usage.lease = lease;
+                usage.leasedCount += lease == null ? 0 : lease.getRemainingCount();
+                callback.accept(lease);
+              }
+            });
+    if (isBusy) {
+      allocator.lease(request);
+    } else {
+      runAfterClaim(() -> allocator.lease(request));
+    }
+  }
+
+  /** Returns a lease of one value if that needs no waiting, and otherwise null. */
+  public @Nullable SequenceLease leaseFromCache(
+      SequenceDefinition sequence, @Nullable Long sessionValue) {
+    return allocator.leaseFromCache(sequence, session, 1, sessionValue);
+  }
+
+  /** Implements {@code setval}, which no rollback undoes. The callback gets the new epoch. */
+  public void setValue(String counterName, long value, boolean isCalled, Consumer<Long> callback) {
+    Usage usage = usagesByCounter.remove(counterName);
+    if (usage != null && usage.lease != null) {
+      allocator.release(usage.lease);
+    }
+    long token = ThreadLocalRandom.current().nextLong();
+    runAfterClaim(
+        () ->
+            allocator.setValue(
+                new Command.SetValue(counterName, value, isCalled, token), callback));
+  }
+
+  /** Ends the leases. The run may complete once the future has, so that no value is skipped. */
+  public CompletableFuture<Void> releaseLeases() {
+    if (usagesByCounter.isEmpty()) {
+      return NOTHING_TO_RETURN;
+    }
+    CompletableFuture<?>[] returns =
+        usagesByCounter.values().stream()
+            .flatMap(usage -> Stream.ofNullable(usage.lease))
+            .map(allocator::release)
+            .toArray(CompletableFuture<?>[]::new);
+    usagesByCounter.clear();
+    return CompletableFuture.allOf(returns);
+  }
+
+  public void close() {
+    isClosed = true;
+    releaseLeases();
+  }
+
+  private static long computeLeaseCount(
+      SequenceDefinition sequence, long leasedCount, boolean isBusy) {
+    if (leasedCount == 0 || sequence.cycles()) {
+      return 1;
+    }
+    long count =
+        isBusy ? 1 + leasedCount / BUSY_LEASE_DIVISOR : Math.max(MIN_BULK_COUNT, leasedCount);
+    return Math.min(count, MAX_LEASE_COUNT);
+  }
+
+  private void runAfterClaim(Runnable action) {
+    if (isClosed) {
+      return;
+    }
+    if (isClaimed) {
+      action.run();
+      return;
+    }
+    claimAttempt.accept(
+        () -> {
+          isClaimed = true;
+          runAfterClaim(action);
+        });
+  }
+}
