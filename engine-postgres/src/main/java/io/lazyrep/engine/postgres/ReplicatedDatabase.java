@@ -9,6 +9,7 @@ import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.KeyDeriver;
 import io.lazyrep.engine.postgres.capture.RoundTripVerifier;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.capture.WalTracker;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
@@ -72,17 +73,24 @@ public final class ReplicatedDatabase {
     Executor eventLoop = connector.getEventLoop();
     return SchemaInstaller.installObjects(applierConnection, secret)
         .thenCompose(installed -> Applier.open(applierConnection, eventLoop))
-        .thenApply(
+        .thenCompose(
             applier ->
-                new ReplicatedDatabase(
-                    connector,
-                    new CaptureContext(
-                        applier,
-                        new KeyDeriver(keyConnection),
-                        new RoundTripVerifier(keyConnection),
-                        eventLoop,
-                        secret),
-                    List.of(applierConnection, keyConnection)));
+                WalTracker.open(connector)
+                    .thenApply(
+                        walTracker ->
+                            new ReplicatedDatabase(
+                                connector,
+                                new CaptureContext(
+                                    applier,
+                                    new KeyDeriver(keyConnection),
+                                    new RoundTripVerifier(keyConnection),
+                                    walTracker,
+                                    eventLoop,
+                                    secret),
+                                List.of(
+                                    applierConnection,
+                                    keyConnection,
+                                    walTracker.getConnection()))));
   }
 
   public LogPosition getPosition() {

@@ -106,9 +106,7 @@ class CatalogReloadTest {
             table ->
                 new TableDescription(
                     table,
-                    List.of(
-                        catalog.isPlainTableName(table.name().name()),
-                        String.valueOf(catalog.findTableSet(List.of(table.oid()), true)))))
+                    List.of(String.valueOf(catalog.findTableSet(List.of(table.oid()), true)))))
         .toList();
   }
 }

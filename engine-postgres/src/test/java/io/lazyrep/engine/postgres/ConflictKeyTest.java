@@ -2,7 +2,10 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,8 +172,6 @@ class ConflictKeyTest {
 
     assertConflict(skippedWrite, "UPDATE t SET note = 'kept' WHERE id = 1");
     assertNoConflict(skippedWrite, "UPDATE t SET note = 'kept' WHERE id = 2");
-    PAIR.commit("DROP TRIGGER a ON t", skippedWrite);
-    assertThat(PAIR.queryRows("SELECT tgname FROM pg_trigger WHERE tgname ~ 'lock'")).isEmpty();
   }
 
   @ParameterizedTest
@@ -189,6 +190,34 @@ class ConflictKeyTest {
       assertNoConflict(writer, writer);
       assertNoConflict(writer, "INSERT INTO t VALUES (1)");
     }
+  }
+
+  @Test
+  void shareUpdateExclusiveLockConflictsWithItselfButNoWriter() {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY)");
+    String lock = "DO $$ BEGIN EXECUTE 'LOCK t IN SHARE UPD' || 'ATE EXCLUSIVE MODE'; END $$";
+    assertConflict(lock, lock);
+    assertConflict(lock, "LOCK t IN SHARE MODE");
+    assertNoConflict(lock, "INSERT INTO t VALUES (1)");
+  }
+
+  @Test
+  void rowLockSurvivesACheckpoint() {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)");
+    Writeset writeset = PAIR.first.capture(this::recycleWal, "SELECT FROM t FOR NO KEY UPDATE");
+    assertThat(writeset.tables().get(0).exclusiveKeys()).hasSize(1);
+  }
+
+  /** Pauses for several samples of the WAL position, and then ends two segments. */
+  private void recycleWal() {
+    TestPostgres server = PAIR.first.server;
+    BackendConnection superuser =
+        server.await(() -> PAIR.first.connector.connectAsSuperuser(Map.of()));
+    for (int round = 0; round < 2; round++) {
+      server.await(
+          () -> superuser.executeScript("SELECT pg_switch_wal(), pg_sleep(0.3); CHECKPOINT"));
+    }
+    server.await(() -> superuser.sync().thenRun(superuser::close));
   }
 
   @Test

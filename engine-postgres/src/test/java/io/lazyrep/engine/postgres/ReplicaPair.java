@@ -7,7 +7,6 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
-import io.lazyrep.engine.postgres.capture.LockingSelect;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
@@ -71,27 +70,31 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
 
     /** Runs a transaction, rolls it back and returns its writeset. */
     Writeset capture(String... statements) {
+      return capture(() -> {}, statements);
+    }
+
+    /** Like {@link #capture(String...)}, and runs {@code beforeExtraction} after the statements. */
+    Writeset capture(Runnable beforeExtraction, String... statements) {
       long version = database.getPosition().version();
       TransactionCapture capture = database.createCapture();
       CapturedChanges changes;
       execute("BEGIN");
       try {
         for (String statement : statements) {
-          String rewritten = LockingSelect.rewrite(statement, database.getCatalog());
-          String text = rewritten == null ? statement : rewritten;
-          capture.onStatement(WireFormat.encodeUtf8(text), false, version);
-          QueryResult result = execute(text);
-          if (rewritten != null) {
-            result
-                .rows()
-                .forEach(row -> capture.onLockedRow(row.getBytes(row.getColumnCount() - 1)));
-          }
+          capture.onStatement(WireFormat.encodeUtf8(statement), false, version);
+          server.await(
+              () -> {
+                capture.trackRowLocks(client);
+                return client.sync();
+              });
+          execute(statement);
           server.await(
               () -> {
                 capture.enqueueAfterStatement(client);
                 return client.sync();
               });
         }
+        beforeExtraction.run();
         changes =
             server.await(
                 () -> {
@@ -103,7 +106,7 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
                       .thenCompose(done -> extraction);
                 });
       } finally {
-        execute("ROLLBACK");
+        server.await(() -> client.executeScript("ROLLBACK").thenRun(capture::close));
       }
       return server.await(() -> changes.buildWriteset(version));
     }

@@ -1,6 +1,8 @@
 package io.lazyrep.engine.postgres.analysis;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.regex.Pattern;
@@ -15,6 +17,7 @@ final class QueryTree {
   static final long FIRST_USER_OID = 16384;
 
   private static final String SELECT_COMMAND = "1";
+  private static final String WITH_TIES_OPTION = "1";
   private static final Set<String> WRITE_COMMANDS = Set.of("2", "3", "4", "5");
 
   /** Since PostgreSQL 18, the range table has an entry of this kind for GROUP BY. */
@@ -68,8 +71,11 @@ final class QueryTree {
   boolean writes;
   boolean locksRows;
 
-  /** The queries and subqueries that lock rows. */
-  int lockingQueryCount;
+  /** The strength of each locking clause, once for each table that it applies to. */
+  final List<String> lockStrengths = new ArrayList<>(0);
+
+  /** Whether a query can fetch a row from its scan and not return it. */
+  boolean mayOmitRows;
 
   /** The queries and subqueries that write rows. */
   int writingQueryCount;
@@ -119,12 +125,10 @@ final class QueryTree {
     switch (field) {
       case ":hasForUpdate" -> locksRows |= value.equals("true");
       case ":onConflictWhere" -> locksRows |= !value.equals("<>");
-      case ":rowMarks" -> {
-        if (!value.equals("<>")) {
-          locksRows = true;
-          lockingQueryCount++;
-        }
-      }
+      case ":rowMarks" -> locksRows |= !value.equals("<>");
+      case ":strength" -> lockStrengths.add(value);
+      case ":limitOffset" -> mayOmitRows |= !value.equals("<>");
+      case ":limitOption" -> mayOmitRows |= value.equals(WITH_TIES_OPTION);
       case ":varattno" -> hasUnstableNode |= value.startsWith("-");
       case ":rtekind" -> rangeTableEntryCount += value.equals(GROUP_ENTRY_KIND) ? 0 : 1;
       case ":commandType" -> {

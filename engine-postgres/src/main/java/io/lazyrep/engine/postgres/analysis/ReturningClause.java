@@ -8,19 +8,31 @@ import io.lazyrep.sql.Token;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The clause with which a statement returns the image of every row that it writes, which is much
- * cheaper than the capture trigger. See {@code journal/postgres-write-path.md}.
+ * The clause with which a statement returns the image of every row that it writes or locks, which
+ * is much cheaper than the capture trigger or a search of the WAL. See {@code
+ * journal/postgres-write-path.md}.
  *
  * @param text in UTF-8, one char for each byte
- * @param extendsResult whether it adds a last column to the client's own clause. That column is
+ * @param extendsResult whether it adds a last column to the client's own result. That column is
  *     hexadecimal text, which is the same in both result formats.
  */
-public record ReturningClause(
-    long tableOid, SimpleDml.Command command, String text, boolean extendsResult) {
+public record ReturningClause(long tableOid, Effect effect, String text, boolean extendsResult) {
+  /** What the statement does to each row that it returns. */
+  public enum Effect {
+    INSERT,
+    UPDATE,
+    DELETE,
+    FOR_UPDATE,
+    FOR_NO_KEY_UPDATE,
+    FOR_SHARE,
+    FOR_KEY_SHARE
+  }
+
   /**
    * Returns null if the images would not suffice. An update returns no old image, so it must leave
    * the columns of all conflict keys unchanged.
@@ -28,18 +40,46 @@ public record ReturningClause(
    * @param table the result of {@code lazyrep_internal.find_returning_table} for {@code statement}
    */
   static @Nullable ReturningClause create(SimpleDml statement, Table table) {
-    if (table.hasTextImages()
-        || table.columns().stream().anyMatch(Table.Column::isGenerated)
+    if (!canReturnImages(table)
         || (statement.command() == SimpleDml.Command.UPDATE
             && !listNonKeyColumns(table).containsAll(statement.assignedColumns()))) {
       return null;
     }
-    String row =
-        statement.alias() != null ? statement.alias() : WireFormat.encodeUtf8(table.name().toSql());
-    String image = "pg_catalog.record_send(" + row + ".*)";
-    String text =
-        statement.hasResult() ? ", pg_catalog.encode(" + image + ", 'hex')" : " RETURNING " + image;
-    return new ReturningClause(table.oid(), statement.command(), text, statement.hasResult());
+    String image = formatImage(statement.alias(), table);
+    String text = statement.hasResult() ? formatLastColumn(image) : " RETURNING " + image;
+    Effect effect =
+        switch (statement.command()) {
+          case INSERT -> Effect.INSERT;
+          case UPDATE -> Effect.UPDATE;
+          case DELETE -> Effect.DELETE;
+        };
+    return new ReturningClause(table.oid(), effect, text, statement.hasResult());
+  }
+
+  /** Like {@link #create}, for a {@link LockingSelect}. */
+  static @Nullable ReturningClause createForLock(
+      Effect effect, @Nullable String alias, Table table) {
+    // ORDER BY prefers an output column to a column of the table with the same name.
+    String text = formatLastColumn(formatImage(alias, table)) + " AS \"lazyrep:image\" ";
+    return canReturnImages(table) ? new ReturningClause(table.oid(), effect, text, true) : null;
+  }
+
+  private static boolean canReturnImages(Table table) {
+    return !table.hasTextImages() && table.columns().stream().noneMatch(Table.Column::isGenerated);
+  }
+
+  private static String formatImage(@Nullable String alias, Table table) {
+    String row = alias != null ? alias : WireFormat.encodeUtf8(table.name().toSql());
+    return "pg_catalog.record_send(" + row + ".*)";
+  }
+
+  private static String formatLastColumn(String image) {
+    return ", pg_catalog.encode(" + image + ", 'hex')";
+  }
+
+  /** Whether the statement locks the rows and does not write them. */
+  public boolean isLock() {
+    return effect != Effect.INSERT && effect != Effect.UPDATE && effect != Effect.DELETE;
   }
 
   private static Set<String> listNonKeyColumns(Table table) {
@@ -61,11 +101,17 @@ public record ReturningClause(
   }
 
   /**
-   * Returns {@code statementText} with this clause in place of trailing semicolons and comments.
+   * Returns {@code statementText} with this clause: after the select list of a query, and otherwise
+   * in place of trailing semicolons and comments.
    */
   public String appendTo(String statementText) {
+    List<Token> tokens = SqlLexer.tokenize(statementText);
+    if (isLock()) {
+      int from = tokens.get(LockingSelect.findFromIndex(tokens)).start();
+      return statementText.substring(0, from) + text + statementText.substring(from);
+    }
     int end = 0;
-    for (Token token : SqlLexer.tokenize(statementText)) {
+    for (Token token : tokens) {
       end = token.isSymbol(";") ? end : token.end();
     }
     return statementText.substring(0, end) + text;

@@ -151,26 +151,38 @@ public final class StatementAnalyzer {
   private CompletableFuture<StatementFacts> readFacts(
       BackendConnection connection, StatementProfile profile, SchemaFacts facts) {
     SimpleDml dml = SimpleDml.parse(profile.statement().text());
-    CompletableFuture<@Nullable ReturningClause> clause =
-        dml == null
-            ? CompletableFuture.completedFuture(null)
-            : enqueueClauseLookup(connection, dml);
+    LockingSelect select = LockingSelect.parse(profile.statement().text());
+    CompletableFuture<@Nullable Table> table =
+        dml != null
+            ? enqueueTableLookup(
+                connection, dml.tableName(), dml.command() == SimpleDml.Command.DELETE)
+            : select != null
+                ? enqueueTableLookup(connection, select.tableName(), false)
+                : CompletableFuture.completedFuture(null);
     return QueryTreeReader.readTree(connection, profile.statement())
-        .thenApply(tree -> classifyTree(tree, facts, dml, clause.join()));
+        .thenApply(
+            tree -> classifyTree(tree, facts, dml, createClause(tree, dml, select, table.join())));
   }
 
-  private CompletableFuture<@Nullable ReturningClause> enqueueClauseLookup(
-      BackendConnection connection, SimpleDml dml) {
+  private CompletableFuture<@Nullable Table> enqueueTableLookup(
+      BackendConnection connection, String tableName, boolean isDelete) {
     return connection
-        .enqueue(
-            FIND_RETURNING_TABLE,
-            dml.tableName().getBytes(StandardCharsets.ISO_8859_1),
-            dml.command() == SimpleDml.Command.DELETE)
-        .<@Nullable ReturningClause>thenApply(
-            result -> {
-              Table table = catalog.get().findTable(result.getOnlyRow().getLong(0));
-              return table == null ? null : ReturningClause.create(dml, table);
-            });
+        .enqueue(FIND_RETURNING_TABLE, tableName.getBytes(StandardCharsets.ISO_8859_1), isDelete)
+        .<@Nullable Table>thenApply(
+            result -> catalog.get().findTable(result.getOnlyRow().getLong(0)));
+  }
+
+  private static @Nullable ReturningClause createClause(
+      QueryTree tree,
+      @Nullable SimpleDml dml,
+      @Nullable LockingSelect select,
+      @Nullable Table table) {
+    if (table == null || !tree.relations.contains(table.oid())) {
+      return null;
+    } else if (select != null) {
+      return select.createClause(tree, table);
+    }
+    return dml != null && tree.writingQueryCount == 1 ? ReturningClause.create(dml, table) : null;
   }
 
   private StatementFacts classifyTree(
@@ -191,10 +203,7 @@ public final class StatementAnalyzer {
             isPlainRead && ResultDependencies.isDeterministic(tree, catalog.get(), facts),
             ResultDependencies.listScopeKeys(tree, catalog.get(), dml)),
         tree.locksRows,
-        tree.lockingQueryCount == 1,
         tree.writes,
-        clause != null && tree.writingQueryCount == 1 && tree.relations.contains(clause.tableOid())
-            ? clause
-            : null);
+        clause);
   }
 }

@@ -8,23 +8,21 @@ import org.jspecify.annotations.Nullable;
  * What a statement can do at one schema version.
  *
  * @param analysis has tables only if the statement can reach no user code
- * @param mayLockRows whether it can contain a locking clause
- * @param hasOneLockingQuery whether exactly one query locks rows, views and policies included
+ * @param mayLockRows whether it can lock a row that it does not write, other than by a foreign key
  * @param mayWriteRows whether it can write a row, directly or through other code
- * @param returningClause present if that clause would report every row that it writes
+ * @param returningClause present if that clause would report every row that it writes or locks
  */
 public record StatementFacts(
     Analysis analysis,
     boolean mayLockRows,
-    boolean hasOneLockingQuery,
     boolean mayWriteRows,
     @Nullable ReturningClause returningClause) {
   public static final StatementFacts UNKNOWN =
-      new StatementFacts(Analysis.UNKNOWN, true, false, true, null);
+      new StatementFacts(Analysis.UNKNOWN, true, true, null);
 
   /** A statement that touches no table and has no effect on its session. */
   static final StatementFacts INERT =
-      new StatementFacts(new Analysis(List.of(), true), false, false, false, null);
+      new StatementFacts(new Analysis(List.of(), true), false, false, null);
 
   public boolean isPlainRead() {
     return analysis.isPlainRead();

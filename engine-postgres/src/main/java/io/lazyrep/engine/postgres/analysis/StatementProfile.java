@@ -25,7 +25,6 @@ public record StatementProfile(
     StatementKind kind,
     @Nullable StatementShape shape,
     boolean isReusable,
-    boolean mayHaveLockingClause,
     @Nullable SettingChange settingChange,
     @Nullable String preparedName,
     boolean runsOutsideTransaction,
@@ -63,9 +62,6 @@ public record StatementProfile(
         kind,
         isAnalyzable ? StatementShape.of(tokens) : null,
         isAnalyzable && !RelativeTime.occursIn(tokens),
-        isAnalyzable
-            && kind == StatementKind.QUERY
-            && tokens.stream().anyMatch(token -> token.isWord("for")),
         kind == StatementKind.SET ? SettingChange.parse(tokens, 0) : null,
         findPreparedName(kind, tokens),
         kind == StatementKind.MAINTENANCE,

@@ -12,5 +12,6 @@ public record CaptureContext(
     Applier applier,
     KeyDeriver keyDeriver,
     RoundTripVerifier roundTripVerifier,
+    WalTracker walTracker,
     Executor eventLoop,
     byte[] secret) {}

@@ -56,16 +56,24 @@ record CaptureEvent(
   /** A table that is locked against writers at the end of the transaction. */
   static final char TABLE_LOCK = 'X';
 
-  /** A table that {@code LOCK TABLE} may have locked in a mode that admits writers. */
+  /** A table that is locked in SHARE UPDATE EXCLUSIVE mode, which excludes itself but no writer. */
+  static final char MAINTENANCE_LOCK = 'm';
+
+  /** A table that is locked in a weaker mode, by {@code LOCK TABLE} or by any other statement. */
   static final char WEAK_TABLE_LOCK = 'x';
 
   /** A table that a transaction with DDL or a truncation may have read through its snapshot. */
   static final char QUERIED_TABLE = 'q';
 
-  /** The image of a locked row, or nothing if the transaction has since changed that row. */
-  static final char UPDATE_LOCK = 'u';
+  /** The image of a row that is locked in this mode. */
+  static final char FOR_UPDATE = 'U';
 
-  static final char SHARE_LOCK = 's';
+  static final char FOR_NO_KEY_UPDATE = 'u';
+  static final char FOR_SHARE = 's';
+  static final char FOR_KEY_SHARE = 'k';
+
+  /** The backend will wait for {@link WalTracker#requestFlush}, to read its row locks. */
+  static final char FLUSH_REQUEST = 'W';
 
   /** In the place of the relation, the OID for {@code Step.AlignOids}. */
   static final char NEXT_OID = 'O';
@@ -99,7 +107,10 @@ record CaptureEvent(
   }
 
   boolean isRowLock() {
-    return (kind == UPDATE_LOCK || kind == SHARE_LOCK) && first != null;
+    return kind == FOR_UPDATE
+        || kind == FOR_NO_KEY_UPDATE
+        || kind == FOR_SHARE
+        || kind == FOR_KEY_SHARE;
   }
 
   long getByteCount() {

@@ -65,7 +65,8 @@ public final class CapturedChanges {
    * returns null if only temporary objects changed.
    */
   public boolean isEmpty() {
-    return events.isEmpty() && callEffects.getSequenceBounds().isEmpty();
+    return events.stream().allMatch(event -> event.kind() == CaptureEvent.WEAK_TABLE_LOCK)
+        && callEffects.getSequenceBounds().isEmpty();
   }
 
   /** Whether the writeset will be a schema change, whose transaction cannot commit in place. */

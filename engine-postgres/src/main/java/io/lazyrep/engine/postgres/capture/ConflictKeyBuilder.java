@@ -32,9 +32,13 @@ import org.jspecify.annotations.Nullable;
  * a value enters or leaves a unique index or an exclusion constraint, and is shared by each new
  * foreign-key reference to that value. An insertion needs no row key, because a transaction that
  * sees the row is not concurrent with it.
+ *
+ * <p>As in PostgreSQL, {@code FOR UPDATE} excludes new references and {@code FOR KEY SHARE} is one.
+ * So the first also takes the row's referenceable keys, and the second only shares those.
  */
 final class ConflictKeyBuilder {
   private static final long NULL_MARKER = 0x6e756c6cL;
+  private static final long MAINTENANCE_SEED = 2;
 
   /** The keys of one table. */
   private static final class Access {
@@ -66,6 +70,10 @@ final class ConflictKeyBuilder {
     this.snapshotVersion = snapshotVersion;
     addTableLocks(events, statementVersions);
     for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.MAINTENANCE_LOCK) {
+        Optional.ofNullable(catalog.findRootName(event.relationOid()))
+            .ifPresent(this::addMaintenanceKey);
+      }
       if (!event.isRowWrite() && !event.isRowLock()) {
         continue;
       }
@@ -127,6 +135,14 @@ final class ConflictKeyBuilder {
       if (event.kind() == CaptureEvent.WEAK_TABLE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid())).ifPresent(this::getAccess);
       }
+    }
+  }
+
+  private void addMaintenanceKey(String rootName) {
+    if (!isExclusive(rootName)) {
+      Access access = getAccess(rootName);
+      access.mode = TableAccess.Mode.WRITE;
+      access.exclusiveKeys.add(Hashing.hash(MAINTENANCE_SEED, rootName));
     }
   }
 
@@ -207,6 +223,12 @@ final class ConflictKeyBuilder {
     if (access.mode == TableAccess.Mode.EXCLUSIVE) {
       return;
     }
+    if (event.kind() == CaptureEvent.FOR_UPDATE) {
+      addReferenceableKeys(table, oldRecord, access.exclusiveKeys);
+    } else if (event.kind() == CaptureEvent.FOR_KEY_SHARE
+        && addReferenceableKeys(table, oldRecord, access.sharedKeys)) {
+      return;
+    }
     access.mode = TableAccess.Mode.WRITE;
     byte[] oldImage = event.first();
     byte[] newImage = event.second();
@@ -220,8 +242,9 @@ final class ConflictKeyBuilder {
           rowKey == null
               ? Hashing.hash(table.keys().rowSeed(), oldImage)
               : hashKey(rowKey, oldRecord).orElseThrow();
-      (event.kind() == CaptureEvent.SHARE_LOCK ? access.sharedKeys : access.exclusiveKeys)
-          .add(hash);
+      boolean isShared =
+          event.kind() == CaptureEvent.FOR_SHARE || event.kind() == CaptureEvent.FOR_KEY_SHARE;
+      (isShared ? access.sharedKeys : access.exclusiveKeys).add(hash);
     }
     if (event.isRowLock()
         || (oldImage != null
@@ -238,6 +261,18 @@ final class ConflictKeyBuilder {
         added.ifPresent(access.exclusiveKeys::add);
       }
     }
+  }
+
+  /** Returns false if the row has no such key. */
+  private static boolean addReferenceableKeys(
+      Table table, @Nullable RowImage record, LongOpenHashSet keys) {
+    boolean hasKey = false;
+    for (KeyDefinition key : table.keys().referenceableKeys()) {
+      OptionalLong hash = hashKey(key, record);
+      hash.ifPresent(keys::add);
+      hasKey |= hash.isPresent();
+    }
+    return hasKey;
   }
 
   private @Nullable RowImage getKeyRecord(Table table, byte @Nullable [] image) {

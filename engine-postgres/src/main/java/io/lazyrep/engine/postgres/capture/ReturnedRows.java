@@ -24,11 +24,17 @@ final class ReturnedRows {
     long oid = clause.tableOid();
     int commandId = CaptureEvent.RETURNED_COMMAND_ID;
     events.add(
-        switch (clause.command()) {
+        switch (clause.effect()) {
           case INSERT -> new CaptureEvent(CaptureEvent.BINARY_ROW, oid, commandId, null, image);
           case UPDATE ->
               new CaptureEvent(CaptureEvent.RETURNED_UPDATE, oid, commandId, image, image);
           case DELETE -> new CaptureEvent(CaptureEvent.BINARY_ROW, oid, commandId, image, null);
+          case FOR_UPDATE -> new CaptureEvent(CaptureEvent.FOR_UPDATE, oid, commandId, image, null);
+          case FOR_NO_KEY_UPDATE ->
+              new CaptureEvent(CaptureEvent.FOR_NO_KEY_UPDATE, oid, commandId, image, null);
+          case FOR_SHARE -> new CaptureEvent(CaptureEvent.FOR_SHARE, oid, commandId, image, null);
+          case FOR_KEY_SHARE ->
+              new CaptureEvent(CaptureEvent.FOR_KEY_SHARE, oid, commandId, image, null);
         });
   }
 

@@ -6,8 +6,8 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.sql.SqlLexer;
-import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,41 +28,20 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionCapture {
   private static final String EXTRACT_ROWS =
       "SELECT * FROM lazyrep_internal.extract_rows($1::pg_catalog.bytea)";
-  private static final String EXTRACT_ROWS_AND_LOCKS =
-      "SELECT * FROM lazyrep_internal.extract_rows_and_locks($1::pg_catalog.bytea,"
-          + " $2::pg_catalog.oid[], $3::pg_catalog.tid[], $4::pg_catalog.\"char\"[])";
   private static final String EXTRACT_ALL =
-      "SELECT * FROM lazyrep_internal.extract_all($1::pg_catalog.bytea, $2::pg_catalog.bytea,"
-          + " $3::pg_catalog.oid[], $4::pg_catalog.tid[], $5::pg_catalog.\"char\"[])";
+      "SELECT * FROM lazyrep_internal.extract_all($1::pg_catalog.bytea)";
+  private static final String EXTRACT_ROW_LOCKS =
+      "SELECT * FROM lazyrep_internal.extract_row_locks($1::pg_catalog.bytea,"
+          + " $2::pg_catalog.text, $3::pg_catalog.pg_lsn[])";
   private static final String RECORD_DDL =
       "SELECT lazyrep_internal.record_ddl($1::pg_catalog.bytea,"
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
 
-  /** It also matches inside the body of a DO block. Comments may separate the words. */
-  private static final Pattern LOCKING_CLAUSE =
-      Pattern.compile(
-          "\\bfor\\b\\s*(/\\*|--|'|%|(no|key|update|share)\\b)|^\\s*execute\\b|\\bupdate\\s+exclusive\\b|\\b(share|exclusive)\\s+mode\\b",
-          Pattern.CASE_INSENSITIVE);
-
-  private static final Pattern QUOTED_LOCKING_CLAUSE =
-      Pattern.compile(
-          "[(,>]\\s*'[^']{0,200}\\bfor\\s+(no|key|update|share)\\b", Pattern.CASE_INSENSITIVE);
-
-  private static final Pattern UPSERT_CLAUSE =
-      Pattern.compile("\\bdo\\b\\s*(/\\*|--|update\\b)", Pattern.CASE_INSENSITIVE);
-
-  /** More locking SQL than this is replaced by text that reaches every table. */
-  private static final int MAX_LOCKING_SQL_CHARS = 1 << 16;
-
-  private static final String ANY_LOCKING_SQL =
-      "execute for update; on conflict do update where; lock mode; ";
-
   private final CaptureContext context;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
-  private final LockedRows lockedRows = new LockedRows();
   private final ReturnedRows returnedRows = new ReturnedRows();
   private final CallEffects callEffects = new CallEffects();
-  private String lockingSql = "";
+  private @Nullable WalRanges walRanges;
   private boolean hasOnlyPlainDml = true;
   private @Nullable String unrecordedDdl;
 
@@ -76,7 +54,7 @@ public final class TransactionCapture {
    *
    * @param text the statement as the backend gets it, one char for each byte
    * @param isPlainDml whether it can reach no client code and locks only the rows that it writes or
-   *     reports
+   *     returns
    */
   public void onStatement(String text, boolean isPlainDml, long appliedVersion) {
     unrecordedDdl = null;
@@ -94,52 +72,30 @@ public final class TransactionCapture {
     if (kind == StatementKind.DDL && tokens.get(0).isWord("reassign")) {
       unrecordedDdl = text;
     }
-    boolean hasNestedUpsert =
-        !tokens.isEmpty()
-            && !tokens.get(0).isWord("insert")
-            && !tokens.get(0).isWord("with")
-            && UPSERT_CLAUSE.matcher(text).find();
-    if (kind == StatementKind.LOCK
-        || hasNestedUpsert
-        || (!LockingSelect.isRewritten(text) && LOCKING_CLAUSE.matcher(text).find())) {
-      // A function can append a string with a locking clause to a query on any table.
-      addLockingSql(text + (QUOTED_LOCKING_CLAUSE.matcher(text).find() ? " execute" : ""));
-    }
   }
 
-  /** Precedes a statement with {@code upsert} that does not record the rows which it skips. */
-  public void onUnrecordedUpsert(ConditionalUpsert upsert) {
+  /**
+   * Must precede each request that can lock a row without writing or returning it. The first call
+   * adds a query to the segment.
+   */
+  public void trackRowLocks(BackendConnection connection) {
     hasOnlyPlainDml = false;
-    addLockingSql(
-        "insert into "
-            + SqlText.quoteIdentifier(upsert.tableName())
-            + " on conflict do update where");
-  }
-
-  private void addLockingSql(String text) {
-    if (!lockingSql.contains(text)) {
-      lockingSql += text + "\n; ";
-      if (lockingSql.length() > MAX_LOCKING_SQL_CHARS) {
-        lockingSql = ANY_LOCKING_SQL;
-      }
+    if (walRanges == null) {
+      walRanges = context.walTracker().openRanges(connection);
     }
   }
 
-  /** Takes the last column of a row that a {@link LockingSelect} statement returned. */
-  public void onLockedRow(byte[] lockColumn) {
-    lockedRows.add(new String(lockColumn, StandardCharsets.US_ASCII));
+  /** Must follow the end of the transaction. */
+  public void close() {
+    if (walRanges != null) {
+      context.walTracker().closeRanges(walRanges);
+    }
   }
 
-  /** Only the full extraction omits the reported rows of a table whose lock was released. */
+  /** Must follow each {@code ROLLBACK TO}. */
   public void onSavepointRollback() {
     // The released locks no longer show which tables the transaction has queried.
     statementVersions.clear();
-    hasOnlyPlainDml &= lockedRows.isEmpty();
-  }
-
-  /** Precedes a {@link DequeueStatement}, whose locks need no search. No row has the ctid (0,0). */
-  public void onDequeue(long tableOid) {
-    lockedRows.add(CaptureEvent.UPDATE_LOCK + Long.toString(tableOid) + "(0,0)");
   }
 
   /**
@@ -151,7 +107,7 @@ public final class TransactionCapture {
 
   /** Whether it needs {@link #enqueueExtraction} even if the row triggers have stayed suspended. */
   public boolean needsExtraction() {
-    return mayHaveDeferredChecks() || !lockedRows.isEmpty();
+    return mayHaveDeferredChecks();
   }
 
   /** Takes the place of an extraction that is not needed. Throws if the changes are too large. */
@@ -196,29 +152,43 @@ public final class TransactionCapture {
    */
   public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
     CapturedChanges changes = new CapturedChanges(context, statementVersions, callEffects);
-    Consumer<Row> consumer = row -> changes.addEvent(CaptureEvent.read(row));
+    Consumer<Row> consumer =
+        row -> {
+          CaptureEvent event = CaptureEvent.read(row);
+          if (event.kind() != CaptureEvent.FLUSH_REQUEST) {
+            changes.addEvent(event);
+          } else if (walRanges != null) {
+            context.walTracker().requestFlush();
+          }
+        };
     return enqueueQuery(connection, consumer).thenApply(done -> returnedRows.addTo(changes));
   }
 
   private CompletableFuture<QueryResult> enqueueQuery(
       BackendConnection connection, Consumer<Row> consumer) {
-    if (hasOnlyPlainDml && lockedRows.isEmpty()) {
-      return connection.enqueueStreaming(EXTRACT_ROWS, consumer, context.secret());
+    CompletableFuture<QueryResult> events =
+        connection.enqueueStreaming(
+            hasOnlyPlainDml ? EXTRACT_ROWS : EXTRACT_ALL, consumer, context.secret());
+    if (walRanges == null) {
+      return events;
     }
-    String tables = lockedRows.formatTables();
-    String rowIds = lockedRows.formatRowIds();
-    String kinds = lockedRows.formatKinds();
-    return hasOnlyPlainDml
-        ? connection.enqueueStreaming(
-            EXTRACT_ROWS_AND_LOCKS, consumer, context.secret(), tables, rowIds, kinds)
-        : connection.enqueueStreaming(
-            EXTRACT_ALL,
+    // The next query waits until the agent has seen the flush request among those events.
+    connection.writeWithoutReply(FrontendMessages::writeFlush);
+    CompletableFuture<QueryResult> rowLocks =
+        connection.enqueueStreaming(
+            EXTRACT_ROW_LOCKS,
             consumer,
             context.secret(),
-            lockingSql.getBytes(StandardCharsets.ISO_8859_1),
-            tables,
-            rowIds,
-            kinds);
+            context.walTracker().getStartParameter(),
+            walRanges.formatBounds());
+    events.whenComplete(
+        (done, failure) -> {
+          if (failure != null && !(failure instanceof PostgresException)) {
+            // The consumer has thrown, and so has missed the request.
+            context.walTracker().requestFlush();
+          }
+        });
+    return events.thenCompose(done -> rowLocks);
   }
 
   private static String computeMd5(String text) {

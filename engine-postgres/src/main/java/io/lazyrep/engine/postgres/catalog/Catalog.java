@@ -17,7 +17,8 @@ public final class Catalog {
   /**
    * A partition or inheritance tree, or a single table.
    *
-   * @param runsUserCode whether a write can run a trigger or another function of a client
+   * @param runsUserCode whether a write can run a trigger or another function of a client, or check
+   *     a foreign key across types
    * @param linkedRoots the trees that its foreign keys check, in either direction
    * @param cascadeRoots the trees that a write can change through a referential action
    */
@@ -28,7 +29,6 @@ public final class Catalog {
   private final Map<Long, String> rootNames;
   private final Map<Long, TableName> relationNames;
   private final Map<String, Tree> trees;
-  private final Set<String> plainTableNames;
   private final CatalogRows rows;
 
   Catalog(
@@ -36,7 +36,6 @@ public final class Catalog {
       Map<Long, String> rootNames,
       Map<Long, TableName> relationNames,
       Map<String, Tree> trees,
-      Set<String> plainTableNames,
       CatalogRows rows) {
     for (Table table : tables) {
       tablesByOid.put(table.oid(), table);
@@ -45,7 +44,6 @@ public final class Catalog {
     this.rootNames = rootNames;
     this.relationNames = relationNames;
     this.trees = trees;
-    this.plainTableNames = plainTableNames;
     this.rows = rows;
   }
 
@@ -90,33 +88,6 @@ public final class Catalog {
       }
     }
     return names;
-  }
-
-  /**
-   * Whether some relation has this unqualified name, and every such relation is a table whose
-   * readers can all read {@code ctid}.
-   */
-  public boolean isPlainTableName(String name) {
-    return plainTableNames.contains(name);
-  }
-
-  /**
-   * Returns the only table with the unqualified {@code name}, if {@code keyColumn} is part of its
-   * identifying index and no trigger or rule can make a write skip a row.
-   */
-  public @Nullable Table findPlainTable(String name, String keyColumn) {
-    List<Table> namesakes =
-        tablesByOid.values().stream().filter(table -> table.name().name().equals(name)).toList();
-    if (namesakes.size() != 1 || !isPlainTableName(name)) {
-      return null;
-    }
-    Table table = namesakes.get(0);
-    boolean hasKey =
-        table.identity().stream()
-            .anyMatch(column -> table.columns().get(column.field()).name().equals(keyColumn));
-    return hasKey && !Objects.requireNonNull(trees.get(table.rootName())).runsUserCode()
-        ? table
-        : null;
   }
 
   /** Whether a constraint or trigger can be pending at the end of a transaction. */

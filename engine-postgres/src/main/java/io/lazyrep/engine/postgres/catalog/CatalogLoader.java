@@ -19,15 +19,20 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Builds a {@link Catalog} from the system catalogs. */
 public final class CatalogLoader {
   private final CatalogRows rows;
+  private final KeyTypes keyTypes;
+  private final Map<Long, List<Attribute>> attributes;
   private final Map<Long, Relation> userTables = new HashMap<>();
   private final Map<Long, String> rootNames = new HashMap<>();
 
   private CatalogLoader(CatalogRows rows) {
     this.rows = rows;
+    keyTypes = new KeyTypes(rows.types());
+    attributes = rows.attributes().stream().collect(Collectors.groupingBy(Attribute::tableOid));
     rows.relations().stream()
         .filter(Relation::isUserTable)
         .forEach(relation -> userTables.put(relation.oid(), relation));
@@ -50,14 +55,6 @@ public final class CatalogLoader {
 
   private Catalog build() {
     assignRootNames();
-    Set<String> plainTableNames = new HashSet<>();
-    userTables.values().forEach(table -> plainTableNames.add(table.name().name()));
-    for (Relation relation : rows.relations()) {
-      if ((!relation.kind().equals("r") && !relation.kind().equals("p"))
-          || relation.hasColumnPrivileges()) {
-        plainTableNames.remove(relation.name().name());
-      }
-    }
     return new Catalog(
         buildTables(),
         rootNames,
@@ -67,7 +64,6 @@ public final class CatalogLoader {
             .filter(relation -> !relation.kind().equals("S"))
             .collect(Collectors.toMap(Relation::oid, Relation::name)),
         buildTrees(),
-        plainTableNames,
         rows);
   }
 
@@ -106,9 +102,6 @@ public final class CatalogLoader {
   }
 
   private List<Table> buildTables() {
-    KeyTypes keyTypes = new KeyTypes(rows.types());
-    Map<Long, List<Attribute>> attributes =
-        rows.attributes().stream().collect(Collectors.groupingBy(Attribute::tableOid));
     Map<Long, List<IndexColumn>> indexes =
         rows.indexColumns().stream()
             .collect(
@@ -124,7 +117,8 @@ public final class CatalogLoader {
                     new TableBuilder.Reference(
                         key,
                         Objects.requireNonNull(indexes.get(key.indexOid())),
-                        getRootName(key.parentOid())))
+                        getRootName(key.parentOid()),
+                        isCrossType(key)))
             .collect(Collectors.groupingBy(reference -> reference.foreignKey().tableOid()));
     return userTables.values().stream()
         .filter(relation -> !relation.kind().equals("p"))
@@ -142,10 +136,19 @@ public final class CatalogLoader {
   }
 
   private Map<String, Catalog.Tree> buildTrees() {
+    // The general path certifies the parent rows that the checks of these tables have locked.
+    Set<Long> crossTypeChildren =
+        rows.foreignKeys().stream()
+            .filter(this::isCrossType)
+            .map(ForeignKey::tableOid)
+            .collect(Collectors.toSet());
     Map<String, Catalog.Tree> trees = new HashMap<>();
     for (Relation table : userTables.values()) {
       boolean runsUserCode =
-          table.hasUserTriggers() || table.hasUserExpressions() || table.hasTextImages();
+          table.hasUserTriggers()
+              || table.hasUserExpressions()
+              || table.hasTextImages()
+              || crossTypeChildren.contains(table.oid());
       trees.merge(
           getRootName(table.oid()),
           new Catalog.Tree(runsUserCode, new HashSet<>(), new HashSet<>()),
@@ -162,6 +165,23 @@ public final class CatalogLoader {
       }
     }
     return trees;
+  }
+
+  private boolean isCrossType(ForeignKey key) {
+    return IntStream.range(0, key.numbers().size())
+        .anyMatch(
+            position ->
+                !keyTypes.areInterchangeable(
+                    getTypeOid(key.tableOid(), key.numbers().get(position)),
+                    getTypeOid(key.parentOid(), key.parentNumbers().get(position))));
+  }
+
+  private long getTypeOid(long tableOid, long attributeNumber) {
+    return Objects.requireNonNull(attributes.get(tableOid)).stream()
+        .filter(attribute -> attribute.number() == attributeNumber)
+        .findFirst()
+        .orElseThrow()
+        .typeOid();
   }
 
   private String getRootName(long oid) {

@@ -67,7 +67,6 @@ record CatalogRows(
       boolean hasTextImages,
       boolean hasUserExpressions,
       boolean hasUserTriggers,
-      boolean hasColumnPrivileges,
       boolean hasRules,
       List<Long> leadingNumbers) {
     private static final String QUERY =
@@ -89,8 +88,6 @@ record CatalogRows(
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_enabled IN ('A', 'R')),
           c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND NOT tgisinternal
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_type <> '1'),
-          c.oid >= 16384 AND c.oid IN (
-            SELECT attrelid FROM pg_attribute WHERE attrelid = ANY ($1) AND attacl IS NOT NULL),
           relhasrules,
           array_to_string(ARRAY(
             SELECT indkey[0] FROM pg_index WHERE is_user_table AND indrelid = c.oid), ' ')
@@ -111,8 +108,7 @@ record CatalogRows(
           row.getBoolean(7),
           row.getBoolean(8),
           row.getBoolean(9),
-          row.getBoolean(10),
-          parseNumbers(row.getString(11)));
+          parseNumbers(row.getString(10)));
     }
   }
 
@@ -165,7 +161,7 @@ record CatalogRows(
   }
 
   /**
-   * A unique index or an exclusion constraint.
+   * A unique index or an exclusion constraint. A key {@code WITHOUT OVERLAPS} is both.
    *
    * @param rootName the name of the partitioned index that it belongs to, or its own
    * @param expressionNumbers the attributes in its expressions and predicate; 0 is the whole row
@@ -174,6 +170,7 @@ record CatalogRows(
       long oid,
       long tableOid,
       String rootName,
+      boolean isUnique,
       boolean isExclusion,
       boolean isImmediate,
       boolean areNullsDistinct,
@@ -208,7 +205,7 @@ record CatalogRows(
               AND attnum = CASE indkey[k - 1] WHEN 0 THEN k ELSE indkey[k - 1] END),
           coll.oid::regcollation::text, collisdeterministic IS NOT FALSE,
           CASE oprname WHEN '=' THEN format('OPERATOR(%s.=)', oprnamespace::regnamespace) END,
-          coalesce(oprleft, 0)::int8
+          coalesce(oprleft, 0)::int8, indisunique
         FROM pg_index
         CROSS JOIN generate_series(1, indnkeyatts) k
         LEFT JOIN pg_collation coll ON coll.oid = indcollation[k - 1]
@@ -229,6 +226,7 @@ record CatalogRows(
               row.getLong(0),
               row.getLong(1),
               row.getString(2),
+              row.getBoolean(15),
               row.getBoolean(3),
               row.getBoolean(4),
               row.getBoolean(5),

@@ -94,6 +94,18 @@ final class KeyTypes {
         || type.components().stream().anyMatch(this::hasObjectReferences);
   }
 
+  /**
+   * Whether a value of one type equals a value of the other exactly if it does after a cast. Other
+   * comparisons can round, or depend on the session's time zone.
+   */
+  boolean areInterchangeable(long firstTypeOid, long secondTypeOid) {
+    List<String> names =
+        List.of(getBaseType(firstTypeOid).name(), getBaseType(secondTypeOid).name());
+    return names.get(0).equals(names.get(1))
+        || INTEGERS.containsAll(names)
+        || TEXTS.containsAll(names);
+  }
+
   private static KeyForm createCastForm(
       KeyEncoding encoding, DataType type, Set<String> directNames) {
     return new KeyForm(encoding, "(", ")::" + type.name(), directNames);

@@ -25,8 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the row identity and the conflict keys of one table from its indexes. */
 final class TableBuilder {
-  /** A foreign key with the key columns and the table name of its parent. */
-  record Reference(ForeignKey foreignKey, List<IndexColumn> parentColumns, String parentRootName) {}
+  /**
+   * A foreign key with the key columns and the table name of its parent.
+   *
+   * @param isCrossType whether only the server can tell which parent row a child references
+   */
+  record Reference(
+      ForeignKey foreignKey,
+      List<IndexColumn> parentColumns,
+      String parentRootName,
+      boolean isCrossType) {}
 
   private static final long FIRST_USER_OID = 16_384;
 
@@ -148,11 +156,15 @@ final class TableBuilder {
     long rowSeed = Hashing.hash(0, relation.name().toSql());
     KeyDefinition rowKey = null;
     List<KeyDefinition> constraintKeys = new ArrayList<>();
+    List<KeyDefinition> referenceableKeys = new ArrayList<>();
     for (List<IndexColumn> columns : indexes) {
       Index index = columns.get(0).index();
       List<Integer> numbers = columns.stream().map(IndexColumn::number).toList();
       KeyDefinition key = buildKey(rootName, columns, numbers, index.areNullsDistinct(), isDerived);
       constraintKeys.add(key);
+      if (index.isUnique() && index.predicate() == null && !numbers.contains(0)) {
+        referenceableKeys.add(key);
+      }
       if (columns.equals(identityIndex)) {
         rowKey =
             new KeyDefinition(
@@ -162,6 +174,9 @@ final class TableBuilder {
     // A foreign key to a partitioned table has one catalog row for each partition.
     Map<String, KeyDefinition> referenceKeys = new LinkedHashMap<>();
     for (Reference reference : references) {
+      if (reference.isCrossType()) {
+        continue;
+      }
       ForeignKey foreignKey = reference.foreignKey();
       List<IndexColumn> columns = reference.parentColumns();
       List<Integer> numbers =
@@ -178,6 +193,7 @@ final class TableBuilder {
         rowSeed,
         rowKey,
         constraintKeys,
+        referenceableKeys,
         List.copyOf(referenceKeys.values()),
         listScopeKeys());
   }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param rowSeed the seed of the key that identifies a row
  * @param rowKey the key that identifies a row, or null if the whole image does
  * @param constraintKeys one key for each unique index and exclusion constraint
- * @param referenceKeys one key for each foreign key, equal to a constraint key of its parent
+ * @param referenceableKeys the constraint keys that a foreign key can reference
+ * @param referenceKeys for each foreign key whose values have the form of its parent's, a key that
+ *     equals the parent's
  * @param scopeKeys read from the binary row image; empty if every write changes the whole table
  */
 public record TableKeys(
@@ -20,6 +22,7 @@ public record TableKeys(
     long rowSeed,
     @Nullable KeyDefinition rowKey,
     List<KeyDefinition> constraintKeys,
+    List<KeyDefinition> referenceableKeys,
     List<KeyDefinition> referenceKeys,
     List<ScopeKey> scopeKeys) {
 

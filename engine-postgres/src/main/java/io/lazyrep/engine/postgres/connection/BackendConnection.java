@@ -39,6 +39,7 @@ public final class BackendConnection {
   private @Nullable ByteBuf output;
 
   private long segment;
+  private long requestCount;
   private boolean isSegmentEmpty = true;
   private int processId;
 
@@ -305,6 +306,11 @@ public final class BackendConnection {
     return router.isIdle();
   }
 
+  /** The number of requests so far. */
+  public long getRequestCount() {
+    return requestCount;
+  }
+
   public boolean isOpen() {
     return channel.isActive();
   }
@@ -330,6 +336,7 @@ public final class BackendConnection {
       isSegmentEmpty = false;
       statements.drainEvictedNames(name -> writeClose('S', name, ReplyHandler.IGNORE));
     }
+    requestCount++;
     router.expectReply(request, handler);
     return getOutput();
   }

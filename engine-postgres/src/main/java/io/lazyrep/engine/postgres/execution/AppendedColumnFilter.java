@@ -9,10 +9,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/**
- * Removes the column that {@code LockingSelect} or {@code ReturningClause} appends from the
- * replies, and passes it on.
- */
+/** Removes the column that {@code ReturningClause} appends from the replies, and passes it on. */
 final class AppendedColumnFilter implements ReplyHandler {
   /** The bytes of a field description after its name. */
   private static final int FIELD_ATTRIBUTE_BYTES = 18;

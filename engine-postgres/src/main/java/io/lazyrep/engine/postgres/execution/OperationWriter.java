@@ -12,7 +12,6 @@ import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.BulkCopy;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
-import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
@@ -74,7 +73,7 @@ final class OperationWriter {
     this.replies = replies;
     this.variables = variables;
     effects = new TransactionEffects(executor, start, backend, variables);
-    portals = new Portals(effects);
+    portals = new Portals();
     snapshotCheck = new SnapshotCheck(executor, context, backend);
     signatures =
         new SignatureWriter(executor.getUserTypes(), context.settings(), backend, effects, replies);
@@ -169,20 +168,11 @@ final class OperationWriter {
         captureMode == null
             ? null
             : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
-    Catalog catalog = executor.getDatabase().getCatalog();
-    String lockingText = effects.hasPrivateSchema() ? null : entry.findLockingText(catalog);
-    String upsertText = effects.hasPrivateSchema() ? null : entry.findUpsertText(catalog);
-    String rewrittenText = upsertText != null ? upsertText : lockingText;
     String name =
-        prepareStatement(
-            index, entry, clause == null ? rewrittenText : entry.getReturningText(clause));
-    UnaryOperator<ReplyHandler> filter =
-        handler -> portals.filterReplies(lockingText != null, clause, handler);
+        prepareStatement(index, entry, clause == null ? null : entry.getReturningText(clause));
+    UnaryOperator<ReplyHandler> filter = handler -> Portals.hideColumn(clause, handler);
     Signature signature = profile.statement().signature();
-    Runnable use =
-        () ->
-            writeStatementUse(
-                index, operation, entry, facts, name, clause, lockingText, upsertText);
+    Runnable use = () -> writeStatementUse(index, operation, entry, facts, name, clause);
     if (operation instanceof Operation.Parse) {
       signatures.writeParseReply(index, profile, name, filter);
     } else if (signatures.isVerified(signature, name)) {
@@ -199,24 +189,18 @@ final class OperationWriter {
       ProfileCache.Entry entry,
       StatementFacts facts,
       String name,
-      @Nullable ReturningClause clause,
-      @Nullable String lockingText,
-      @Nullable String upsertText) {
+      @Nullable ReturningClause clause) {
     StatementProfile profile = entry.profile;
     boolean isQuery = operation instanceof Operation.Query;
     ReplyCollector.OperationHandler handler =
         replies.createHandler(index, isQuery ? Filter.SIMPLE_QUERY : Filter.ALL);
-    boolean hasLockColumn = lockingText != null;
     if (operation instanceof Operation.DescribeStatement) {
-      connection.writeDescribe('S', name, portals.filterReplies(hasLockColumn, clause, handler));
+      connection.writeDescribe('S', name, Portals.hideColumn(clause, handler));
       return;
     }
     snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
     if (!facts.isPlainRead()) {
-      effects.addStatement(profile, findExecutedText(profile), lockingText, facts);
-      if (upsertText == null) {
-        entry.upserts.forEach(Objects.requireNonNull(effects.getCapture())::onUnrecordedUpsert);
-      }
+      effects.addStatement(profile, findExecutedText(profile), facts, clause);
     }
     effects.getTrace().beforeStatement(profile, facts.isOpaque());
     if (profile.kind() == StatementKind.COPY_IN) {
@@ -224,20 +208,16 @@ final class OperationWriter {
       connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
     }
     if (operation instanceof Operation.Bind bind) {
-      portals.addPortal(bind.portal(), profile, hasLockColumn, clause);
+      portals.addPortal(bind.portal(), profile, clause);
       connection.writeBind(
-          bind.portal(),
-          name,
-          Portals.adaptArguments(bind.arguments(), hasLockColumn, clause),
-          handler);
+          bind.portal(), name, Portals.adaptArguments(bind.arguments(), clause), handler);
     } else {
-      portals.addPortal("", profile, hasLockColumn, clause);
+      portals.addPortal("", profile, clause);
       byte[] arguments =
           profile.kind() == StatementKind.FETCH
               ? BinaryCursors.getBindArguments(profile.statement().text(), variables)
               : NO_ARGUMENTS;
-      connection.writeBind(
-          "", name, Portals.adaptArguments(arguments, hasLockColumn, clause), handler);
+      connection.writeBind("", name, Portals.adaptArguments(arguments, clause), handler);
       connection.writeDescribe('P', "", portals.filterReplies("", handler));
       writeExecute(index, "", 0, handler);
       if (copyHandler == null) {
@@ -349,6 +329,9 @@ final class OperationWriter {
           ReturnedRowFilter.create(
               clause, handler, image -> receiver.onReturnedRow(clause, image)));
     } else {
+      if (clause != null && clause.isLock()) {
+        Objects.requireNonNull(capture).trackRowLocks(connection);
+      }
       connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
     }
     unnamedStatement = null;
@@ -428,6 +411,7 @@ final class OperationWriter {
   /** Removes what a rollback leaves in the backend. */
   void cleanUp() {
     failCopy("the transaction was aborted");
+    effects.close();
     if (sqlStatements != null) {
       sqlStatements.discardDefinitions();
     }

@@ -6,7 +6,6 @@ import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * The open portals of one transaction, and the result columns that the engine has added to them.
  */
 final class Portals {
-  private final TransactionEffects effects;
-
   /** The portals whose statements need more than an Execute message. */
   private final Map<String, StatementProfile> specialPortals = new HashMap<>();
 
@@ -24,18 +21,8 @@ final class Portals {
 
   private final Set<String> executedPortals = new HashSet<>();
 
-  private boolean awaitsLockedRows;
-
-  Portals(TransactionEffects effects) {
-    this.effects = effects;
-  }
-
-  void addPortal(
-      String portal,
-      StatementProfile profile,
-      boolean hasLockColumn,
-      @Nullable ReturningClause clause) {
-    if (profile.shape() == null || hasLockColumn) {
+  void addPortal(String portal, StatementProfile profile, @Nullable ReturningClause clause) {
+    if (profile.shape() == null) {
       specialPortals.put(portal, profile);
     } else {
       specialPortals.remove(portal);
@@ -68,36 +55,20 @@ final class Portals {
 
   /** Returns a handler that hides the added column of {@code portal} from {@code handler}. */
   ReplyHandler filterReplies(String portal, ReplyHandler handler) {
-    StatementProfile profile = specialPortals.get(portal);
-    return filterReplies(
-        profile != null && profile.mayHaveLockingClause(), returningPortals.get(portal), handler);
+    return hideColumn(returningPortals.get(portal), handler);
   }
 
-  ReplyHandler filterReplies(
-      boolean hasLockColumn, @Nullable ReturningClause clause, ReplyHandler handler) {
-    if (clause != null) {
-      return ReturnedRowFilter.create(clause, handler, image -> {});
-    } else if (!hasLockColumn) {
-      return handler;
-    }
-    awaitsLockedRows = true;
-    return new AppendedColumnFilter(
-        handler, column -> Objects.requireNonNull(effects.getCapture()).onLockedRow(column));
+  static ReplyHandler hideColumn(@Nullable ReturningClause clause, ReplyHandler handler) {
+    return clause == null ? handler : ReturnedRowFilter.create(clause, handler, image -> {});
   }
 
   /** Returns the Bind {@code arguments} with a result format for the added column. */
-  static byte[] adaptArguments(
-      byte[] arguments, boolean hasLockColumn, @Nullable ReturningClause clause) {
-    if (clause != null) {
-      return ReturnedRowFilter.adaptArguments(clause, arguments);
-    }
-    return hasLockColumn ? AppendedColumnFilter.extendArguments(arguments) : arguments;
+  static byte[] adaptArguments(byte[] arguments, @Nullable ReturningClause clause) {
+    return clause == null ? arguments : ReturnedRowFilter.adaptArguments(clause, arguments);
   }
 
-  /** Whether the requests since the previous call can return rows that the capture must know. */
+  /** No extraction takes locked rows as a parameter any more. */
   boolean takeAwaitsLockedRows() {
-    boolean awaited = awaitsLockedRows;
-    awaitsLockedRows = false;
-    return awaited;
+    return false;
   }
 }

@@ -6,10 +6,6 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
-import io.lazyrep.engine.postgres.capture.ConditionalUpsert;
-import io.lazyrep.engine.postgres.capture.LockingSelect;
-import io.lazyrep.engine.postgres.catalog.Catalog;
-import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,48 +20,12 @@ final class ProfileCache {
     /** Shared by the statements that differ only in their literals. */
     final ShapeSpeed speed;
 
-    final List<ConditionalUpsert> upserts;
-
-    private @Nullable Catalog rewriteCatalog;
-    private @Nullable String upsertText;
-    private @Nullable String lockingText;
     private @Nullable ReturningClause returningClause;
     private String returningText = "";
 
     private Entry(StatementProfile profile, ShapeSpeed speed) {
       this.profile = profile;
       this.speed = speed;
-      boolean mayHaveUpsert =
-          profile.shape() != null
-              ? profile.shape().text().contains("conflict")
-              : profile.kind() == StatementKind.DML || profile.kind() == StatementKind.QUERY;
-      upserts = mayHaveUpsert ? ConditionalUpsert.findAll(profile.statement().text()) : List.of();
-    }
-
-    /** Returns the text that also reports the rows that it locks, or null if there is none. */
-    @Nullable String findLockingText(Catalog catalog) {
-      updateRewrites(catalog);
-      return lockingText;
-    }
-
-    /** Returns the text that also records the rows that it skips, or null if there is none. */
-    @Nullable String findUpsertText(Catalog catalog) {
-      updateRewrites(catalog);
-      return upsertText;
-    }
-
-    private void updateRewrites(Catalog catalog) {
-      if (catalog == rewriteCatalog) {
-        return;
-      }
-      String text = profile.statement().text();
-      if (!upserts.isEmpty()) {
-        rewriteCatalog = catalog;
-        upsertText = ConditionalUpsert.rewrite(text, upserts, catalog);
-      } else if (profile.mayHaveLockingClause()) {
-        rewriteCatalog = catalog;
-        lockingText = LockingSelect.rewrite(text, catalog);
-      }
     }
 
     /** Returns the text with {@code clause}. */

@@ -1,12 +1,11 @@
 package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
-import io.lazyrep.engine.postgres.capture.DequeueStatement;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
-import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.sql.StatementKind;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,6 @@ final class TransactionEffects {
   private @Nullable TransactionCapture capture;
   private @Nullable SettingTracker settingTracker;
   private boolean isParsingAltered;
-  private boolean hasPrivateSchema;
 
   TransactionEffects(
       TransactionExecutor executor,
@@ -37,37 +35,34 @@ final class TransactionEffects {
     this.variables = variables;
     trace = new NestedStatementTrace(backend);
     isParsingAltered = start.isPinned();
-    hasPrivateSchema = start.isPinned();
   }
 
   void beginBlock() {
     captureMode = new RowCaptureMode(backend.connection);
   }
 
-  /** Precedes a statement that is not a plain read. {@code executedText} is what it runs. */
+  /**
+   * Precedes a statement that is not a plain read. {@code executedText} is what it runs, with
+   * {@code clause}.
+   */
   void addStatement(
       StatementProfile profile,
       String executedText,
-      @Nullable String lockingText,
-      StatementFacts facts) {
+      StatementFacts facts,
+      @Nullable ReturningClause clause) {
     if (capture == null) {
       capture = executor.getDatabase().createCapture();
     }
-    hasPrivateSchema |= profile.kind() == StatementKind.DDL;
-
-    String text = lockingText != null ? lockingText : executedText;
-    Table queue =
-        facts.mayLockRows() && lockingText == null && !hasPrivateSchema
-            ? DequeueStatement.findTable(text, executor.getDatabase().getCatalog())
-            : null;
-    if (queue != null) {
-      capture.onDequeue(queue.oid());
-    }
-    boolean reportsLocks = (lockingText != null || queue != null) && facts.hasOneLockingQuery();
+    boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());
     capture.onStatement(
-        queue == null ? text : "",
-        !facts.isOpaque() && (!facts.mayLockRows() || reportsLocks),
-        executor.getAppliedVersion());
+        executedText, !facts.isOpaque() && !hasUnreportedLocks, executor.getAppliedVersion());
+    // SET and LOCK lock no row, and a query before them would take the snapshot.
+    if (hasUnreportedLocks
+        && captureMode != null
+        && profile.kind() != StatementKind.SET
+        && profile.kind() != StatementKind.LOCK) {
+      capture.trackRowLocks(backend.connection);
+    }
     // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
       SessionEffects routineEffects = executor.getSchemaFacts().routineEffects();
@@ -90,9 +85,11 @@ final class TransactionEffects {
     return isParsingAltered;
   }
 
-  /** Whether the session can have temporary objects or uncommitted DDL, which the catalog lacks. */
-  boolean hasPrivateSchema() {
-    return hasPrivateSchema;
+  /** Must follow the end of the transaction. */
+  void close() {
+    if (capture != null) {
+      capture.close();
+    }
   }
 
   NestedStatementTrace getTrace() {

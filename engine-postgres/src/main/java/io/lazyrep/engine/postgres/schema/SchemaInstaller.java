@@ -30,6 +30,7 @@ public final class SchemaInstaller {
           "side-effects.sql",
           "repeatability.sql",
           "ddl-capture.sql",
+          "row-locks.sql",
           "extract.sql",
           "trace.sql",
           "apply.sql",

@@ -293,9 +293,6 @@ BEGIN
     DELETE FROM lazyrep_internal.applied_shared_objects;
     INSERT INTO lazyrep_internal.applied_shared_objects
     VALUES (lazyrep_internal.read_shared_objects());
-    DELETE FROM lazyrep_internal.applied_locking_sources;
-    INSERT INTO lazyrep_internal.applied_locking_sources
-    SELECT * FROM lazyrep_internal.collect_locking_sql();
 END $$;
 
 -- Follows a bulk insertion. Its origin holds only rolled-back rows until the applier commits, so a

@@ -87,23 +87,6 @@ BEGIN
     RETURN NULL;
 END $$;
 
--- A row is locked before its BEFORE triggers fire, and stays locked if one of them skips the write.
-CREATE OR REPLACE FUNCTION lazyrep_internal.capture_binary_lock() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
-    VALUES ('u', TG_RELID, lazyrep_internal.encode_binary_image(OLD));
-    RETURN CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END;
-END $$;
-
-CREATE OR REPLACE FUNCTION lazyrep_internal.capture_text_lock() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
-    VALUES ('u', TG_RELID, lazyrep_internal.encode_text_image(OLD));
-    RETURN CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END;
-END $$;
-
 CREATE OR REPLACE FUNCTION lazyrep_internal.capture_truncate() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -147,31 +130,6 @@ BEGIN
         AND refclassid = 'pg_class'::regclass;
 END $$;
 
--- Only a table with a client's BEFORE UPDATE or BEFORE DELETE row trigger has the lock trigger. Its
--- name sorts before the client's.
-CREATE OR REPLACE FUNCTION lazyrep_internal.update_lock_trigger(table_id oid) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-    trigger_name CONSTANT text := '!lazyrep_capture_lock';
-    trigger_id oid;
-BEGIN
-    IF EXISTS (SELECT FROM pg_trigger
-        WHERE tgrelid = table_id AND NOT tgisinternal AND tgtype & 3 = 3 AND tgtype & 24 <> 0)
-    THEN
-        PERFORM lazyrep_internal.install_trigger(table_id, trigger_name, 'BEFORE UPDATE OR DELETE', 'ROW',
-            CASE WHEN lazyrep_internal.has_binary_images(table_id)
-                THEN 'lazyrep_internal.capture_binary_lock'::regproc
-                ELSE 'lazyrep_internal.capture_text_lock'::regproc END);
-        RETURN;
-    END IF;
-    SELECT oid INTO trigger_id FROM pg_trigger
-    WHERE tgrelid = table_id AND tgname = trigger_name AND tgisinternal;
-    IF FOUND THEN
-        DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = trigger_id;
-        EXECUTE format('DROP TRIGGER %I ON %s', trigger_name, table_id::regclass);
-    END IF;
-END $$;
-
 -- Gives the right triggers to the tables among relation_ids.
 CREATE OR REPLACE FUNCTION lazyrep_internal.install_capture_triggers(relation_ids oid[])
 RETURNS void LANGUAGE plpgsql AS $$
@@ -186,7 +144,6 @@ BEGIN
             'AFTER TRUNCATE', 'STATEMENT', 'lazyrep_internal.capture_truncate');
         PERFORM lazyrep_internal.install_identity_triggers(relation.oid, relation.relkind = 'r');
         CONTINUE WHEN relation.relkind = 'p';
-        PERFORM lazyrep_internal.update_lock_trigger(relation.oid);
         PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_row',
             'AFTER INSERT OR UPDATE OR DELETE', 'ROW',
             CASE WHEN lazyrep_internal.has_binary_images(relation.oid)

@@ -218,6 +218,8 @@ class ExecutionTest extends SharedReplica {
     session.query(
         "CREATE TABLE locked (id int PRIMARY KEY, label text)",
         "INSERT INTO locked VALUES (1, NULL), (2, 'b')");
+    session.analyze("SELECT * FROM locked WHERE id = 1 FOR UPDATE");
+    session.analyze("SELECT * FROM locked WHERE id = 2 FOR SHARE");
     TestSession.Result result = session.run("SELECT * FROM locked WHERE id = 1 FOR UPDATE");
     assertThat(result.getRows()).containsExactly("1|NULL");
     TableAccess access = ((Outcome.Finished) result.getOutcome()).writeset().tables().get(0);
@@ -244,7 +246,7 @@ class ExecutionTest extends SharedReplica {
       for (String updatedIds : List.of("0", "1", "1, 2")) {
         TestSession.Result result =
             session.run(
-                "SELECT id FROM held WHERE id < 3 FOR UPDATE",
+                "SELECT id FROM held WHERE id < 3 FOR NO KEY UPDATE",
                 "UPDATE held SET label = 'x' WHERE id IN (" + updatedIds + ")");
         TableAccess access = ((Outcome.Finished) result.getOutcome()).writeset().tables().get(0);
         assertThat(access.exclusiveKeys()).as("updated ids %s", updatedIds).hasSize(2);

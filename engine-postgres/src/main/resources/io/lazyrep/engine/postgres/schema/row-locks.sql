@@ -1,0 +1,197 @@
+-- The rows that a transaction has locked, read from the WAL: each row lock is a heap record of type
+-- LOCK. WalTracker.java supplies the ranges to read, and retains and flushes them.
+
+-- The function of the contrib module pg_walinspect. CREATE EXTENSION would show in pg_dump.
+CREATE OR REPLACE FUNCTION lazyrep_internal.read_wal_records(
+    range_start pg_lsn, range_end pg_lsn, OUT start_lsn pg_lsn, OUT end_lsn pg_lsn, OUT prev_lsn pg_lsn,
+    OUT locker xid, OUT resource_manager text, OUT record_type text, OUT record_length int,
+    OUT main_data_length int, OUT fpi_length int, OUT description text, OUT block_ref text)
+RETURNS SETOF record LANGUAGE C STRICT AS '$libdir/pg_walinspect', 'pg_get_wal_records_info';
+
+-- Stores the position before a statement that can lock rows. No view lists a custom parameter, so
+-- a client that does not know parameter_name cannot move the position past its locks.
+CREATE OR REPLACE FUNCTION lazyrep_internal.mark_wal_start(parameter_name text) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT starts_with(parameter_name, 'lazyrep_internal.wal_start_') THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can mark a WAL position';
+    END IF;
+    RETURN set_config(parameter_name, pg_current_wal_insert_lsn()::text, true);
+END $$;
+
+-- Whether the transaction can have locked a row without a locking clause on its table. A BEFORE
+-- trigger can skip the write of a locked row, and so can ON CONFLICT, which fetches that row through
+-- a unique index. The fetch counters can only be too high: they include recent transactions.
+CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_skipped_rows(table_id oid) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgtype & 3 = 3 AND tgtype & 24 <> 0)
+        OR EXISTS (SELECT FROM pg_index
+            WHERE indrelid = table_id AND indisunique AND pg_stat_get_xact_tuples_fetched(indexrelid) > 0);
+END $$;
+
+-- Returns the table locks of this transaction as events. If it can hold row locks, the last event
+-- asks the agent to flush the WAL, and extract_row_locks gets the tables and the end position.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_table_locks(is_writer boolean)
+RETURNS TABLE (kind "char", relation_id oid) LANGUAGE plpgsql AS $$
+DECLARE
+    locked record;
+    searched_tables oid[] := '{}';
+BEGIN
+    FOR locked IN
+        SELECT l.*, (SELECT relkind FROM lazyrep_internal.user_relations WHERE oid = l.relation_id)
+        FROM lazyrep_internal.own_locks l
+    LOOP
+        relation_id := locked.relation_id;
+        kind := CASE WHEN locked.blocks_writers THEN 'X'
+            WHEN locked.relkind IS NULL OR locked.relkind NOT IN ('r', 'p', 'm') THEN NULL
+            WHEN locked.blocks_maintenance THEN 'm' WHEN is_writer THEN 'x' END;
+        CONTINUE WHEN kind IS NULL;
+        RETURN NEXT;
+        IF is_writer AND locked.relkind = 'r' AND NOT locked.blocks_writers AND (locked.may_lock_rows
+            OR (locked.may_write_rows AND lazyrep_internal.may_have_skipped_rows(relation_id)))
+        THEN
+            searched_tables := searched_tables || relation_id;
+        END IF;
+    END LOOP;
+    PERFORM set_config('lazyrep_internal.row_lock_search',
+        concat(searched_tables, ' ', pg_current_wal_insert_lsn()), true);
+    IF searched_tables <> '{}' THEN
+        RETURN QUERY SELECT 'W'::"char", 0::oid;
+    END IF;
+END $$;
+
+-- Returns the event kind of the lock that a LOCK record gives to locker. The flags of a multixact
+-- are those of its strongest member, which may be another transaction.
+CREATE OR REPLACE FUNCTION lazyrep_internal.parse_lock_kind(description text, locker xid)
+RETURNS "char" LANGUAGE plpgsql AS $$
+BEGIN
+    IF strpos(description, 'IS_MULTI') > 0 THEN
+        RETURN (SELECT CASE mode WHEN 'keysh' THEN 'k' WHEN 'sh' THEN 's' WHEN 'forupd' THEN 'U' ELSE 'u' END
+            FROM pg_get_multixact_members(substring(description FROM '(?:xid|xmax):? (\d+)')::xid)
+            WHERE xid = locker ORDER BY array_position('{keysh,sh,fornokeyupd,nokeyupd,upd,forupd}', mode) DESC
+            LIMIT 1);
+    END IF;
+    RETURN CASE WHEN strpos(description, 'KEYS_UPDATED') > 0 THEN 'U'
+        WHEN strpos(description, 'KEYSHR_LOCK') = 0 THEN 'u'
+        WHEN strpos(description, 'EXCL_LOCK') > 0 THEN 's' ELSE 'k' END;
+END $$;
+
+-- Returns the row locks that this transaction can hold in the tables. subtransaction is null if it
+-- certainly does. Otherwise it is a live subtransaction, whose parent the server does not reveal.
+-- range_bounds has the start and the end of each WAL range.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_lock_records(table_ids oid[], range_bounds pg_lsn[])
+RETURNS TABLE (table_id oid, row_id tid, kind "char", subtransaction xid8) LANGUAGE plpgsql AS $$
+DECLARE
+    own_id xid8 := pg_current_xact_id();
+    own_number bigint := own_id::text;
+    file_nodes oid[] := ARRAY(SELECT pg_relation_filenode(id) FROM unnest(table_ids) id);
+BEGIN
+    RETURN QUERY
+    WITH lock_records AS MATERIALIZED (
+        -- block_ref is like "blkref #0: rel 1663/5/16384 fork main blk 7".
+        SELECT locker, description, block_ref, (locker::text::bigint - own_number) & 4294967295 AS distance,
+            table_ids[array_position(file_nodes, split_part(split_part(block_ref, ' ', 4), '/', 3)::oid)] AS id
+        FROM generate_series(1, cardinality(range_bounds), 2) i,
+            LATERAL (SELECT range_bounds[i], range_bounds[i + 1]
+                WHERE range_bounds[i] < range_bounds[i + 1] OFFSET 0) bounds (range_start, range_end),
+            lazyrep_internal.read_wal_records(range_start, range_end)
+        WHERE record_type = 'LOCK' AND resource_manager = 'Heap'),
+    candidates AS MATERIALIZED (
+        SELECT *, (own_number + distance)::text::xid8 AS full_id FROM lock_records
+        -- A subtransaction has a higher id than its parent. The status is read after the list of
+        -- other transactions, which lacks those that have just ended.
+        WHERE CASE WHEN id IS NULL OR distance > 2147483647 THEN false
+            WHEN distance = 0 THEN true
+            WHEN locker = ANY (ARRAY(SELECT transactionid FROM pg_lock_status()
+                WHERE locktype = 'transactionid' AND granted AND pid <> pg_backend_pid())) THEN false
+            ELSE pg_xact_status((own_number + distance)::text::xid8) = 'in progress' END)
+    SELECT id,
+        format('(%s,%s)', substring(block_ref FROM 'blk (\d+)'), substring(description FROM 'off:? (\d+)'))::tid,
+        lazyrep_internal.parse_lock_kind(description, locker), nullif(full_id, own_id)
+    FROM candidates;
+EXCEPTION WHEN undefined_file THEN
+    RAISE serialization_failure
+        USING MESSAGE = 'could not serialize access: the replica has removed the WAL with the row locks of the transaction',
+        HINT = 'Retry the transaction, and keep it shorter.';
+END $$;
+
+-- Returns the row locks as events. It must directly follow extract_all. range_bounds lacks the end of
+-- the last range, and start_parameter is the argument of mark_wal_start.
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_row_locks(
+    secret bytea, start_parameter text, range_bounds pg_lsn[])
+RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_tidscan = on
+    SET enable_nestloop = on @EVENT_PLANNER_SETTINGS@ AS $$
+DECLARE
+    search text := current_setting('lazyrep_internal.row_lock_search');
+    table_ids oid[] := split_part(search, ' ', 1);
+    wal_end pg_lsn := split_part(search, ' ', 2);
+    locked record;
+BEGIN
+    IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can extract row locks';
+    END IF;
+    IF table_ids = '{}' THEN
+        RETURN;
+    END IF;
+    -- ROLLBACK TO and RESET ALL can remove the mark. The agent's earlier position then applies.
+    range_bounds[1] := greatest(range_bounds[1], nullif(current_setting(start_parameter, true), '')::pg_lsn);
+    WHILE pg_current_wal_flush_lsn() <= wal_end LOOP
+        PERFORM pg_sleep(0.001);
+    END LOOP;
+    FOR locked IN
+        SELECT table_id, array_agg(row_id) AS row_ids, array_agg(lock_kind) AS kinds,
+            array_agg(subtransaction) AS subtransactions,
+            count(subtransaction) > 0 AND NOT current_setting('transaction_read_only')::boolean AS needs_probe
+        FROM (
+            -- If the transaction has updated a locked row, the write covers every mode but FOR UPDATE.
+            SELECT DISTINCT r.table_id, r.kind AS lock_kind, r.subtransaction,
+                CASE r.kind WHEN 'U' THEN currtid2(r.table_id::regclass::text, r.row_id) ELSE r.row_id END AS row_id
+            FROM lazyrep_internal.list_lock_records(table_ids, range_bounds || wal_end) r) row_locks
+        GROUP BY table_id
+    LOOP
+        -- An exclusive lock is this transaction's own if it does not block a share lock. A shared lock
+        -- of an unknown subtransaction counts as its own.
+        RETURN QUERY EXECUTE format(
+            'SELECT l.kind, $1, ''2147483647''::cid, image, NULL::bytea '
+                'FROM unnest($2, $3, $4) l (row_id, kind, subtransaction), '
+                'LATERAL (SELECT %s FROM ONLY %s t WHERE t.ctid = l.row_id OFFSET 0) images (image) %s',
+            lazyrep_internal.get_image_expression(locked.table_id), locked.table_id::regclass,
+            CASE WHEN locked.needs_probe THEN format(
+                'WHERE CASE WHEN l.subtransaction IS NULL OR l.kind IN (''k'', ''s'') THEN true '
+                    'WHEN EXISTS (SELECT FROM ONLY %s t WHERE t.ctid = l.row_id FOR SHARE SKIP LOCKED) '
+                    'THEN pg_xact_status(l.subtransaction) = ''in progress'' END',
+                locked.table_id::regclass) END)
+        USING locked.table_id, locked.row_ids, locked.kinds, locked.subtransactions;
+    END LOOP;
+END $$;
+
+REVOKE ALL ON FUNCTION lazyrep_internal.read_wal_records, lazyrep_internal.list_lock_records FROM PUBLIC;
+
+-- Drops the objects with which the first release searched for row locks.
+DO $$
+DECLARE
+    obsolete record;
+BEGIN
+    IF to_regclass('lazyrep_internal.applied_locking_sources') IS NULL THEN
+        RETURN;
+    END IF;
+    FOR obsolete IN
+        SELECT oid, tgname, tgrelid FROM pg_trigger WHERE tgname = '!lazyrep_capture_lock' AND tgisinternal
+    LOOP
+        DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = obsolete.oid;
+        EXECUTE format('DROP TRIGGER %I ON %s', obsolete.tgname, obsolete.tgrelid::regclass);
+    END LOOP;
+    FOR obsolete IN
+        SELECT oid::regprocedure AS signature FROM pg_proc
+        WHERE pronamespace = 'lazyrep_internal'::regnamespace AND ('known_rows' = ANY (proargnames)
+            OR proname IN ('is_own_row_lock', 'record_skipped_row', 'has_locking_clause', 'has_lock_command',
+                'extract_conditional_upserts', 'collect_locking_sql', 'classify_locking_sql',
+                'can_reach_table', 'capture_binary_lock', 'capture_text_lock', 'update_lock_trigger'))
+    LOOP
+        EXECUTE format('ALTER EXTENSION plpgsql DROP FUNCTION %1$s; DROP FUNCTION %1$s', obsolete.signature);
+    END LOOP;
+    ALTER EXTENSION plpgsql DROP TABLE lazyrep_internal.applied_locking_sources;
+    DROP TABLE lazyrep_internal.applied_locking_sources;
+END $$;
