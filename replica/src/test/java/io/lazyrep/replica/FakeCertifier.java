@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.HeldLock;
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.certification.SkippedVersions;
@@ -105,6 +106,11 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public void tryLock(SessionId session, LockName name, boolean shared, LongConsumer callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback) {
     throw new UnsupportedOperationException();
   }
 

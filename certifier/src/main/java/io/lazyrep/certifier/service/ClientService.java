@@ -186,8 +186,15 @@ final class ClientService {
             // term.
             if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
               Barrier barrier = state.get().createBarrier(request.knownVersion(), sentVersion);
-              sentVersion = barrier.committedVersion();
-              link.send(new CertifierResponse.LeaderBarrier(request.round(), term, barrier));
+              if (request.knownVersion() != CertifierRequest.ReadBarrier.NO_VERSIONS) {
+                sentVersion = barrier.committedVersion();
+              }
+              link.send(
+                  new CertifierResponse.LeaderBarrier(
+                      request.round(),
+                      term,
+                      barrier,
+                      state.get().findMissingLocks(request.checkedLocks())));
             }
           });
     }

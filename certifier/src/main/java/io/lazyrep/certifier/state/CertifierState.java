@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.HeldLock;
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.Verdict;
 import io.lazyrep.core.certification.Verdict.Aborted;
@@ -280,6 +281,17 @@ public final class CertifierState {
         knownVersion,
         position.version(),
         scopes.listChanges(Math.max(knownVersion, sentVersion), position.version()));
+  }
+
+  /** Returns those of {@code checkedLocks} that are not held. */
+  public List<HeldLock> findMissingLocks(List<HeldLock> checkedLocks) {
+    List<HeldLock> missing = new ArrayList<>(0);
+    for (HeldLock lock : checkedLocks) {
+      if (!locks.isGranted(new LockTable.Grant(lock.name(), lock.session(), lock.shared()))) {
+        missing.add(lock);
+      }
+    }
+    return missing;
   }
 
   public LogPosition getPosition() {

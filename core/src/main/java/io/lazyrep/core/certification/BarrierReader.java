@@ -4,12 +4,15 @@ import io.lazyrep.core.certification.CertifierLinks.Peer;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,9 @@ final class BarrierReader implements AutoCloseable {
   /** How many ticks a round waits between later repetitions. */
   private static final int REPEAT_TICKS = 10;
 
-  private record Waiter(long knownVersion, Consumer<Barrier> callback) {}
+  /** {@code callback} also gets the locks that are not held. */
+  private record Waiter(
+      long knownVersion, @Nullable HeldLock lock, BiConsumer<Barrier, List<HeldLock>> callback) {}
 
   /** The requests that were made before one instant, and the answers that were given after it. */
   private static final class Round {
@@ -36,6 +41,9 @@ final class BarrierReader implements AutoCloseable {
     final Map<Peer, Long> terms = new LinkedHashMap<>();
     CertifierResponse.@Nullable LeaderBarrier answer;
     int tickCount;
+
+    /** False if it only checks locks, and so must leave the pending scopes to another round. */
+    boolean deliversBarrier;
 
     Round(long id) {
       this.id = id;
@@ -60,13 +68,27 @@ final class BarrierReader implements AutoCloseable {
   }
 
   Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
+    return addWaiter(
+        new Waiter(knownVersion, null, (barrier, missingLocks) -> callback.accept(barrier)));
+  }
+
+  Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback) {
+    return addWaiter(
+        new Waiter(
+            CertifierRequest.ReadBarrier.NO_VERSIONS,
+            lock,
+            (barrier, missingLocks) -> callback.accept(!missingLocks.contains(lock))));
+  }
+
+  private Cancellable addWaiter(Waiter waiter) {
     if (nextRound == null) {
       nextRound = new Round(++lastId);
       scheduler.execute(this::startRound);
     }
     Round round = nextRound;
+    round.deliversBarrier |= waiter.lock() == null;
     long waiterId = ++lastId;
-    round.waiters.put(waiterId, new Waiter(knownVersion, callback));
+    round.waiters.put(waiterId, waiter);
     return () -> {
       round.waiters.remove(waiterId);
       if (round.waiters.isEmpty()) {
@@ -96,11 +118,15 @@ final class BarrierReader implements AutoCloseable {
     if (links.getLeader() == null) {
       return false;
     }
-    long knownVersion = Long.MAX_VALUE;
+    long knownVersion = CertifierRequest.ReadBarrier.NO_VERSIONS;
+    List<HeldLock> checkedLocks = new ArrayList<>(0);
     for (Waiter waiter : round.waiters.values()) {
+      if (waiter.lock() != null) {
+        checkedLocks.add(waiter.lock());
+      }
       knownVersion = Math.min(knownVersion, waiter.knownVersion());
     }
-    var request = new CertifierRequest.ReadBarrier(round.id, knownVersion);
+    var request = new CertifierRequest.ReadBarrier(round.id, knownVersion, checkedLocks);
     boolean isComplete = true;
     for (Peer peer : peers) {
       isComplete &= peer.send(request);
@@ -154,13 +180,14 @@ final class BarrierReader implements AutoCloseable {
       openRounds.remove(roundId);
       trimQuorum(quorum, quorumSize);
       lastQuorum = quorum;
-      Barrier barrier = scopes.completeAnswer(answer.barrier());
+      Barrier barrier =
+          round.deliversBarrier ? scopes.completeAnswer(answer.barrier()) : answer.barrier();
       // A callback may cancel other waiters of this round.
       while (!round.waiters.isEmpty()) {
         Iterator<Waiter> iterator = round.waiters.values().iterator();
         Waiter waiter = iterator.next();
         iterator.remove();
-        waiter.callback().accept(barrier);
+        waiter.callback().accept(barrier, answer.missingLocks());
       }
     }
   }

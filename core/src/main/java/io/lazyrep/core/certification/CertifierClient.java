@@ -83,10 +83,14 @@ public interface CertifierClient extends AutoCloseable {
   /**
    * Tries once to take a lock. It is not counted: a session holds a lock in a mode or does not.
    * This client renews its sessions' locks, and the leader revokes them when the client is silent.
-   * The callback gets the committed version at the grant, or {@link #LOCK_BUSY} or {@link
-   * #LOCK_CYCLE}. A refused session counts as waiting for the lock until its next lock call.
+   * The callback gets {@link #LOCK_BUSY}, {@link #LOCK_CYCLE} or a version. For an advisory lock
+   * that is at least the last commit of a holder in a conflicting mode, and for a fence the last
+   * access of its table. A refused session counts as waiting for the lock until its next lock call.
    */
   void tryLock(SessionId session, LockName name, boolean shared, LongConsumer callback);
+
+  /** Tells whether {@code lock} was still held at some instant after this call. */
+  Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback);
 
   /** Releases a lock. A session's lock calls take effect in call order. */
   void unlock(SessionId session, LockName name, boolean shared, Runnable callback);

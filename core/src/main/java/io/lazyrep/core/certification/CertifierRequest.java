@@ -1,6 +1,7 @@
 package io.lazyrep.core.certification;
 
 import io.lazyrep.core.runtime.Protocol;
+import java.util.List;
 
 /** Messages from a {@link RemoteCertifierClient} to a certifier. */
 public sealed interface CertifierRequest {
@@ -30,5 +31,9 @@ public sealed interface CertifierRequest {
   record Submit(long term, long requestId, Command command) implements CertifierRequest {}
 
   /** The leader answers with its versions, and every other node with its term. */
-  record ReadBarrier(long round, long knownVersion) implements CertifierRequest {}
+  record ReadBarrier(long round, long knownVersion, List<HeldLock> checkedLocks)
+      implements CertifierRequest {
+    /** The {@code knownVersion} of a request that only checks locks. */
+    public static final long NO_VERSIONS = Long.MAX_VALUE;
+  }
 }

@@ -1,5 +1,7 @@
 package io.lazyrep.core.certification;
 
+import java.util.List;
+
 /** Messages from a certifier to a {@link RemoteCertifierClient}. */
 public sealed interface CertifierResponse {
   /**
@@ -13,8 +15,13 @@ public sealed interface CertifierResponse {
 
   record Applied(long requestId, CommandResult result) implements CertifierResponse {}
 
-  /** The state of a node that may since have been deposed as the leader of {@code term}. */
-  record LeaderBarrier(long round, long term, Barrier barrier) implements CertifierResponse {}
+  /**
+   * The state of a node that may since have been deposed as the leader of {@code term}.
+   *
+   * @param missingLocks those of the request's {@code checkedLocks} that are not held
+   */
+  record LeaderBarrier(long round, long term, Barrier barrier, List<HeldLock> missingLocks)
+      implements CertifierResponse {}
 
   /** The sender has neither voted nor acknowledged entries in a term above {@code term}. */
   record FollowerTerm(long round, long term) implements CertifierResponse {}

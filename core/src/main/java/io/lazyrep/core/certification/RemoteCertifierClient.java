@@ -95,6 +95,11 @@ public final class RemoteCertifierClient implements CertifierClient {
   }
 
   @Override
+  public Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback) {
+    return barriers.checkLock(lock, callback);
+  }
+
+  @Override
   public void unlock(SessionId session, LockName name, boolean shared, Runnable callback) {
     submit(new Command.Unlock(session, name, shared), result -> callback.run());
   }

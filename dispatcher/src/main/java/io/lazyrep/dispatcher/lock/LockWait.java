@@ -27,11 +27,13 @@ final class LockWait implements Cancellable {
 
   private final ClusterAccess cluster;
   private final SessionId session;
+  private final LockMonitor monitor;
   private final LockMode lock;
   private final @Nullable WaitLimit limit;
   private final LongConsumer grantCallback;
   private final Consumer<SqlError> errorCallback;
   private Cancellable timer = () -> {};
+  private Cancellable confirmation = () -> {};
   private @Nullable WaitLimit cycleLimit;
   private int refusalCount;
 
@@ -40,12 +42,14 @@ final class LockWait implements Cancellable {
   LockWait(
       ClusterAccess cluster,
       SessionId session,
+      LockMonitor monitor,
       LockMode lock,
       @Nullable WaitLimit limit,
       LongConsumer grantCallback,
       Consumer<SqlError> errorCallback) {
     this.cluster = cluster;
     this.session = session;
+    this.monitor = monitor;
     this.lock = lock;
     this.limit = limit;
     this.grantCallback = grantCallback;
@@ -71,6 +75,7 @@ final class LockWait implements Cancellable {
     }
     hasEnded = true;
     timer.cancel();
+    confirmation.cancel();
   }
 
   private void onReply(long version) {
@@ -91,8 +96,12 @@ final class LockWait implements Cancellable {
     }
     WaitLimit earliest = WaitLimit.findEarlier(limit, cycleLimit);
     if (version >= 0) {
-      hasEnded = true;
-      grantCallback.accept(version);
+      confirmation =
+          monitor.confirm(
+              () -> {
+                hasEnded = true;
+                grantCallback.accept(version);
+              });
     } else if (earliest != null && earliest.hasExpired(cluster.getNanoTime())) {
       fail(earliest.error());
     } else {

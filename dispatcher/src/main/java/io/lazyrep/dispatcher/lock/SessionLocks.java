@@ -40,11 +40,25 @@ public final class SessionLocks {
   private final Map<LockMode, Integer> sessionCounts = new HashMap<>();
   private final Set<LockMode> transactionLocks = new LinkedHashSet<>();
   private final Set<LockMode> fences = new LinkedHashSet<>();
+  private final LockMonitor monitor;
   private @Nullable Cancellable fenceTimer;
+
+  /** Whether a commit since the last grant has confirmed the transaction's locks. */
+  private boolean isConfirmedByCommit;
 
   public SessionLocks(ClusterAccess cluster, SessionId session) {
     this.cluster = cluster;
     this.session = session;
+    monitor = new LockMonitor(cluster, session);
+  }
+
+  public LockMonitor getMonitor() {
+    return monitor;
+  }
+
+  /** The certifier has committed a writeset that required {@link #getAdvisoryLocks}. */
+  public void onCommitted() {
+    isConfirmedByCommit = true;
   }
 
   /** The locks without which the session must not commit. */
@@ -60,6 +74,10 @@ public final class SessionLocks {
 
   public boolean hasSessionLocks() {
     return !sessionCounts.isEmpty();
+  }
+
+  public boolean hasFences() {
+    return !fences.isEmpty();
   }
 
   public boolean hasTransactionLocks() {
@@ -85,6 +103,8 @@ public final class SessionLocks {
         lock,
         limit,
         version -> {
+          monitor.onGranted(lock);
+          isConfirmedByCommit = false;
           if (scope == Scope.SESSION) {
             sessionCounts.merge(lock, 1, Integer::sum);
           } else {
@@ -134,26 +154,37 @@ public final class SessionLocks {
   }
 
   /** Undoes one session-level acquisition. {@code callback} learns whether there was one. */
-  public void releaseOnce(LockMode lock, Consumer<Boolean> callback) {
-    if (sessionCounts.containsKey(lock)) {
-      sessionCounts.computeIfPresent(lock, (key, count) -> count == 1 ? null : count - 1);
-      unlock(List.of(lock), () -> callback.accept(true));
-    } else {
-      callback.accept(false);
-    }
+  public Cancellable releaseOnce(LockMode lock, Consumer<Boolean> callback) {
+    return monitor.confirm(
+        () -> {
+          boolean wasHeld = sessionCounts.containsKey(lock);
+          sessionCounts.computeIfPresent(lock, (key, count) -> count == 1 ? null : count - 1);
+          unlock(wasHeld ? List.of(lock) : List.of(), () -> callback.accept(wasHeld));
+        });
   }
 
-  public void releaseSessionLocks(Runnable callback) {
-    List<LockMode> released = List.copyOf(sessionCounts.keySet());
-    sessionCounts.clear();
-    unlock(released, callback);
+  public Cancellable releaseSessionLocks(Runnable callback) {
+    return monitor.confirm(
+        () -> {
+          List<LockMode> released = List.copyOf(sessionCounts.keySet());
+          sessionCounts.clear();
+          unlock(released, callback);
+        });
   }
 
   /** Releases the transaction-level advisory locks after the first {@code keptCount}. */
   public void releaseTransactionLocks(int keptCount, Runnable callback) {
-    List<LockMode> released = transactionLocks.stream().skip(keptCount).toList();
-    released.forEach(transactionLocks::remove);
-    unlock(released, callback);
+    Runnable release =
+        () -> {
+          List<LockMode> released = transactionLocks.stream().skip(keptCount).toList();
+          released.forEach(transactionLocks::remove);
+          unlock(released, callback);
+        };
+    if (isConfirmedByCommit || transactionLocks.size() <= keptCount) {
+      release.run();
+    } else {
+      monitor.confirm(release);
+    }
   }
 
   public void releaseFences(Runnable callback) {
@@ -198,7 +229,8 @@ public final class SessionLocks {
               SqlError.PROGRAM_LIMIT_EXCEEDED,
               "a session can hold at most " + MAX_LOCKS + " locks"));
     } else {
-      LockWait wait = new LockWait(cluster, session, lock, limit, grantCallback, errorCallback);
+      LockWait wait =
+          new LockWait(cluster, session, monitor, lock, limit, grantCallback, errorCallback);
       wait.sendRequest();
       return wait;
     }
@@ -221,6 +253,7 @@ public final class SessionLocks {
       callback.run();
       return;
     }
+    free.forEach(monitor::onReleased);
     AtomicBoolean isPending = new AtomicBoolean(true);
     Runnable complete =
         () -> {

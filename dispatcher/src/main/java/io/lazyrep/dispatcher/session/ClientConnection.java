@@ -13,6 +13,7 @@ public final class ClientConnection {
 
   private final SqlServer server;
   private final ClientInput input;
+  private final LockCheckingSocket checkingSocket;
   private final ClientOutput output;
   private @Nullable Handshake handshake;
   private @Nullable Session session;
@@ -22,7 +23,8 @@ public final class ClientConnection {
   ClientConnection(SqlServer server, ClientSocket socket) {
     this.server = server;
     input = new ClientInput(socket);
-    output = new ClientOutput(socket);
+    checkingSocket = new LockCheckingSocket(socket, this);
+    output = new ClientOutput(checkingSocket);
     handshake = new Handshake(server, this, input, output);
   }
 
@@ -76,6 +78,7 @@ public final class ClientConnection {
     handshake = null;
     server.onAuthenticated(this);
     session = new Session(server, this, input, output, parameters);
+    checkingSocket.watchLocks(session.getLockMonitor());
     session.start();
   }
 

@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.lock.LockMonitor;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.SyntaxCheck;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -124,6 +125,10 @@ final class Session implements Pipeline.Owner {
       needsFlush = false;
       output.flush();
     }
+  }
+
+  LockMonitor getLockMonitor() {
+    return context.getLocks().getMonitor();
   }
 
   void release() {

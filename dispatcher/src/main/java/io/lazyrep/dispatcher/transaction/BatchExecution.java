@@ -73,7 +73,7 @@ public final class BatchExecution
     this.finish = finish;
     this.listener = listener;
     isFirstBatch = !transaction.hasStarted();
-    isRetryAllowed = isFirstBatch;
+    isRetryAllowed = isFirstBatch && !session.hasUnrepeatableState();
     arrivalNanos = cluster.getNanoTime();
     preconditions =
         new Preconditions(
@@ -460,6 +460,7 @@ public final class BatchExecution
   @Override
   public boolean canRenewSnapshot() {
     return !output.isStreaming()
+        && !session.hasUnrepeatableState()
         && (isFirstBatch || SnapshotRenewal.canReplay(session, transaction));
   }
 

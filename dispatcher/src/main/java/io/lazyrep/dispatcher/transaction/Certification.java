@@ -82,6 +82,7 @@ final class Certification implements Attempt.Listener {
         cluster.getNanoTime()
             + cluster.timeouts().commitNanos()
             + writeset.changes().length * TIMEOUT_NANOS_PER_BYTE;
+    session.getLocks().getMonitor().addToCommitCount(1);
     submission =
         cluster
             .certifier()
@@ -156,6 +157,7 @@ final class Certification implements Attempt.Listener {
   private void onVerdict(Verdict verdict) {
     if (verdict instanceof Verdict.Committed committed) {
       isCommitted = true;
+      session.getLocks().onCommitted();
       committedVersion = committed.version();
       if (!awaitsVerdict) {
         listener.onCommitted();
@@ -166,13 +168,14 @@ final class Certification implements Attempt.Listener {
       }
     } else if (verdict instanceof Verdict.Aborted abort) {
       attempt.abort();
+      session.getLocks().getMonitor().addToCommitCount(-1);
       if (abort.cause() == Verdict.Cause.CONFLICT) {
         cluster.metrics().recordConflict(abort.table());
-      } else if (abort.cause() == Verdict.Cause.LOCK_LOST && session.getLocks().hasSessionLocks()) {
-        // On one server too, a session loses such a lock only together with its connection.
-        session.setFatalError(SessionContext.createLossError("its advisory locks were revoked"));
       }
-      if (abort.cause() == Verdict.Cause.FENCED) {
+      if (abort.cause() == Verdict.Cause.LOCK_LOST) {
+        // On one server too, a session loses a lock only together with its connection.
+        session.getLocks().getMonitor().reportRevocation();
+      } else if (abort.cause() == Verdict.Cause.FENCED) {
         onFenced(abort);
       } else {
         listener.onAborted(abort);

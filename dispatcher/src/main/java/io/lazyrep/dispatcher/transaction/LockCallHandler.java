@@ -88,11 +88,12 @@ final class LockCallHandler implements Cancellable {
     }
     caller.forbidRetry();
     if (call instanceof LockCall.Release release) {
-      locks.releaseOnce(
-          new LockMode(release.name(), release.shared()),
-          wasHeld -> answerCall(attempt, call, wasHeld));
+      pending =
+          locks.releaseOnce(
+              new LockMode(release.name(), release.shared()),
+              wasHeld -> answerCall(attempt, call, wasHeld));
     } else {
-      locks.releaseSessionLocks(() -> answerCall(attempt, call, true));
+      pending = locks.releaseSessionLocks(() -> answerCall(attempt, call, true));
     }
   }
 

@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.HeldLock;
 import io.lazyrep.core.certification.LockName;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.certification.SkippedVersions;
@@ -141,6 +142,12 @@ final class FakeCertifier implements CertifierClient {
           return committedVersion;
         },
         callback::accept);
+  }
+
+  @Override
+  public Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback) {
+    return answer(
+        () -> owners.contains(new Owner(lock.session(), lock.name(), lock.shared())), callback);
   }
 
   @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LockTest {
   private final SimulatedCluster cluster = new SimulatedCluster();
@@ -76,13 +78,46 @@ class LockTest {
     assertOneDeadlockVictim("TRUNCATE a", "TRUNCATE b");
   }
 
-  @Test
-  void aSessionThatLostItsLockCannotCommit() {
-    owner.query("SELECT lock 1");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT lock 1                    | UPDATE seats
+          SELECT lock 1                    | SELECT seats
+          SELECT lock 1                    | SELECT try_lock 1
+          SELECT lock 1                    | SELECT unlock 1
+          SELECT lock 1                    | SELECT lock 2; SELECT unlock 1
+          SELECT lock 1                    | BEGIN
+          SELECT lock 1                    | DISCARD ALL
+          BEGIN; SELECT transaction_lock 1 | SELECT seats
+          BEGIN; SELECT transaction_lock 1 | COMMIT
+          """)
+  void aSessionThatLostItsLockGetsNoOtherAnswer(String locking, String next) {
+    owner.query(locking);
     cluster.certifier.revokeLocks();
-    owner.startQuery("UPDATE seats");
-    assertThat(owner.receiveForMillis(100)).isEqualTo("E:40001 Z:I E:57P02");
+    owner.startQuery(next);
+    assertThat(owner.receiveForMillis(100)).isEqualTo("E:57P02");
     assertThat(cluster.certifier.committedVersion).isZero();
+    assertThat(cluster.certifier.getLockCount()).isZero();
+    assertThat(cluster.countOpenAttempts()).isZero();
+  }
+
+  @Test
+  void anIdleSessionThatLostItsLockEnds() {
+    owner.query("SELECT lock 1; UPDATE seats");
+    assertThat(owner.receiveForMillis(10_000)).isEmpty();
+    cluster.certifier.revokeLocks();
+    assertThat(owner.receiveForMillis(2_000)).isEqualTo("E:57P02");
+  }
+
+  @Test
+  void aLossAfterAnUnreportedCommitLeavesItsOutcomeUnknown() {
+    owner.query("SELECT lock 1");
+    cluster.certifier.beforeCertification = () -> cluster.certifier.hasQuorum = false;
+    owner.startQuery("UPDATE seats");
+    assertThat(owner.receiveForMillis(6_000)).isEqualTo("E:08007");
+    assertThat(cluster.certifier.committedVersion).isOne();
   }
 
   @Test
