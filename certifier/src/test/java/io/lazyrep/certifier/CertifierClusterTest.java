@@ -46,6 +46,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -210,6 +211,35 @@ class CertifierClusterTest {
     assertThat(readHashes()).isEqualTo(expectedHashes);
   }
 
+  /** The source has no shared-memory record and the third node is down, so no node can lead. */
+  @Test
+  void fetchesBackupWithoutLeader() throws Exception {
+    NodeConfig node = cluster.getNode("certifier-1");
+    Path memoryDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "lazyrep-test-");
+    try {
+      Map<String, String> settings = new HashMap<>(cluster.settings());
+      settings.put("certifier.shared_memory_directory", memoryDirectory.toString());
+      ClusterConfig withRecord = cluster.withSettings(settings);
+      nodes.remove(node).stop();
+      startNode(node, withRecord);
+      commitWriteset(5 << 20);
+      while (cluster.nodes().stream()
+          .anyMatch(any -> findFile(any, "raft/snapshots/snapshot_*/state").isEmpty())) {
+        commitWriteset(1 << 20);
+        waitUntilCaughtUp();
+      }
+      cluster.nodes().forEach(any -> nodes.remove(any).stop());
+      RecordFiles.deleteTree(node.dataDirectory().resolve("backups"));
+
+      startNode(cluster.getNode("certifier-2"));
+      startNode(node, withRecord);
+      waitUntil(() -> getSeedFile(node).toFile().length() == SEED_CONTENT.length);
+      assertThat(nodes.get(node).certifier().getStatus().detail()).startsWith("no certifier leads");
+    } finally {
+      RecordFiles.deleteTree(memoryDirectory);
+    }
+  }
+
   @Test
   void acceptedDataLossSetsAsideWritesetsThatOutlivedRaftLog() throws Exception {
     commitWriteset(100);
@@ -363,9 +393,13 @@ class CertifierClusterTest {
   }
 
   private void startNode(NodeConfig node) throws IOException {
+    startNode(node, cluster);
+  }
+
+  private void startNode(NodeConfig node, ClusterConfig config) throws IOException {
     Files.createDirectories(node.dataDirectory());
     Transport transport = NettyTransport.listen(cluster, node.id());
-    NodeContext context = new NodeContext(cluster, node, transport, new SimpleMeterRegistry());
+    NodeContext context = new NodeContext(config, node, transport, new SimpleMeterRegistry());
     nodes.put(node, new Node(transport, Certifier.start(context), context.metrics()));
   }
 

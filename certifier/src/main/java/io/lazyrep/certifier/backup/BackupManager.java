@@ -151,10 +151,18 @@ public final class BackupManager {
     BackupInfo backup = service.getView().storage().backup();
     if (service.getConsensus().getLeaderId() == null
         && backup != null
-        && !store.holdsBackup(backup)
+        && store.listImages().stream().noneMatch(image -> isReplacement(image, backup))
         && isFetchAllowed()) {
       startFetch(backup);
     }
+  }
+
+  /** Whether {@code image} is {@code backup} or a later one, for which it may have been deleted. */
+  private static boolean isReplacement(ImageDirectory image, BackupInfo backup) {
+    LogPosition position = image.getManifest().position();
+    return image.isComplete()
+        && position != null
+        && position.version() >= backup.position().version();
   }
 
   private boolean isFetchAllowed() {
