@@ -80,6 +80,12 @@ final class Attempt implements TransactionListener {
     }
   }
 
+  void abortBlockers() {
+    if (isRunning && transaction != null) {
+      transaction.abortBlockers();
+    }
+  }
+
   /** Aborts, and reports {@code error} if the dispatcher waits for a reply. */
   void fail(SqlError error) {
     if (isRunning) {

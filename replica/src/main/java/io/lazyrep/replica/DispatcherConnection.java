@@ -71,6 +71,8 @@ final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaR
       responses.onAccepted(accept.attemptId());
     } else if (message instanceof ReplicaRequest.Cancel cancel) {
       withAttempt(cancel.attemptId(), Attempt::cancel);
+    } else if (message instanceof ReplicaRequest.AbortBlockers request) {
+      withAttempt(request.attemptId(), Attempt::abortBlockers);
     } else if (message instanceof ReplicaRequest.Acknowledge acknowledge) {
       withAttempt(acknowledge.attemptId(), attempt -> attempt.acknowledge(acknowledge.byteCount()));
     } else if (message instanceof ReplicaRequest.LockResult result) {

@@ -41,6 +41,12 @@ public sealed interface ReplicaRequest {
   /** Cancels the Run in flight, which then ends with 57014 unless it was about to complete. */
   record Cancel(long attemptId) implements ReplicaRequest {}
 
+  /**
+   * The Run in flight has delayed the writers of a fenced table for long. The transactions whose
+   * locks it waits for at two consecutive requests are aborted. No reply.
+   */
+  record AbortBlockers(long attemptId) implements ReplicaRequest {}
+
   /** An attempt that awaits its verdict committed as {@code version}. The reply is a Done. */
   record Resolve(long attemptId, long version) implements ReplicaRequest {}
 

@@ -113,6 +113,10 @@ public final class Attempt {
     sendIfOpen(new ReplicaRequest.Cancel(id));
   }
 
+  public void abortBlockers() {
+    sendIfOpen(new ReplicaRequest.AbortBlockers(id));
+  }
+
   /** Idempotent. The listener gets no further call. */
   public void abort() {
     sendIfOpen(new ReplicaRequest.Abort(id));

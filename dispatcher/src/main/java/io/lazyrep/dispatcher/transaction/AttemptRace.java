@@ -146,6 +146,12 @@ final class AttemptRace implements Attempt.Listener {
     return isProgressing(newer, nowNanos) || isProgressing(older, nowNanos);
   }
 
+  void abortBlockers() {
+    if (newer != null) {
+      newer.abortBlockers();
+    }
+  }
+
   /** Aborts the attempts of an undecided race. */
   void abort() {
     discard(newer);

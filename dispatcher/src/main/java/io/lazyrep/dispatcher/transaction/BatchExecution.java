@@ -33,6 +33,8 @@ public final class BatchExecution
   /** The result of an update is held up to this size, so that the update can be retried. */
   private static final int HELD_UPDATE_BYTES = 1 << 20;
 
+  private static final long BLOCKER_REQUEST_INTERVAL_NANOS = 250_000_000;
+
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final Transaction transaction;
@@ -45,6 +47,7 @@ public final class BatchExecution
   private final HeldOutput output;
   private final RetryPolicy retryPolicy;
 
+  private long lastBlockerRequestNanos;
   private boolean isRetryAllowed;
   private boolean hasRetried;
   private boolean awaitsAnalysis;
@@ -75,6 +78,7 @@ public final class BatchExecution
     isFirstBatch = !transaction.hasStarted();
     isRetryAllowed = isFirstBatch && !session.hasUnrepeatableState();
     arrivalNanos = cluster.getNanoTime();
+    lastBlockerRequestNanos = arrivalNanos;
     preconditions =
         new Preconditions(
             cluster,
@@ -135,6 +139,9 @@ public final class BatchExecution
     if (hasEnded) {
       return;
     }
+    if (session.getLocks().hasFences()) {
+      limitFenceHolderWait(nowNanos);
+    }
     SqlError timeout = preconditions.findTimeout(nowNanos);
     boolean isLate = preconditions.isLate(nowNanos);
     if (timeout != null) {
@@ -159,6 +166,21 @@ public final class BatchExecution
       } else if (isLate && attempt.isHeldBack()) {
         abortTransaction(ClusterErrors.NO_FRESH_REPLICA);
       }
+    }
+  }
+
+  /** The writers of its fenced tables must not wait for a transaction that blocks it. */
+  private void limitFenceHolderWait(long nowNanos) {
+    if (nowNanos - arrivalNanos < cluster.timeouts().fenceIdle().toNanos()
+        || nowNanos - lastBlockerRequestNanos < BLOCKER_REQUEST_INTERVAL_NANOS) {
+      return;
+    }
+    lastBlockerRequestNanos = nowNanos;
+    AttemptRace running = renewal == null ? race : renewal.getRace();
+    if (running != null) {
+      running.abortBlockers();
+    } else if (attempt != null) {
+      attempt.abortBlockers();
     }
   }
 

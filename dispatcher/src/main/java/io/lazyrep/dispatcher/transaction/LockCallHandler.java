@@ -130,7 +130,9 @@ final class LockCallHandler implements Cancellable {
 
   private void awaitLock(Attempt attempt, LockCall.Acquire call) {
     // The certifier finds cycles of cluster-wide locks, and the engine those with its own locks.
-    WaitLimit limit = LockLimits.create(cluster, session, attempt.getSentNanos(), false);
+    // Neither sees a holder whose commit waits for a fence of this session.
+    WaitLimit limit =
+        LockLimits.create(cluster, session, attempt.getSentNanos(), locks.hasFences());
     if (!caller.canRetry()) {
       pending = acquire(attempt, call, limit, error -> cancelStatement(attempt, error));
       return;

@@ -17,6 +17,9 @@ public interface EngineTransaction {
   /** Cancels the running or queued operations. */
   void cancel();
 
+  /** See {@code ReplicaRequest.AbortBlockers}. An engine without lock waits does nothing. */
+  default void abortBlockers() {}
+
   /** Rolls back in any state and releases the connection. The listener gets no further call. */
   void abort();
 

@@ -93,6 +93,13 @@ final class GroupableTransaction implements EngineTransaction {
   }
 
   @Override
+  public void abortBlockers() {
+    if (soloTransaction != null) {
+      executor.getLockWaitResolver().abortBlockers(soloTransaction);
+    }
+  }
+
+  @Override
   public void abort() {
     isGrouped = false;
     if (soloTransaction != null) {

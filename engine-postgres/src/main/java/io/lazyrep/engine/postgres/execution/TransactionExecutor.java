@@ -52,6 +52,7 @@ public final class TransactionExecutor {
   private final ServerMonitor monitor;
   private final BackendPool pool;
   private final BlockerResolver blockerResolver;
+  private final LockWaitResolver lockWaitResolver;
   private final ApplyCoordinator applyCoordinator;
   private final SchemaChangeApplier schemaChanges;
   private final StatementAnalyzer analyzer;
@@ -93,6 +94,7 @@ public final class TransactionExecutor {
     pool =
         new BackendPool(connector, database, monitor, scheduler, context.cluster(), failureHandler);
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
+    lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler);
     applyCoordinator = new ApplyCoordinator(database, scheduler);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
     analyzer = new StatementAnalyzer(database::getCatalog, schemaFacts);
@@ -281,6 +283,10 @@ public final class TransactionExecutor {
 
   BackendPool getPool() {
     return pool;
+  }
+
+  LockWaitResolver getLockWaitResolver() {
+    return lockWaitResolver;
   }
 
   ApplyCoordinator getApplyCoordinator() {
