@@ -10,7 +10,7 @@ model-labelled. "Reproduced" means that the test failed before the fix; the othe
 | A column named `where` (`ORDER BY t.where AND a = 1`) passed for the clause, so a read of all rows waited for one scope. | Reading. | The word is no clause after `.` or `AS`. |
 | An `UPDATE` of an inheritance parent waited for one scope, although a child's foreign key to that parent reads others. | Reading. | The foreign keys of the whole tree count. |
 | `NOTIFY`, `LISTEN` and `SET` were lost if `EXECUTE` got them as a value, and so were `RESET ALL` in any routine and `SET` in a temporary one. `PREPARE` stayed in the pooled backend. | The first were known. | [Below](#dynamic-sql). |
-| After `format --accept-data-loss`, versions are reused, and a running dispatcher ignores barriers below its own version. | Reading. | The procedure now stops the dispatchers. They do not detect it themselves. |
+| After `format --accept-data-loss`, versions are reused, and a running dispatcher ignores barriers below its own version. | Reading. | At first the procedure stopped the dispatchers. Now [they detect it](accepted-data-loss.md). |
 
 ## Read without a finding
 

@@ -61,7 +61,8 @@ up, while the writesets below the snapshot and the backup could be on one other 
 
 The marker is set when a disk is found empty, old or corrupt, and when a node below its floor installs
 a snapshot. Setting it for every node below its floor would deadlock after a power loss of all
-machines, when two of three logs are usually shorter than the longest.
+machines, when two of three logs are usually shorter than the longest. The marker caused outages of its
+own, and was [removed later](voting-during-rebuilds.md).
 
 The vote was not the worst hole. A reports a new backup and loses its disk, and B's report then makes
 a quorum of one real copy. Every node deleted its old backup and truncated its log at that point,

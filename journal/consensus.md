@@ -16,7 +16,7 @@ average is given with each.
 |---|---|
 | `Node.getLastCommittedIndex` is set by the state machine thread, possibly after followers have learned the index | A barrier built on it could miss a commit that a follower has streamed. We read the ballot box, by reflection. |
 | `stepDown` logs a failure to persist the term, and carries on | Every storage error silences the node's replies before JRaft sees it. |
-| `maxLogsInMemoryBytes` counts uncommitted entries | A follower over the limit would refuse the entry that commits them. We refuse entries only while our own delivery queue is full. |
+| `maxLogsInMemoryBytes` counts uncommitted entries | A follower over the limit would refuse the entry that commits them. We refuse entries only while our own delivery queue is full and 64 MB more are unapplied. |
 | A repeated `InstallSnapshot` during the load dereferences a null copier | One install at a time. |
 | `connect` blocks under the node lock | Our client always reports "connected", and parks calls until the link opens. |
 | Heartbeat and retry delays are differences of wall-clock times | Our scheduler caps them at 1 s. Found by reading; real clock jumps are in fault-verification.md. |
@@ -84,6 +84,34 @@ and the lever is fewer, larger entries. Responses are handled on the reactor tha
 the per-follower send tasks run on that reactor instead of a pool; neither was measured alone. Two
 hand-offs remain inside JRaft, its proposal thread and its state machine thread, with 13% of the
 samples. Removing them means forking or replacing the library.
+
+## Catching up
+
+`LocalDirReader` reads each 1 MB snapshot chunk into a buffer that `Utils.expandByteBufferAtMost`
+grows by `jraft.byte_buf.size`, 1 KB by default. That is 1,024 copies and 512 MB of garbage per chunk,
+on the leader. The property is now 1 MB; the path of appends sizes its buffers itself. Also, a
+follower refused entries while its delivery queue was full, which it is throughout a replay.
+
+Seconds from the start of the process, under `on-sale` at 8,000 per second. The old and the new
+build ran side by side and were measured alternately. The machine was shared, with a load average of
+46 to 105 on 32 cores, and the amount to replay differed between runs.
+
+| | Before | After |
+|---|---|---|
+| Empty disk: the install alone | 6.6, 8.1, 10.6 | 1.8, 1.7, 1.7 |
+| Empty disk: until up | 9.5, 15.6, 17.1 | 9.6, 9.8, 8.9 |
+| Restart: until up | 8.3, 6.7, 6.3 | 5.5, 10.6, 7.7 |
+| Restart while the other follower is paused: until a commit | 3.2, 5.6, 4.4 | 5.4, 4.1, 3.9 |
+
+The install is four to six times faster. I expected a gain in the last two rows too, and these runs
+show none. A restart is 2 to 4 s of JVM start, 0.6 s to verify the log, 0.9 s to load the snapshot, and
+the replay. That is CPU time in code that is not yet compiled, with no method standing out: up to 1.9 s
+on the state machine's thread, beside 6 s in the compilers. So the target of 5 s is missed on this
+machine. A shorter snapshot interval would shorten the replay, but write the window more often; it was
+not tried. That a replaying follower counts toward the quorum is shown only by `RaftConsensusTest`.
+
+The leader had been seen to step down during one catch-up of three. It did not in any restart here,
+of either build, while the other follower ran. The garbage above is a likely cause, but that is a guess.
 
 ## A wrong guess in the tests
 

@@ -71,4 +71,25 @@ in the simulation; `DiskFaultTest` covers 7.
 - A new cluster, and one whose machines all rebooted, needs every certifier before it elects.
 - With three nodes, a rebooted certifier needs both others. If one of them is down as well, commits
   stop until it returns. A process restart does not have this cost.
+- A node that was stopped for longer than its record's lifetime counts as rebooted.
 - More than f old disks whose shared memory is gone too cannot be detected here.
+
+## An old disk with its old record
+
+The record was trusted for as long as the machine ran. A node that moves to another machine,
+acknowledges X there, and returns to its first machine and disk has a record and a disk that agree.
+It then elects a leader without X. A restored copy of both files does the same.
+
+| Option | Result |
+|---|---|
+| No record | Safe, but every process restart then needs both other nodes. It is the lifetime 0. |
+| A lease: a node without a record waits out the lifetime before it acknowledges | Not built. It closes the window, but adds the lifetime to each reboot. |
+| Peers store which incarnation they last confirmed | Not built. It needs no clock, but needs an order of incarnations and more durable state on each voter. |
+| The record expires, and must match its inode's change time | Chosen. |
+
+The record holds the wall and the monotonic time, and is rewritten each second while the node is
+idle. Either clock can void it, so a clock fault costs only progress unless both stand still. A copy
+gets a new change time, which catches a restore at once. An expired record still proves that a disk
+behind it has lost data. Nothing here can detect a reverted memory snapshot.
+
+`SharedMemoryRecordTest` runs both cases. Without the check, each elects a leader that lacks X.
