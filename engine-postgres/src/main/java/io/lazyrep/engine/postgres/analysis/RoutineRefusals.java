@@ -6,44 +6,29 @@ import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the commands in a routine, rule or DO block whose effect the local rollback would lose.
- * They call no function and fire no trigger, so only the text shows them.
+ * Finds the commands in a routine or DO block whose effect the local rollback would lose. They call
+ * no function and fire no trigger. Static ones are refused with their definition, and dynamic ones
+ * when the server reports their text.
  */
 public final class RoutineRefusals {
-  private static final SqlError NOTIFY =
+  public static final SqlError NOTIFY =
       SqlError.ofUnsupported(
-          "NOTIFY inside a routine, rule or DO block cannot be replicated",
+          "NOTIFY in a rule, in dynamic SQL or in an imported routine cannot be replicated",
           "Call pg_notify(channel, payload).");
   private static final SqlError LISTEN =
       SqlError.ofUnsupported(
           "LISTEN and UNLISTEN inside a routine or DO block cannot reach the session",
           "Send them as statements of their own.");
-  private static final SqlError COMPUTED_SET =
+  private static final SqlError UNTRACKED_SET =
       SqlError.ofUnsupported(
-          "SET and RESET of a parameter that the routine's source does not name cannot reach the session",
+          "this SET or RESET inside a routine or DO block cannot reach the session",
           "Call set_config(name, value, false).");
 
-  private static final Set<String> CODE_WORDS = Set.of("do", "function", "procedure", "rule");
   private static final Set<String> WORDS_BEFORE_STATEMENT =
       Set.of("begin", "then", "else", "loop", "do", "also", "instead");
-  private static final int MAX_NESTING_DEPTH = 4;
-
-  /** A string that ends, or has a placeholder, before the parameter's name is complete. */
-  private static final Pattern INCOMPLETE_SET =
-      Pattern.compile(
-          "\\s*+(?:set(?:\\s++session)?+|reset)\\s++[\\w.]*+(?:(?<placeholder>%)|\\z)",
-          Pattern.CASE_INSENSITIVE);
-
-  /** A string with a channel command, which can reach {@code EXECUTE} through a variable. */
-  private static final Pattern CHANNEL_COMMAND =
-      Pattern.compile(
-          "\\s*+(notify|listen|unlisten)\\s++\\S*+\\s*+(?:[,;]|(?<=[,;]\\s?)|\\z)",
-          Pattern.CASE_INSENSITIVE);
 
   private RoutineRefusals() {}
 
@@ -59,38 +44,48 @@ public final class RoutineRefusals {
    */
   public static @Nullable SqlError findNestedRefusal(
       List<Token> tokens, Predicate<SettingChange> acceptsChange) {
-    if (tokens.isEmpty()) {
-      return null;
-    } else if (tokens.get(0).isWord("set") || tokens.get(0).isWord("reset")) {
+    if (isWord(tokens, 0, "set") || isWord(tokens, 0, "reset")) {
       SettingChange change = SettingChange.parse(tokens, 0);
-      return change == null || acceptsChange.test(change) ? null : COMPUTED_SET;
+      if (change != null) {
+        return acceptsChange.test(change) ? null : UNTRACKED_SET;
+      }
     }
-    SqlError refusal = findCommandRefusal(tokens, 0);
+    SqlError refusal = tokens.isEmpty() ? null : findCommandRefusal(tokens, 0);
     return refusal == null ? findDefinitionRefusal(tokens) : refusal;
   }
 
-  private static @Nullable SqlError findDefinitionRefusal(List<Token> tokens) {
-    boolean definesCode =
-        tokens.stream().limit(4).anyMatch(token -> CODE_WORDS.stream().anyMatch(token::isWord));
-    return definesCode && !tokens.get(0).isWord("comment") ? scanTokens(tokens, 0) : null;
+  /** Whether {@code tokens} are a DO block, or create a function or procedure. */
+  static boolean definesRoutine(List<Token> tokens) {
+    return isWord(tokens, 0, "do") || creates(tokens, "function") || creates(tokens, "procedure");
   }
 
-  private static @Nullable SqlError scanTokens(List<Token> tokens, int depth) {
-    boolean hasExecute = tokens.stream().anyMatch(token -> token.isWord("execute"));
+  private static boolean creates(List<Token> tokens, String objectType) {
+    return isWord(tokens, 0, "create")
+        && isWord(tokens, isWord(tokens, 1, "or") ? 3 : 1, objectType);
+  }
+
+  private static @Nullable SqlError findDefinitionRefusal(List<Token> tokens) {
+    if (!definesRoutine(tokens)) {
+      return creates(tokens, "rule") ? scanCommands(tokens) : null;
+    }
+    for (Token token : tokens) {
+      SqlError refusal =
+          token.type() == Token.Type.STRING ? scanCommands(SqlLexer.tokenize(token.value())) : null;
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable SqlError scanCommands(List<Token> tokens) {
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
-      SqlError refusal = null;
-      if (token.type() == Token.Type.WORD) {
-        refusal = findCommandRefusal(tokens, index);
-      } else if (token.type() == Token.Type.STRING && depth < MAX_NESTING_DEPTH) {
-        boolean isDynamicSql = depth > 0 && followsExecute(tokens, index);
-        if (isDynamicSql && isComputedSet(tokens, index)) {
-          refusal = COMPUTED_SET;
-        } else if (depth == 0
-            || isDynamicSql
-            || (hasExecute && CHANNEL_COMMAND.matcher(token.value()).lookingAt())) {
-          refusal = scanTokens(SqlLexer.tokenize(token.value()), depth + 1);
-        }
+      SqlError refusal = findCommandRefusal(tokens, index);
+      if (refusal == null && token.isWord("do") && isStatementStart(tokens, index)) {
+        refusal = findDefinitionRefusal(tokens.subList(index, findStatementEnd(tokens, index)));
+      } else if (token.isWord("create")) {
+        refusal = findNestedDefinitionRefusal(tokens, index);
       }
       if (refusal != null) {
         return refusal;
@@ -99,30 +94,41 @@ public final class RoutineRefusals {
     return null;
   }
 
-  private static @Nullable SqlError findCommandRefusal(List<Token> tokens, int index) {
-    SqlError refusal =
-        switch (tokens.get(index).value()) {
-          case "notify" -> NOTIFY;
-          case "listen", "unlisten" -> LISTEN;
-          default -> null;
-        };
-    if (refusal == null || !isStatementStart(tokens, index)) {
-      return null;
+  private static @Nullable SqlError findNestedDefinitionRefusal(List<Token> tokens, int start) {
+    List<Token> statement = tokens.subList(start, findStatementEnd(tokens, start));
+    return definesRoutine(statement) ? findDefinitionRefusal(statement) : null;
+  }
+
+  private static int findStatementEnd(List<Token> tokens, int start) {
+    int end = start;
+    while (end < tokens.size() && !tokens.get(end).isSymbol(";")) {
+      end++;
     }
-    Token channel = index + 1 < tokens.size() ? tokens.get(index + 1) : null;
-    return channel == null
-            || channel.isIdentifier()
-            || channel.isSymbol("%")
-            || channel.isSymbol("*")
-        ? refusal
+    return end;
+  }
+
+  private static @Nullable SqlError findCommandRefusal(List<Token> tokens, int index) {
+    if (isWord(tokens, index, "notify")) {
+      return isChannelCommand(tokens, index) ? NOTIFY : null;
+    } else if (isWord(tokens, index, "listen") || isWord(tokens, index, "unlisten")) {
+      return isChannelCommand(tokens, index) ? LISTEN : null;
+    }
+    return isWord(tokens, index, "set")
+            && isWord(tokens, index + 1, "session")
+            && isWord(tokens, index + 2, "characteristics")
+        ? UNTRACKED_SET
         : null;
   }
 
-  private static boolean isComputedSet(List<Token> tokens, int index) {
-    Matcher matcher = INCOMPLETE_SET.matcher(tokens.get(index).value());
-    return matcher.lookingAt()
-        && (matcher.group("placeholder") != null
-            || (index + 1 < tokens.size() && tokens.get(index + 1).isSymbol("|")));
+  /** Whether the word at {@code index} is a command with a channel, and not a column's name. */
+  static boolean isChannelCommand(List<Token> tokens, int index) {
+    return isStatementStart(tokens, index)
+        && index + 1 < tokens.size()
+        && (tokens.get(index + 1).isIdentifier() || tokens.get(index + 1).isSymbol("*"))
+        && !isWord(tokens, index + 1, "end")
+        && (index + 2 == tokens.size()
+            || tokens.get(index + 2).isSymbol(";")
+            || tokens.get(index + 2).isSymbol(","));
   }
 
   private static boolean isStatementStart(List<Token> tokens, int index) {
@@ -131,9 +137,7 @@ public final class RoutineRefusals {
         || WORDS_BEFORE_STATEMENT.stream().anyMatch(tokens.get(index - 1)::isWord);
   }
 
-  /** Matches the string of {@code EXECUTE '...'} and of {@code EXECUTE format('...')}. */
-  private static boolean followsExecute(List<Token> tokens, int index) {
-    return tokens.subList(Math.max(0, index - 3), index).stream()
-        .anyMatch(token -> token.isWord("execute"));
+  private static boolean isWord(List<Token> tokens, int index, String word) {
+    return index < tokens.size() && tokens.get(index).isWord(word);
   }
 }

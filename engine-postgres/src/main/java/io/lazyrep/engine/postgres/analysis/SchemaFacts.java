@@ -2,8 +2,6 @@ package io.lazyrep.engine.postgres.analysis;
 
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
-import io.lazyrep.engine.postgres.connection.Row;
-import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -13,25 +11,16 @@ import org.jspecify.annotations.Nullable;
  * Where user code can run, at one schema version.
  *
  * @param immutableFunctions the built-in functions whose result depends only on their arguments
- * @param routineEffects what all user routines together may do to a session
  * @param loginState changes when an open backend may no longer match a new one of its role
  */
 public record SchemaFacts(
     SafeObjects safeObjects,
     Set<Long> immutableFunctions,
-    SessionEffects routineEffects,
+    RoutineFacts routines,
     String loginState) {
 
   private static final String IMMUTABLE_FUNCTIONS =
       "SELECT oid::int8 FROM pg_proc WHERE oid < 16384 AND provolatile = 'i'";
-
-  private static final String ROUTINE_BODIES =
-      """
-      SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc
-      WHERE oid >= 16384
-        AND pronamespace NOT IN ('pg_catalog'::regnamespace, 'lazyrep_internal'::regnamespace)
-        AND (prosqlbody IS NOT NULL OR prosrc ~* 'set|create|alter|drop|execute|prepare')
-      """;
 
   private static final String LOGIN_STATE =
       """
@@ -57,7 +46,7 @@ public record SchemaFacts(
   private static CompletableFuture<SchemaFacts> loadFrom(
       BackendConnection connection, @Nullable SafeObjects previous, Set<Long> immutableFunctions) {
     CompletableFuture<SafeObjects> safeObjects = SafeObjects.enqueueLoad(connection, previous);
-    CompletableFuture<QueryResult> bodies = connection.enqueue(ROUTINE_BODIES);
+    CompletableFuture<RoutineFacts> routines = RoutineFacts.enqueueLoad(connection);
     CompletableFuture<QueryResult> loginState = connection.enqueue(LOGIN_STATE);
     return connection
         .sync()
@@ -66,13 +55,8 @@ public record SchemaFacts(
                 new SchemaFacts(
                     safeObjects.join(),
                     immutableFunctions,
-                    SessionEffects.ofRoutines(
-                        bodies.join().rows().stream().map(SchemaFacts::readBody).toList()),
+                    routines.join(),
                     loginState.join().getOnlyRow().getString(0)));
-  }
-
-  private static String readBody(Row row) {
-    return new String(row.getBytes(0), StandardCharsets.ISO_8859_1);
   }
 
   private static Set<Long> collectOids(QueryResult result) {

@@ -1,11 +1,13 @@
 package io.lazyrep.engine.postgres.analysis;
 
+import io.lazyrep.sql.RelativeTime;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * What a statement or a routine body may do to its session, judged from its text. Instances are not
@@ -18,31 +20,54 @@ public final class SessionEffects {
   private static final Set<String> WORDS_BEFORE_STATEMENT = Set.of("begin", "then", "else", "loop");
   private static final Set<String> DEFINITION_WORDS = Set.of("create", "alter", "drop", "execute");
 
-  /** The start of dynamic SQL whose command is known, and has no effect on the session. */
-  private static final Pattern DML_PREFIX =
-      Pattern.compile(
-          "[\\s(]*+(select|with|insert|update|delete|merge)\\s", Pattern.CASE_INSENSITIVE);
+  /** After these words, {@code EXECUTE} belongs to a trigger's definition or to a privilege. */
+  private static final Set<String> WORDS_AFTER_STATIC_EXECUTE =
+      Set.of("function", "procedure", "on");
+
+  public static final SessionEffects NONE = new SessionEffects();
+
+  private enum Flag {
+    AFFECTS_PARSING,
+    MAY_PREPARE,
+    SEEDS_RANDOM,
+    HAS_DYNAMIC_SQL,
+    HAS_RELATIVE_TIME,
+    HAS_RULE,
+    NAMES_MESSAGE_LEVEL,
+    COMPUTES_SETTING_NAME
+  }
 
   private final Set<SettingChange> nestedChanges = new HashSet<>();
   private final Set<String> customSettingNames = new HashSet<>();
-  private boolean affectsParsing;
-  private boolean mayPrepare;
-  private boolean seedsRandom;
-  private boolean hasComputedCommand;
+  private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
 
   private SessionEffects() {}
 
   /** Scans a statement. With {@code hasCode}, its strings are scanned as routine bodies. */
-  static SessionEffects ofStatement(List<Token> tokens, boolean hasCode) {
+  public static SessionEffects ofStatement(List<Token> tokens, boolean hasCode) {
     SessionEffects effects = new SessionEffects();
     effects.scanTokens(tokens, 0, hasCode);
     return effects;
   }
 
-  static SessionEffects ofRoutines(List<String> bodies) {
+  static SessionEffects ofRoutine(List<Token> body) {
     SessionEffects effects = new SessionEffects();
-    bodies.forEach(body -> effects.scanTokens(SqlLexer.tokenize(body), 1, true));
+    effects.scanTokens(body, 1, true);
     return effects;
+  }
+
+  public static SessionEffects merge(Collection<SessionEffects> parts) {
+    SessionEffects merged = new SessionEffects();
+    for (SessionEffects part : parts) {
+      merged.nestedChanges.addAll(part.nestedChanges);
+      merged.customSettingNames.addAll(part.customSettingNames);
+      merged.flags.addAll(part.flags);
+    }
+    return merged;
+  }
+
+  public SessionEffects mergeWith(SessionEffects other) {
+    return merge(List.of(this, other));
   }
 
   /** The {@code SET} and {@code RESET} commands in routine bodies, which no journal records. */
@@ -57,30 +82,61 @@ public final class SessionEffects {
 
   /** Whether it can change what the text of a later statement means. */
   public boolean affectsParsing() {
-    return affectsParsing;
+    return flags.contains(Flag.AFFECTS_PARSING);
   }
 
   /** Whether a routine body can leave a prepared statement in its backend. */
   public boolean mayPrepare() {
-    return mayPrepare;
+    return flags.contains(Flag.MAY_PREPARE);
   }
 
   /** Whether it can make the results of {@code random()} in its backend predictable. */
   public boolean seedsRandom() {
-    return seedsRandom;
+    return flags.contains(Flag.SEEDS_RANDOM);
   }
 
-  /**
-   * Whether a routine body can run a command whose effect on the session its text does not tell.
-   */
-  public boolean hasComputedCommand() {
-    return hasComputedCommand;
+  /** Whether a routine body can run a command whose effect its text does not tell. */
+  public boolean hasDynamicSql() {
+    return flags.contains(Flag.HAS_DYNAMIC_SQL);
+  }
+
+  /** Whether a routine body has a literal such as {@code 'now'}, whose value its plan keeps. */
+  boolean hasRelativeTime() {
+    return flags.contains(Flag.HAS_RELATIVE_TIME);
+  }
+
+  /** Whether it can define or fire a rule, whose actions can return rows. */
+  public boolean hasRule() {
+    return flags.contains(Flag.HAS_RULE);
+  }
+
+  /** Whether {@code client_min_messages} occurs in it. */
+  public boolean namesMessageLevel() {
+    return flags.contains(Flag.NAMES_MESSAGE_LEVEL);
+  }
+
+  /** Whether it can assign a parameter whose name its text does not show. */
+  public boolean computesSettingName() {
+    return flags.contains(Flag.COMPUTES_SETTING_NAME);
+  }
+
+  public boolean mayAssignMessageLevel() {
+    return namesMessageLevel() || computesSettingName();
+  }
+
+  private void addFlag(Flag flag, boolean isPresent) {
+    if (isPresent) {
+      flags.add(flag);
+    }
   }
 
   private void scanTokens(List<Token> tokens, int depth, boolean hasCode) {
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
+      addFlag(
+          Flag.NAMES_MESSAGE_LEVEL, token.value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL));
       if (token.type() == Token.Type.STRING && hasCode && depth < MAX_STRING_DEPTH) {
+        addFlag(Flag.HAS_RELATIVE_TIME, depth > 0 && RelativeTime.occursIn(token.value()));
         scanTokens(SqlLexer.tokenize(token.value()), depth + 1, true);
       } else if (token.isIdentifier() && token.value().equals("set_config")) {
         boolean hasLiteralName =
@@ -93,58 +149,58 @@ public final class SessionEffects {
                 : SettingChange.ALL);
       } else if (token.isIdentifier() && token.value().equals("pg_settings")) {
         addSetting(SettingChange.ALL);
+        flags.add(Flag.HAS_RULE);
       } else if (token.isIdentifier() && token.value().equals("setseed")) {
-        seedsRandom = true;
+        flags.add(Flag.SEEDS_RANDOM);
       } else if (token.type() == Token.Type.WORD) {
-        scanWord(tokens, index, depth);
+        scanWord(tokens, index, depth, hasCode);
       }
     }
   }
 
-  private void scanWord(List<Token> tokens, int index, int depth) {
+  private void scanWord(List<Token> tokens, int index, int depth, boolean hasCode) {
     String word = tokens.get(index).value();
     String previous = index == 0 ? ";" : tokens.get(index - 1).value();
+    addFlag(Flag.HAS_RULE, hasCode && word.equals("rule"));
     if (word.equals("set") || word.equals("reset")) {
       boolean startsStatement =
           previous.equals(";") || (depth > 0 && WORDS_BEFORE_STATEMENT.contains(previous));
-      SettingChange change = startsStatement ? SettingChange.parse(tokens, index) : null;
-      if (change != null) {
-        addSetting(change.name());
-        if (depth > 0 && !change.name().equals(SettingChange.ALL)) {
-          nestedChanges.add(change);
-        }
-        hasComputedCommand |= depth > 0 && change.name().equals(SettingChange.ALL);
+      SettingChange change = startsStatement || hasCode ? SettingChange.parse(tokens, index) : null;
+      if (change != null && startsStatement) {
+        addChange(change, depth);
+      } else if (change != null && SettingChange.isCustom(change.name())) {
+        // Validating the SET clause of a routine or a role defines its parameter.
+        customSettingNames.add(change.name());
       }
     } else if (depth > 0) {
-      affectsParsing |= DEFINITION_WORDS.contains(word);
-      mayPrepare |= word.equals("prepare");
-      hasComputedCommand =
-          hasComputedCommand || (word.equals("execute") && !executesDml(tokens, index));
+      addFlag(Flag.AFFECTS_PARSING, DEFINITION_WORDS.contains(word));
+      addFlag(Flag.MAY_PREPARE, word.equals("prepare"));
+      addFlag(Flag.HAS_DYNAMIC_SQL, word.equals("execute") && !isStaticExecute(tokens, index));
     } else if (word.equals("into")) {
       // SELECT INTO creates a table.
-      affectsParsing |= !previous.equals("insert") && !previous.equals("merge");
+      addFlag(Flag.AFFECTS_PARSING, !previous.equals("insert") && !previous.equals("merge"));
     }
   }
 
-  /** Whether the {@code EXECUTE} at {@code index} begins with one literal query or DML command. */
-  private static boolean executesDml(List<Token> tokens, int index) {
-    int start =
-        index + 1 < tokens.size() && tokens.get(index + 1).isWord("format") ? index + 3 : index + 1;
-    for (int next = start; next < tokens.size() && !tokens.get(next).isSymbol(";"); next++) {
-      Token token = tokens.get(next);
-      if (token.isWord("execute")
-          || (token.type() == Token.Type.STRING && token.value().indexOf(';') >= 0)) {
-        return false;
-      }
+  private static boolean isStaticExecute(List<Token> tokens, int index) {
+    return index + 2 < tokens.size()
+        && WORDS_AFTER_STATIC_EXECUTE.stream().anyMatch(tokens.get(index + 1)::isWord)
+        && tokens.get(index + 2).isIdentifier();
+  }
+
+  private void addChange(SettingChange change, int depth) {
+    addSetting(change.name());
+    if (depth > 0 && change.name().equals(SettingChange.ALL)) {
+      flags.add(Flag.HAS_DYNAMIC_SQL);
+    } else if (depth > 0) {
+      nestedChanges.add(change);
     }
-    return start < tokens.size()
-        && tokens.get(start).type() == Token.Type.STRING
-        && DML_PREFIX.matcher(tokens.get(start).value()).lookingAt();
   }
 
   private void addSetting(String name) {
-    seedsRandom |= name.equals("seed");
-    affectsParsing |= SettingChange.affectsParsing(name);
+    addFlag(Flag.SEEDS_RANDOM, name.equals("seed"));
+    addFlag(Flag.COMPUTES_SETTING_NAME, name.equals(SettingChange.ALL));
+    addFlag(Flag.AFFECTS_PARSING, SettingChange.affectsParsing(name));
     if (SettingChange.isCustom(name)) {
       customSettingNames.add(name);
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SettingChange(String name, boolean isLocal, boolean isReset) {
   public static final String ALL = "*";
+  public static final String MESSAGE_LEVEL = "client_min_messages";
 
   /** The parameters that have a syntax of their own, by its first two words or its first word. */
   private static final Map<String, String> SPECIAL_NAMES =

@@ -54,6 +54,10 @@ public record StatementProfile(
           SqlError.PROGRAM_LIMIT_EXCEEDED,
           "a statement of " + MAX_TOKEN_COUNT + " or more tokens cannot start with a semicolon");
     }
+    String text = NotifyRewriter.rewriteDefinition(statement.text(), tokens);
+    if (!text.equals(statement.text())) {
+      return of(new Statement(text, statement.parameterTypes(), statement.signature()));
+    }
     boolean isAnalyzable =
         (kind == StatementKind.QUERY || kind == StatementKind.DML)
             && statement.text().length() < MAX_CACHED_LENGTH;
@@ -68,6 +72,15 @@ public record StatementProfile(
         kind == StatementKind.COPY_IN && hasStandardInputSource(tokens),
         SessionEffects.ofStatement(
             tokens, kind == StatementKind.PROCEDURAL || kind == StatementKind.DDL));
+  }
+
+  /** Whether a statement of its kind can call a routine. {@code SET CONSTRAINTS} runs triggers. */
+  public boolean canRunCode() {
+    return switch (kind) {
+      case LOCK, NOTIFY, DISCARD -> false;
+      case SET -> settingChange == null;
+      default -> true;
+    };
   }
 
   /** Whether it can change what the text of a later statement in its transaction means. */

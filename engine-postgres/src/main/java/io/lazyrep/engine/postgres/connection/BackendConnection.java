@@ -220,6 +220,11 @@ public final class BackendConnection {
     FrontendMessages.writeParse(addRequest(Request.PARSE, handler), name, text, parameterTypes);
   }
 
+  /** Writes a Query message whose {@code text} has one char for each byte. It ends no segment. */
+  public void writeQuery(String text, ReplyHandler handler) {
+    FrontendMessages.writeQuery(addRequest(Request.QUERY, handler), text);
+  }
+
   /** Writes a Bind whose {@code arguments} are the rest of the message after the two names. */
   public void writeBind(
       String portal, String statementName, byte[] arguments, ReplyHandler handler) {

@@ -282,17 +282,18 @@ final class BackendPool {
             < maxInteractiveCount;
   }
 
-  /** Prefers a backend that already has the borrower's settings. */
+  /** Prefers a backend that already has the borrower's settings, and no other session's plans. */
   private @Nullable PooledBackend takeIdleBackend(Borrower borrower) {
     ClientSettings settings = borrower.getSettings();
     PooledBackend selected = null;
     for (PooledBackend backend : idleBackends) {
       boolean hasSettings = backend.settings == settings;
       if ((hasSettings || (selected == null && backend.login.equals(settings.getLogin())))
+          && backend.code.acceptsSession(borrower.getSession())
           && (backend.customSettingNames.isEmpty()
               || backend.customSettingNames.stream().allMatch(borrower::acceptsCustomSetting))) {
         selected = backend;
-        if (hasSettings) {
+        if (hasSettings && !backend.code.hasPlansOfAnother(borrower.getSession())) {
           break;
         }
       }

@@ -1,10 +1,17 @@
 package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.SessionId;
+import org.jspecify.annotations.Nullable;
 
 /** A user of a {@link PooledBackend}. */
 interface Borrower {
   ClientSettings getSettings();
+
+  /** The session for which it can run user code, or null if it runs none. */
+  default @Nullable SessionId getSession() {
+    return null;
+  }
 
   /** Whether it may keep its backend while it waits for its client. */
   boolean isInteractive();

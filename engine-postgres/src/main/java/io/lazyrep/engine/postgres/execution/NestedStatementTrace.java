@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.engine.postgres.analysis.RoutineFacts;
 import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
@@ -10,30 +11,49 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the statements that routines execute, if their source does not show the command. {@code
- * NOTIFY}, {@code LISTEN} and {@code SET} fire no trigger, so the local rollback would lose them
- * unnoticed. See trace.sql and journal/audit.md.
+ * Reads the dynamic SQL that routines execute. {@code NOTIFY}, {@code LISTEN} and {@code SET} fire
+ * no trigger, so the local rollback would lose them unnoticed. See trace.sql and
+ * journal/backend-isolation.md.
+ *
+ * <p>A routine can suppress the trace with {@code client_min_messages}. A statement that can do so
+ * is watched: it is refused if the call counts show both that and dynamic SQL.
  */
 final class NestedStatementTrace {
   private static final String CONTEXT_PREFIX = "SQL statement \"";
-  private static final String CONTEXT_SUFFIX = "\"\nPL/pgSQL function ";
+  private static final String CONTEXT_SUFFIX = "\"\nPL/";
+  private static final SqlError SUPPRESSED =
+      SqlError.ofUnsupported(
+          "a statement that uses client_min_messages cannot also run dynamic SQL",
+          "Send SET client_min_messages as a statement of its own.");
 
   /** The severities that {@code client_min_messages} can hide, in ascending order. */
   private static final List<String> SEVERITIES = List.of("LOG", "NOTICE", "WARNING", "ERROR");
 
-  private final PooledBackend backend;
+  /** The call counts before a statement, and the effects of its own text. */
+  private record Watch(CompletableFuture<RoutineCalls> calls, SessionEffects effects) {}
 
-  /** Whether the transaction can reach {@link SessionEffects#hasComputedCommand}. */
-  private boolean isRequired;
+  private final PooledBackend backend;
+  private Consumer<SqlError> refusalHandler = refusal -> {};
+
+  /** Null unless the transaction can reach dynamic SQL. */
+  private @Nullable RoutineFacts routines;
 
   private boolean isStarted;
+  private @Nullable Watch watch;
 
   /** The index in {@link #SEVERITIES} below which the agent must drop notices, or -1. */
   private int minSeverityIndex = -1;
+
+  /** Whether the statement whose replies arrive is watched, and has assigned the message level. */
+  private boolean isReplyWatched;
+
+  private boolean hasAssignedLevel;
 
   /** A text with several statements is reported once for each. */
   private String lastText = "";
@@ -42,52 +62,124 @@ final class NestedStatementTrace {
     this.backend = backend;
   }
 
-  void require() {
-    isRequired = true;
+  void setRefusalHandler(Consumer<SqlError> handler) {
+    refusalHandler = handler;
+  }
+
+  void require(RoutineFacts currentRoutines) {
+    routines = currentRoutines;
   }
 
   /**
    * Must precede each statement, so that no savepoint or {@code SHOW} sees the trace's settings.
    */
   void beforeStatement(StatementProfile profile, boolean isOpaque) {
-    // Before ROLLBACK TO, the transaction may have failed, and then refuses any other statement.
-    if (!isRequired || profile.kind() == StatementKind.ROLLBACK_TO) {
+    if (routines == null) {
       return;
     }
-    boolean isTraced =
-        switch (profile.kind()) {
-          case LOCK, MAINTENANCE, NOTIFY, DISCARD -> false;
-          // SET CONSTRAINTS runs deferred triggers.
-          case SET -> profile.settingChange() == null;
-          case QUERY -> isOpaque && !profile.statement().text().contains("client_min_messages");
-          default -> isOpaque;
-        };
-    if (isTraced) {
-      start();
-    } else {
+    if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      // It undoes the watched statement, and a failed transaction refuses any other statement.
+      watch = null;
+      return;
+    }
+    boolean runsCode =
+        isOpaque && profile.kind() != StatementKind.MAINTENANCE && profile.canRunCode();
+    // A definition does not run its body.
+    SessionEffects effects =
+        profile.kind() == StatementKind.DDL ? SessionEffects.NONE : profile.effects();
+    if (!runsCode) {
       stop();
+    } else if (profile.kind() == StatementKind.QUERY && effects.namesMessageLevel()) {
+      // It must read the client's own value.
+      stop();
+      beginWatch(effects);
+    } else {
+      start(effects);
+    }
+  }
+
+  /** Must precede the Execute of a named portal, after whose Bind the trace may have stopped. */
+  void resume() {
+    if (!isStarted && watch == null) {
+      start();
     }
   }
 
   /** Does nothing unless {@link #require} was called. */
   void start() {
-    if (isRequired) {
-      isStarted = true;
-      backend
-          .connection
-          .enqueue("SELECT pg_catalog.upper(lazyrep_internal.start_trace())")
-          .thenAccept(
-              result -> minSeverityIndex = SEVERITIES.indexOf(result.getOnlyRow().getString(0)));
+    start(SessionEffects.NONE);
+  }
+
+  private void start(SessionEffects effects) {
+    if (routines == null) {
+      return;
+    }
+    endWatch();
+    isStarted = true;
+    backend
+        .connection
+        .enqueue("SELECT pg_catalog.upper(lazyrep_internal.start_trace())")
+        .thenAccept(
+            result -> minSeverityIndex = SEVERITIES.indexOf(result.getOnlyRow().getString(0)));
+    if (effects.mayAssignMessageLevel()
+        || routines.effects().mayAssignMessageLevel()
+        || backend.code.privateEffects.mayAssignMessageLevel()) {
+      beginWatch(effects);
     }
   }
 
   void stop() {
+    endWatch();
     if (isStarted) {
       isStarted = false;
       backend
           .connection
           .enqueue("SELECT lazyrep_internal.stop_trace()")
           .whenComplete((result, failure) -> minSeverityIndex = -1);
+    }
+  }
+
+  private void beginWatch(SessionEffects effects) {
+    watch = new Watch(RoutineCalls.enqueueQuery(backend.connection), effects);
+    watch
+        .calls()
+        .thenRun(
+            () -> {
+              isReplyWatched = true;
+              hasAssignedLevel = false;
+            });
+  }
+
+  private void endWatch() {
+    Watch ended = watch;
+    RoutineFacts facts = routines;
+    watch = null;
+    if (ended == null || facts == null) {
+      return;
+    }
+    RoutineCalls.enqueueQuery(backend.connection)
+        .thenAcceptBoth(
+            ended.calls(),
+            (after, before) -> {
+              isReplyWatched = false;
+              SessionEffects effects =
+                  ended
+                      .effects()
+                      .mergeWith(
+                          after.findEffectsSince(before, facts, backend.code.privateEffects));
+              if (effects.hasDynamicSql() && (hasAssignedLevel || effects.namesMessageLevel())) {
+                refusalHandler.accept(SUPPRESSED);
+              }
+            });
+  }
+
+  /** Takes the server's report that the parameter {@code name} is assigned. */
+  void onAssignment(String name) {
+    if (name.equals(SettingChange.MESSAGE_LEVEL)) {
+      hasAssignedLevel = true;
+      if (minSeverityIndex >= 0 && !isReplyWatched) {
+        refusalHandler.accept(SUPPRESSED);
+      }
     }
   }
 
@@ -98,31 +190,37 @@ final class NestedStatementTrace {
   }
 
   /**
-   * Returns the refusal of the statement that {@code notice} reports, if it reports one.
+   * Checks the statement that {@code notice} reports, if it reports one.
    *
    * @param acceptsChange whether the session will get the effect of a {@code SET} or {@code RESET}
    */
-  @Nullable SqlError findRefusal(ErrorFields notice, Predicate<SettingChange> acceptsChange) {
+  void checkStatement(ErrorFields notice, Predicate<SettingChange> acceptsChange) {
     String context = notice.fields().getOrDefault('W', "");
     if (!"ShowUsage".equals(notice.fields().get('R')) || !context.startsWith(CONTEXT_PREFIX)) {
-      return null;
+      return;
     }
     int end = context.indexOf(CONTEXT_SUFFIX, CONTEXT_PREFIX.length());
-    String text = end < 0 ? "" : context.substring(CONTEXT_PREFIX.length(), end);
+    String text = context.substring(CONTEXT_PREFIX.length(), end < 0 ? context.length() : end);
     if (text.equals(lastText)) {
-      return null;
+      return;
     }
     lastText = text;
     List<Token> tokens = SqlLexer.tokenize(text);
-    SqlError refusal = null;
     int start = 0;
-    for (int index = 0; index <= tokens.size() && refusal == null; index++) {
+    for (int index = 0; index <= tokens.size(); index++) {
       if (index == tokens.size() || tokens.get(index).isSymbol(";")) {
-        refusal = RoutineRefusals.findNestedRefusal(tokens.subList(start, index), acceptsChange);
-        backend.isRetired |= start < index && tokens.get(start).isWord("prepare");
+        List<Token> statement = tokens.subList(start, index);
         start = index + 1;
+        backend.code.addDynamicStatement(statement);
+        backend.isRetired |=
+            (!statement.isEmpty() && statement.get(0).isWord("prepare"))
+                || statement.stream().anyMatch(token -> token.isWord("setseed"));
+        SqlError refusal = RoutineRefusals.findNestedRefusal(statement, acceptsChange);
+        if (refusal != null) {
+          refusalHandler.accept(refusal);
+          return;
+        }
       }
     }
-    return refusal;
   }
 }

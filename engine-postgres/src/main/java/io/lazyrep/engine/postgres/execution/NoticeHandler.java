@@ -43,6 +43,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
     this.effects = effects;
     this.replies = replies;
     this.variables = variables;
+    effects.getTrace().setRefusalHandler(this::refuse);
   }
 
   /** Drops the server's debug output, which shows the engine's statements and their parameters. */
@@ -53,22 +54,17 @@ final class NoticeHandler implements TransactionCalls.Listener {
             && !"exec_stmt_raise".equals(notice.fields().get('R'));
     if (TransactionCalls.isCall(notice)) {
       handleCall(notice);
+    } else if (SettingTracker.isAssignment(notice)) {
+      effects.onAssignment(SettingTracker.readAssignedName(notice));
     } else if (isDebugOutput) {
-      checkNestedStatement(notice);
+      effects.getTrace().checkStatement(notice, effects::acceptNestedChange);
     } else if (!effects.getTrace().hidesNotice(notice)) {
       replies.addNotice(message);
     }
   }
 
-  private void checkNestedStatement(ErrorFields notice) {
-    SqlError refusal =
-        isClosed
-            ? null
-            : effects
-                .getTrace()
-                .findRefusal(
-                    notice, change -> effects.getSettingTracker().acceptNestedChange(change));
-    if (refusal != null) {
+  private void refuse(SqlError refusal) {
+    if (!isClosed) {
       transaction.abortWith(refusal);
     }
   }
@@ -117,6 +113,9 @@ final class NoticeHandler implements TransactionCalls.Listener {
   /** Must precede the release of the backend. */
   void close() {
     isClosed = true;
+    if (effects.hasSessionEffects()) {
+      effects.getSettingTracker().close();
+    }
     if (calls != null) {
       calls.close();
     }

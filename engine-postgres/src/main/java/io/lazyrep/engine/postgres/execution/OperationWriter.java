@@ -168,8 +168,11 @@ final class OperationWriter {
         captureMode == null
             ? null
             : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
+    effects.beforeParse(profile, facts, context.getParsingKey());
+    boolean isShared = effects.canSharePlan(facts) && !isRuleQuery(operation, profile, facts);
     String name =
-        prepareStatement(index, entry, clause == null ? null : entry.getReturningText(clause));
+        prepareStatement(
+            index, entry, isShared, clause == null ? null : entry.getReturningText(clause));
     UnaryOperator<ReplyHandler> filter = handler -> Portals.hideColumn(clause, handler);
     Signature signature = profile.statement().signature();
     Runnable use = () -> writeStatementUse(index, operation, entry, facts, name, clause);
@@ -211,6 +214,10 @@ final class OperationWriter {
       portals.addPortal(bind.portal(), profile, clause);
       connection.writeBind(
           bind.portal(), name, Portals.adaptArguments(bind.arguments(), clause), handler);
+    } else if (isRuleQuery(operation, profile, facts)) {
+      unnamedStatement = null;
+      portals.addPortal("", profile, null);
+      RuleQuery.write(profile.statement().text(), connection, handler, createHiddenHandler(index));
     } else {
       portals.addPortal("", profile, clause);
       byte[] arguments =
@@ -224,6 +231,10 @@ final class OperationWriter {
         connection.writeClose('P', "", handler);
       }
     }
+  }
+
+  private boolean isRuleQuery(Operation operation, StatementProfile profile, StatementFacts facts) {
+    return operation instanceof Operation.Query && effects.mayFireRule(profile, facts);
   }
 
   private void writeOtherOperation(int index, Operation operation) {
@@ -259,13 +270,14 @@ final class OperationWriter {
 
   /** Returns the name under which the backend has the statement, after a Parse if it needs one. */
   private String prepareStatement(
-      int index, ProfileCache.Entry entry, @Nullable String rewrittenText) {
+      int index, ProfileCache.Entry entry, boolean isShared, @Nullable String rewrittenText) {
     Statement original = entry.profile.statement();
     Statement statement =
         rewrittenText == null
             ? original
             : new Statement(rewrittenText, original.parameterTypes(), original.signature());
-    if (entry.isWorthPreparing()
+    if (isShared
+        && entry.isWorthPreparing()
         && !effects.isParsingAltered()
         && !executor.isSchemaChanging()
         && SignatureWriter.acceptsSettings(statement, context.settings())) {
@@ -305,7 +317,9 @@ final class OperationWriter {
       int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
     TransactionCapture capture = effects.getCapture();
     StatementProfile profile = portals.findSpecialStatement(portal);
-    if (profile != null && profile.readsStandardInput()) {
+    if (profile == null && !portal.isEmpty()) {
+      effects.getTrace().resume();
+    } else if (profile != null && profile.readsStandardInput()) {
       beginCopy(index, portal, profile);
     }
     ReturningClause clause = portals.findReturningClause(portal);

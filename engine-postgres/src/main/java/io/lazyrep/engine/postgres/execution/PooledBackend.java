@@ -44,6 +44,8 @@ final class PooledBackend {
   /** The custom parameters that are defined here. PostgreSQL cannot undefine one. */
   final Set<String> customSettingNames = new HashSet<>();
 
+  final BackendCode code = new BackendCode();
+
   /** Null if the session-level settings are unknown. */
   @Nullable ClientSettings settings;
 

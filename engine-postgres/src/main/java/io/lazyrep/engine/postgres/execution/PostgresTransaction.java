@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
@@ -495,6 +496,11 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   @Override
   public ClientSettings getSettings() {
     return settings;
+  }
+
+  @Override
+  public SessionId getSession() {
+    return start.session();
   }
 
   @Override

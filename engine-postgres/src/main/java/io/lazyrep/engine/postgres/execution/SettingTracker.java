@@ -3,23 +3,28 @@ package io.lazyrep.engine.postgres.execution;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.engine.postgres.analysis.RoutineFacts;
+import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.sql.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the session-level effects of a transaction that will be rolled back. See session.sql. */
@@ -35,6 +40,7 @@ final class SettingTracker {
       @Nullable Map<String, String> settings, String localObjects, boolean wroteTemporaryTable) {}
 
   private static final String CUSTOM_SETTING_PREFIX = "setting:";
+  private static final String ASSIGNMENT_SQL_STATE = "LZ101";
   private static final String GET_STATE = "SELECT * FROM pg_catalog.lazyrep_get_session_state($1)";
   private static final String RECORD_SETTING =
       "SELECT pg_catalog.lazyrep_record_setting(pg_catalog.convert_from($1, 'UTF8'), $2, $3)";
@@ -50,7 +56,22 @@ final class SettingTracker {
   private final Map<String, CompletableFuture<QueryResult>> baselines = new HashMap<>();
 
   private final Set<String> nestedLocalNames = new HashSet<>();
-  private @Nullable SessionEffects lastRoutineEffects;
+
+  /** The effects of the statements' own text, such as DO blocks. */
+  private SessionEffects statementEffects = SessionEffects.NONE;
+
+  private @Nullable RoutineFacts routines;
+
+  /** Present if a routine can assign a parameter, to tell whether that routine has run. */
+  private @Nullable CompletableFuture<RoutineCalls> firstCalls;
+
+  private @Nullable CompletableFuture<RoutineCalls> lastCalls;
+
+  /** The custom parameters that occur in the code which the transaction can reach. */
+  private final Set<String> uncertainNames = new HashSet<>();
+
+  private boolean mayDefineAnyName;
+  private boolean isProbed;
 
   SettingTracker(SessionState state, SessionVariables variables, PooledBackend backend) {
     this.state = state;
@@ -65,22 +86,43 @@ final class SettingTracker {
         || state.startupParameters().containsKey(name);
   }
 
-  /** Prepares for a statement that can run user code. */
-  void beforeStatement(StatementProfile profile, SessionEffects routineEffects) {
+  /** Whether {@code notice} reports a top-level {@code SET} or a call of {@code set_config}. */
+  static boolean isAssignment(ErrorFields notice) {
+    return notice.getSqlState().equals(ASSIGNMENT_SQL_STATE)
+        && notice.fields().getOrDefault('W', "").contains("lazyrep_record_setting(");
+  }
+
+  static String readAssignedName(ErrorFields notice) {
+    byte[] name = HexFormat.of().parseHex(notice.fields().getOrDefault('M', ""));
+    return new String(name, StandardCharsets.ISO_8859_1);
+  }
+
+  /** Prepares for a statement that is not known to be safe. */
+  void beforeStatement(StatementProfile profile, RoutineFacts currentRoutines) {
     watchNestedChanges(profile.effects());
-    backend.isSeeded |= profile.effects().seedsRandom() && profile.kind() != StatementKind.DDL;
-    profile.effects().getCustomSettingNames().forEach(this::addCustomName);
-    // SET calls no routine, and must not take the snapshot.
-    if (routineEffects != lastRoutineEffects && profile.kind() != StatementKind.SET) {
-      lastRoutineEffects = routineEffects;
-      watchNestedChanges(routineEffects);
+    if (profile.kind() == StatementKind.DDL) {
+      backend.customSettingNames.addAll(profile.effects().getCustomSettingNames());
+    } else {
+      statementEffects = statementEffects.mergeWith(profile.effects());
+      backend.isSeeded |= profile.effects().seedsRandom();
+    }
+    // The probe of the routines' parameters takes the snapshot, which SET and LOCK must not.
+    if (currentRoutines != routines && profile.canRunCode()) {
+      routines = currentRoutines;
+      watchNestedChanges(currentRoutines.effects());
+      watchNestedChanges(backend.code.privateEffects);
     }
   }
 
   private void watchNestedChanges(SessionEffects effects) {
     backend.isRetired |= effects.mayPrepare() || effects.seedsRandom();
+    mayDefineAnyName |= effects.computesSettingName() || effects.hasDynamicSql();
+    uncertainNames.addAll(effects.getCustomSettingNames());
     List<String> names = new ArrayList<>();
     for (SettingChange change : effects.getNestedChanges()) {
+      if (firstCalls == null) {
+        firstCalls = RoutineCalls.enqueueQuery(backend.connection);
+      }
       if (change.isLocal()) {
         nestedLocalNames.add(change.name());
       } else if (!baselines.containsKey(change.name())) {
@@ -93,17 +135,42 @@ final class SettingTracker {
     }
   }
 
+  /** Takes the server's report that the parameter {@code name} is assigned. */
+  void onAssignment(String name) {
+    if (SettingChange.isCustom(name)) {
+      addCustomName(name);
+    }
+  }
+
   /** Returns false if the probe would miss {@code change}, which a routine is about to execute. */
   boolean acceptNestedChange(SettingChange change) {
-    if (SettingChange.isCustom(change.name())) {
-      addCustomName(change.name());
-    }
     if (change.isLocal()) {
       nestedLocalNames.add(change.name());
     }
-    return change.isLocal()
-        || baselines.containsKey(change.name())
-        || ClientSettings.isTransient(change.name());
+    return !resetsStartupParameter(change)
+        && (change.isLocal()
+            || baselines.containsKey(change.name())
+            || ClientSettings.isTransient(change.name()));
+  }
+
+  /** The backend would reset it to its own default, and not to the client's startup value. */
+  private boolean resetsStartupParameter(SettingChange change) {
+    return change.isReset()
+        && state.startupParameters().containsKey(change.name())
+        && !ClientSettings.isTransient(change.name());
+  }
+
+  /** Keeps the backend from the sessions that would notice a parameter which was not reported. */
+  void close() {
+    boolean hasUnreadNotices = !backend.connection.isIdle();
+    backend.isRetired |= hasUnreadNotices && mayDefineAnyName;
+    if (hasUnreadNotices) {
+      backend.customSettingNames.addAll(uncertainNames);
+    } else if (!isProbed) {
+      Stream.concat(baselines.keySet().stream(), nestedLocalNames.stream())
+          .filter(SettingChange::isCustom)
+          .forEach(backend.customSettingNames::add);
+    }
   }
 
   /** Writes the statements that journal {@code change}, right behind its command. */
@@ -139,7 +206,12 @@ final class SettingTracker {
 
   /** Adds the query whose result {@link #interpretProbe} reads. */
   CompletableFuture<QueryResult> enqueueProbe() {
-    return enqueueProbe(baselines.keySet());
+    if (firstCalls != null) {
+      lastCalls = RoutineCalls.enqueueQuery(backend.connection);
+    }
+    Set<String> names = new HashSet<>(baselines.keySet());
+    names.addAll(nestedLocalNames);
+    return enqueueProbe(names);
   }
 
   /** Returns {@link SessionChanges#localObjects} of a backend outside a transaction. */
@@ -163,6 +235,10 @@ final class SettingTracker {
           SqlError.ofUnsupported(
               "a routine lowered the isolation level", "Do not reset transaction_isolation."));
     }
+    if (entries.containsKey("N")) {
+      throw new SqlErrorException(RoutineRefusals.NOTIFY);
+    }
+    Set<String> assignedNames = listNestedAssignments();
     Map<String, String> settings = new HashMap<>(state.settings());
     if (entries.containsKey("S" + SettingChange.ALL)) {
       settings.clear();
@@ -172,17 +248,88 @@ final class SettingTracker {
           String name = key.substring(1);
           if (key.startsWith("S")) {
             assign(settings, name, value);
-          } else if (key.startsWith("L") && SettingChange.isCustom(name)) {
-            addCustomName(name);
+          } else if (key.startsWith("C") && value != null) {
+            onAssignment(name);
           }
         });
+    isProbed = true;
     baselines.forEach((name, baseline) -> applyNestedChange(name, baseline, entries, settings));
+    entries.keySet().stream()
+        .filter(key -> key.startsWith("X"))
+        .forEach(key -> applyExtensionChange(key.substring(1), entries, settings));
+    for (String name : assignedNames) {
+      if (hasLocalValue(name, entries)
+          && Objects.equals(entries.get("L" + name), entries.get("C" + name))) {
+        throw createScopeError(name);
+      }
+    }
     settings.remove(
         ClientSettings.ROLE, state.startupParameters().getOrDefault(ClientSettings.ROLE, "none"));
     return new SessionChanges(
         settings.equals(state.settings()) ? null : settings,
         listLocalObjects(entries),
         entries.containsKey("T"));
+  }
+
+  /** Returns the parameters that the code which has run can assign with a session-level SET. */
+  private Set<String> listNestedAssignments() {
+    SessionEffects effects = statementEffects;
+    if (firstCalls != null
+        && lastCalls != null
+        && routines != null
+        && !firstCalls.isCompletedExceptionally()) {
+      effects =
+          effects.mergeWith(
+              lastCalls
+                  .join()
+                  .findEffectsSince(firstCalls.join(), routines, backend.code.privateEffects));
+    }
+    Set<String> names = new HashSet<>();
+    for (SettingChange change : effects.getNestedChanges()) {
+      if (resetsStartupParameter(change)) {
+        throw new SqlErrorException(
+            SqlError.ofUnsupported(
+                "a routine cannot reset \""
+                    + change.name()
+                    + "\", because it is a startup parameter of the session",
+                "Send RESET as a statement of its own, or give the routine a SET clause."));
+      } else if (!change.isLocal()) {
+        names.add(change.name());
+      }
+    }
+    return names;
+  }
+
+  /** Whether the last journaled assignment of {@code name} ends with the transaction. */
+  private static boolean hasLocalValue(String name, Map<String, @Nullable String> entries) {
+    return entries.containsKey("L" + name)
+        && (!entries.containsKey("S" + name)
+            || (entries.get("S" + name) != null
+                && !Objects.equals(entries.get("S" + name), entries.get("L" + name))));
+  }
+
+  /** A value that neither the journal nor the session explains comes from an extension's C code. */
+  private void applyExtensionChange(
+      String name, Map<String, @Nullable String> entries, Map<String, String> settings) {
+    String current = entries.get("X" + name);
+    String expected =
+        entries.getOrDefault(
+            "L" + name, settings.getOrDefault(name, state.startupParameters().get(name)));
+    if (!Objects.equals(current, expected)) {
+      if (nestedLocalNames.contains(name) || hasLocalValue(name, entries)) {
+        throw createScopeError(name);
+      }
+      assign(settings, name, current);
+    }
+  }
+
+  private static SqlErrorException createScopeError(String name) {
+    return new SqlErrorException(
+        SqlError.ofUnsupported(
+            "\""
+                + name
+                + "\" is assigned both for the session and locally, and one is inside a routine",
+            "Use set_config() in the routine."));
   }
 
   /** A value that neither the journal nor the baseline explains comes from a routine's SET. */
@@ -205,12 +352,7 @@ final class SettingTracker {
       return;
     }
     if (nestedLocalNames.contains(name)) {
-      throw new SqlErrorException(
-          SqlError.ofUnsupported(
-              "routines assign \""
-                  + name
-                  + "\" with both SET and SET LOCAL, so its scope is unknown",
-              "Use set_config() in place of one of them."));
+      throw createScopeError(name);
     }
     assign(settings, name, current);
   }

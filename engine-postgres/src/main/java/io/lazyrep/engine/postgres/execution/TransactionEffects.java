@@ -2,7 +2,9 @@ package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
+import io.lazyrep.engine.postgres.analysis.RoutineFacts;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
+import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
@@ -35,6 +37,9 @@ final class TransactionEffects {
     this.variables = variables;
     trace = new NestedStatementTrace(backend);
     isParsingAltered = start.isPinned();
+    if (!start.isPinned()) {
+      backend.code.privateEffects = SessionEffects.NONE;
+    }
   }
 
   void beginBlock() {
@@ -65,19 +70,80 @@ final class TransactionEffects {
     }
     // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
-      SessionEffects routineEffects = executor.getSchemaFacts().routineEffects();
-      getSettingTracker().beforeStatement(profile, routineEffects);
-      // SchemaFacts does not cover the temporary functions of a pinned session.
-      if (profile.kind() != StatementKind.SET
-          && (profile.effects().hasComputedCommand()
-              || routineEffects.hasComputedCommand()
-              || start.isPinned())) {
-        trace.require();
-      }
-      isParsingAltered |=
-          profile.affectsParsing()
-              || (profile.kind() != StatementKind.SET && routineEffects.affectsParsing());
+      trackSessionEffects(profile, executor.getSchemaFacts().routines());
     }
+  }
+
+  private void trackSessionEffects(StatementProfile profile, RoutineFacts routines) {
+    if (profile.kind() == StatementKind.DDL || profile.kind() == StatementKind.PROCEDURAL) {
+      backend.code.addDefinitions(profile.effects());
+    }
+    getSettingTracker().beforeStatement(profile, routines);
+    if (profile.canRunCode()
+        && (profile.effects().hasDynamicSql()
+            || routines.effects().hasDynamicSql()
+            || start.isPinned())) {
+      trace.require(routines);
+    }
+    isParsingAltered |=
+        profile.affectsParsing() || (profile.canRunCode() && routines.effects().affectsParsing());
+  }
+
+  /**
+   * Must precede the Parse of a statement, and keeps its routines from the plans of other sessions.
+   */
+  void beforeParse(StatementProfile profile, StatementFacts facts, String parsingKey) {
+    RoutineFacts routines = executor.getSchemaFacts().routines();
+    if (!facts.isOpaque() || !profile.canRunCode() || routines.isEmpty()) {
+      return;
+    }
+    if (routines.sharing() == RoutineFacts.Sharing.NOTHING) {
+      backend.code.reserveFor(start.session());
+    }
+    if (profile.kind() == StatementKind.MAINTENANCE) {
+      // It must be the first statement of its segment.
+      backend.code.disownPlans();
+    } else {
+      boolean sharesPlans = canSharePlan(facts) && !isParsingAltered && !profile.affectsParsing();
+      backend.code.claimPlans(sharesPlans ? parsingKey : start.session(), backend.connection);
+    }
+  }
+
+  /** Whether the plan of a statement suits every session that has the same parsing key. */
+  boolean canSharePlan(StatementFacts facts) {
+    return !facts.isOpaque()
+        || executor.getSchemaFacts().routines().sharing() == RoutineFacts.Sharing.PLANS;
+  }
+
+  /** Whether a rule can add a query with a result to the statement. */
+  boolean mayFireRule(StatementProfile profile, StatementFacts facts) {
+    return facts.isOpaque()
+        && (profile.kind() == StatementKind.DML
+            || profile.kind() == StatementKind.QUERY
+            || profile.kind() == StatementKind.EXECUTE)
+        && (profile.effects().hasRule()
+            || backend.code.privateEffects.hasRule()
+            || executor.getSchemaFacts().routines().effects().hasRule());
+  }
+
+  /** Takes the server's report that the parameter {@code name} is assigned. */
+  void onAssignment(String name) {
+    getSettingTracker().onAssignment(name);
+    trace.onAssignment(name);
+    if (SettingChange.affectsParsing(name) && !isParsingAltered) {
+      // No text has predicted it, so the plans since then belong to no parsing key.
+      isParsingAltered = true;
+      backend.code.disownPlans();
+      backend.connection.clearStatementCache();
+    }
+  }
+
+  /**
+   * Returns false if the session would lose {@code change}, which a routine is about to execute.
+   */
+  boolean acceptNestedChange(SettingChange change) {
+    onAssignment(change.name());
+    return getSettingTracker().acceptNestedChange(change);
   }
 
   /** Whether the session's own state can make a statement differ from its cached form. */

@@ -65,6 +65,9 @@ BEGIN
           pg_catalog.lazyrep_set_config(
             'lazyrep_internal.setting_journal',
             pg_catalog.lazyrep_add_journal_entry(name, is_local, is_reset)::pg_catalog.text, true);
+  -- Unlike the journal, the notice and a new custom parameter outlast a rollback.
+  RAISE INFO USING ERRCODE = 'LZ101',
+    MESSAGE = pg_catalog.encode(pg_catalog.convert_to(pg_catalog.lower(name), 'UTF8'), 'hex');
   RETURN pg_catalog.current_setting(name, true);
 END $$;
 
@@ -90,9 +93,53 @@ RETURN EXISTS (
   SELECT FROM pg_locks JOIN pg_class ON pg_class.oid = relation
   WHERE pid = pg_backend_pid() AND relnamespace = pg_my_temp_schema() AND mode <> 'AccessShareLock');
 
--- Returns the journal, "C<name>" with the current value of each of the comma-separated names, "I"
--- if the isolation level was lowered, "P" with a list of the held cursors and temporary objects,
--- and "T" if the transaction has written a temporary table.
+-- The calls of user routines since the backend last reported its statistics, which it does only
+-- between transactions. A routine that this transaction has defined gets a negative id.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_count_routine_calls()
+RETURNS TABLE (routine_id bigint, call_count bigint) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT CASE WHEN lazyrep_internal.is_own_row(xmin) THEN -oid::bigint ELSE oid::bigint END,
+         pg_stat_get_xact_function_calls(oid)
+  FROM pg_proc
+  WHERE oid >= 16384 AND pg_stat_get_xact_function_calls(oid) > 0
+    AND pronamespace NOT IN (
+      'pg_catalog'::regnamespace, 'lazyrep_internal'::regnamespace, 'lazyrep_private'::regnamespace);
+END;
+
+-- Identifies the temporary objects and their definitions. The locks tell the changes of tables.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_describe_temporary_objects() RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT md5(string_agg(concat(objid, ARRAY(
+        SELECT xmin::text FROM pg_proc WHERE oid = objid
+        UNION ALL SELECT xmin::text FROM pg_type WHERE oid = objid
+        UNION ALL SELECT xmin::text FROM pg_operator WHERE oid = objid
+        UNION ALL SELECT xmin::text FROM pg_enum WHERE enumtypid = objid
+        UNION ALL SELECT xmin::text FROM pg_constraint WHERE conrelid = 0 AND contypid = objid
+        UNION ALL SELECT xmin::text FROM pg_description WHERE objoid = objid
+        UNION ALL SELECT relacl::text FROM pg_class WHERE oid = objid
+        ORDER BY 1)), ',' ORDER BY objid))
+    FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema());
+END $$;
+
+-- Whether this transaction has defined or can have fired a rule with a NOTIFY action.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_has_locked_notify_rule() RETURNS boolean
+LANGUAGE sql STABLE
+RETURN EXISTS (
+  SELECT FROM pg_rewrite
+  WHERE oid >= 16384 AND CASE WHEN ev_type <> '1' AND ev_enabled <> 'D'
+    THEN strpos(ev_action::text, ':utilityStmt {') > 0 AND ev_class IN (
+      SELECT relation FROM pg_lock_status()
+      WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END);
+
+-- Returns the journal and these entries:
+--   "C<name>"  the current value of each of the comma-separated names
+--   "X<name>"  the assigned parameters of extensions, if C code may have assigned one
+--   "I"        if the isolation level was lowered
+--   "N"        if a rule can have run NOTIFY
+--   "P"        identifies the held cursors and temporary objects
+--   "T"        if the transaction has written a temporary table
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_session_state(names bytea)
 RETURNS TABLE (key bytea, value bytea) LANGUAGE sql STABLE
 BEGIN ATOMIC
@@ -103,14 +150,20 @@ BEGIN ATOMIC
     SELECT 'C' || name, current_setting(name, true)
     FROM string_to_table(convert_from(names, 'UTF8'), ',') AS name
     UNION ALL
+    SELECT 'X' || lower(name), current_setting(name) FROM pg_show_all_settings()
+    WHERE source = 'session' AND strpos(name, '.') > 0 AND EXISTS (
+      SELECT FROM pg_proc
+      WHERE oid >= 16384 AND provolatile = 'v' AND probin !~ '(pgcrypto|uuid-ossp|pg_walinspect)$'
+        AND pg_stat_get_xact_function_calls(oid) > 0)
+    UNION ALL
+    SELECT 'N', NULL WHERE lazyrep_has_locked_notify_rule()
+    UNION ALL
     SELECT 'I', NULL WHERE current_setting('transaction_isolation') <> 'repeatable read'
     UNION ALL
     SELECT 'P', concat(
       (SELECT string_agg(concat(name, extract(epoch FROM creation_time)), ',' ORDER BY name)
        FROM pg_cursor() WHERE is_holdable),
-      (SELECT string_agg(concat(refobjid::regnamespace, '.', objid), ',' ORDER BY objid) FROM pg_depend
-       WHERE pg_my_temp_schema() <> 0
-         AND refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()))
+      CASE WHEN pg_my_temp_schema() <> 0 THEN lazyrep_describe_temporary_objects() END)
     UNION ALL
     SELECT 'T', NULL WHERE CASE WHEN pg_my_temp_schema() <> 0 THEN lazyrep_wrote_temporary_table() END
   ) AS entry;

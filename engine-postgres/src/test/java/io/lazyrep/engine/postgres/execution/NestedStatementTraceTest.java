@@ -21,6 +21,9 @@ class NestedStatementTraceTest extends SharedReplica {
             "CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'",
             "CREATE FUNCTION run_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NULL; END'",
             "CREATE FUNCTION set_region() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET app.region = 1; END'",
+            "CREATE FUNCTION run_quietly(command text) RETURNS void LANGUAGE sql SET client_min_messages = error RETURN run(command)",
+            "CREATE FUNCTION be_quiet() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL client_min_messages = error; END'",
+            "CREATE FUNCTION append(suffix text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE ''SELECT 1'' || suffix; END'",
             "CREATE TABLE commands (command text)",
             "CREATE CONSTRAINT TRIGGER deferred AFTER INSERT ON commands INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run_row()");
   }
@@ -31,6 +34,14 @@ class NestedStatementTraceTest extends SharedReplica {
         "SELECT run('NOTIFY news')",
         "SELECT run('SELECT 1; /* comment */ NOT' || 'IFY news')",
         "SELECT run('LISTEN news')",
+        "SELECT append('; NOTIFY news')",
+        "SELECT run_quietly('NOTIFY news')",
+        "SELECT be_quiet(), run('NOTIFY news')",
+        "SELECT run('SET LOCAL client_min' || '_messages = error'), run('NOTIFY news')",
+        "SELECT set_config('client_min' || '_messages', 'error', true), run('NOTIFY news')",
+        "SELECT current_setting('client_min_messages'), run('NOTIFY news')",
+        "DO 'BEGIN SET LOCAL client_min_messages = error; EXECUTE ''NOTIFY news''; END'",
+        "DO 'BEGIN SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY; END'",
         "SELECT run('UNLISTEN *')",
         "SELECT run('DO ''BEGIN NOTIFY news; END''')",
         "SELECT run('CREATE RULE announce AS ON INSERT TO commands DO NOTIFY news')",
@@ -54,7 +65,17 @@ class NestedStatementTraceTest extends SharedReplica {
   void readsTheTemporaryFunctionsOfAPinnedSession() {
     session.query(
         "CREATE FUNCTION pg_temp.configure() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET app.shard = 1; END'");
-    assertThat(session.run("SELECT pg_temp.configure()").getSqlState()).isEqualTo("0A000");
+    session.query("SELECT pg_temp.configure()");
+    assertThat(session.query("SHOW app.shard")).containsExactly("1");
+  }
+
+  @Test
+  void acceptsAnotherMessageLevelWithoutDynamicSql() {
+    for (int round = 0; round < 2; round++) {
+      session.query("SELECT be_quiet()", "SELECT run('SELECT 1')");
+      session.query(
+          "SELECT set_config('client_min_messages', 'error', false)", "SELECT run('SELECT 1')");
+    }
   }
 
   @Test

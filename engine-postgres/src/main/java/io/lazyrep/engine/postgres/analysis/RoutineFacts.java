@@ -1,0 +1,135 @@
+package io.lazyrep.engine.postgres.analysis;
+
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.Token;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * What the user routines of one schema version may do to a session and its backend.
+ *
+ * @param effects those of all routines and rules together
+ */
+public record RoutineFacts(
+    SessionEffects effects, Map<Long, SessionEffects> effectsByOid, Sharing sharing) {
+
+  /** What another session may reuse after routines have run. See journal/backend-isolation.md. */
+  public enum Sharing {
+    /** The cached plans too, because they depend only on the settings that affect parsing. */
+    PLANS,
+    /** The backend, once its plans are discarded. */
+    BACKEND,
+    /** Nothing, because routines can leave state that no command removes. */
+    NOTHING
+  }
+
+  /**
+   * Returns the object id, the source, the names of the SET clauses, whether its language keeps
+   * only plans, and whether the planner can fold a result that depends on the session. A trusted
+   * extension's functions belong to the superuser.
+   */
+  private static final String ROUTINES =
+      """
+      SELECT p.oid::int8,
+        CASE WHEN lanname IN ('c', 'internal') THEN ''
+          WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc)
+          ELSE 'EXECUTE' END,
+        array_to_string(ARRAY(SELECT lower(split_part(entry, '=', 1)) FROM unnest(proconfig) entry), ' '),
+        lanname IN ('sql', 'plpgsql') OR %s,
+        provolatile = 'i' AND proowner NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE p.oid >= 16384 AND nspname !~ '^(lazyrep_internal$|lazyrep_private$|pg_temp_)'
+        AND NOT (nspname = 'pg_catalog' AND lanname IN ('sql', 'plpgsql'))
+      """
+          .formatted(SafeFunctions.IS_IN_KNOWN_LIBRARY);
+
+  /** Returns the words by which {@link SessionEffects} knows what rules and expressions can do. */
+  private static final String OTHER_CODE =
+      """
+      SELECT concat_ws(' ',
+        (SELECT 'RULE' FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1' LIMIT 1),
+        (SELECT 'set_config' FROM pg_depend
+         WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'set_config'::regproc
+           AND objid >= 16384 AND classid <> 'pg_proc'::regclass LIMIT 1))
+      """;
+
+  private static final String AMBIGUOUS_TYPE_NAMES =
+      """
+      SELECT typname FROM pg_type
+      WHERE oid >= 16384 AND typnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
+      GROUP BY typname HAVING count(*) > 1
+      """;
+
+  public boolean isEmpty() {
+    return effectsByOid.isEmpty();
+  }
+
+  /** Adds its queries to the segment of a superuser's {@code connection}. */
+  static CompletableFuture<RoutineFacts> enqueueLoad(BackendConnection connection) {
+    CompletableFuture<QueryResult> routines = connection.enqueue(ROUTINES);
+    CompletableFuture<QueryResult> otherCode = connection.enqueue(OTHER_CODE);
+    return connection
+        .enqueue(AMBIGUOUS_TYPE_NAMES)
+        .thenApply(
+            names ->
+                create(
+                    routines.join().rows(),
+                    otherCode.join().getOnlyRow().getString(0),
+                    names.rows().stream()
+                        .map(row -> readBytes(row, 0))
+                        .collect(Collectors.toSet())));
+  }
+
+  private static RoutineFacts create(
+      List<Row> routines, String otherCode, Set<String> ambiguousTypeNames) {
+    Map<Long, SessionEffects> effectsByOid = new HashMap<>();
+    boolean keepsOnlyPlans = true;
+    boolean hasPortablePlans = true;
+    for (Row routine : routines) {
+      String clauseNames = readBytes(routine, 2);
+      List<Token> tokens = SqlLexer.tokenize(clauseNames + ";" + readBytes(routine, 1));
+      effectsByOid.put(routine.getLong(0), SessionEffects.ofRoutine(tokens));
+      // A SET clause defines its custom parameter for good.
+      keepsOnlyPlans &=
+          routine.getBoolean(3)
+              && !SettingChange.isCustom(clauseNames)
+              && (clauseNames.contains("search_path") || !declaresAny(tokens, ambiguousTypeNames));
+      // PostgreSQL itself replans for another search path.
+      hasPortablePlans &=
+          !routine.getBoolean(4) && (clauseNames.isEmpty() || clauseNames.equals("search_path"));
+    }
+    SessionEffects effects =
+        SessionEffects.merge(effectsByOid.values())
+            .mergeWith(SessionEffects.ofRoutine(SqlLexer.tokenize(otherCode)));
+    hasPortablePlans &= !effects.affectsParsing() && !effects.hasRelativeTime();
+    return new RoutineFacts(
+        effects,
+        effectsByOid,
+        keepsOnlyPlans ? (hasPortablePlans ? Sharing.PLANS : Sharing.BACKEND) : Sharing.NOTHING);
+  }
+
+  /** PL/pgSQL resolves the types of declarations once for each backend. */
+  private static boolean declaresAny(List<Token> tokens, Set<String> typeNames) {
+    boolean isInDeclarations = false;
+    for (Token token : tokens) {
+      if (token.isWord("declare") || token.isWord("begin")) {
+        isInDeclarations = token.isWord("declare");
+      } else if (isInDeclarations && token.isIdentifier() && typeNames.contains(token.value())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String readBytes(Row row, int index) {
+    return new String(row.getBytes(index), StandardCharsets.ISO_8859_1);
+  }
+}
