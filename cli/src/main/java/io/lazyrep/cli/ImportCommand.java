@@ -12,6 +12,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.migration.SourceDatabase;
+import io.lazyrep.engine.postgres.migration.SourceLocale;
 import io.lazyrep.engine.postgres.migration.StagingDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,9 +91,12 @@ final class ImportCommand implements Callable<Integer> {
         WorkDirectory work = WorkDirectory.create(staging.workParent);
         SourceDatabase source = new SourceDatabase(cluster, connectionString, exclusions)) {
       ClusterSeeder seeder = isCheckOnly ? null : new ClusterSeeder(loop);
-      checkSource(cluster, loop, source, work.path());
+      SourceLocale locale = source.fetchLocale();
+      checkSource(cluster, loop, source, locale, work.path());
       if (seeder != null) {
-        try (StagingEngine engine = new StagingEngine(loop, work.path().resolve("engine"))) {
+        try (StagingEngine engine =
+            new StagingEngine(
+                loop, locale.locale().applyTo(cluster), work.path().resolve("engine"))) {
           copySource(cluster, engine, source, work.path());
           seeder.seedCluster(engine, Map.of());
         }
@@ -115,7 +119,11 @@ final class ImportCommand implements Callable<Integer> {
 
   /** Restores the schema alone in an engine of its own, where the checks of DDL can see it. */
   private void checkSource(
-      ClusterConfig cluster, BlockingReactor loop, SourceDatabase source, Path work)
+      ClusterConfig cluster,
+      BlockingReactor loop,
+      SourceDatabase source,
+      SourceLocale locale,
+      Path work)
       throws IOException {
     System.out.println(
         "Checking the schema of the source (" + (source.fetchSizeBytes() >> 20) + " MB)");
@@ -128,7 +136,9 @@ final class ImportCommand implements Callable<Integer> {
               + " large objects cannot be replicated. Move them to bytea columns, or add --exclude-large-objects.");
     }
     source.dumpSchema(work.resolve("schema"));
-    try (StagingEngine engine = new StagingEngine(loop, work.resolve("check"))) {
+    System.out.println("The copy needs the source's locale: " + locale.locale());
+    try (StagingEngine engine =
+        new StagingEngine(loop, locale.locale().applyTo(cluster), work.resolve("check"))) {
       engine.start();
       StagingDatabase database = new StagingDatabase(cluster, work.resolve("check"));
       database
@@ -139,6 +149,7 @@ final class ImportCommand implements Callable<Integer> {
                       "extension "
                           + name
                           + " is left out, because it is not trusted or not installed here"));
+      refusals.addAll(locale.listRefusals(cluster, database.fetchLocale()));
       refusals.addAll(database.checkSchema(source, work.resolve("schema")));
     }
     differences.forEach(difference -> System.out.println("  differs: " + difference));

@@ -29,8 +29,12 @@ public final class StagingEngine implements AutoCloseable {
 
   /** The engine does not run before {@link #start}. */
   public StagingEngine(BlockingReactor loop, Path directory) {
+    this(loop, loop.getCluster(), directory);
+  }
+
+  /** Like the other constructor, with other settings than those of the cluster. */
+  public StagingEngine(BlockingReactor loop, ClusterConfig cluster, Path directory) {
     this.loop = loop;
-    ClusterConfig cluster = loop.getCluster();
     EngineContext context =
         new EngineContext(
             cluster,

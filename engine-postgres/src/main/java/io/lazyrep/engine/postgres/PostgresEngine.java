@@ -11,6 +11,7 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.backup.PostgresImage;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.schema.CollationCheck;
 import io.lazyrep.engine.postgres.server.AttachedServer;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
@@ -141,7 +142,10 @@ public final class PostgresEngine implements Engine {
             database -> {
               started.database = database;
               database.getCloseFuture().thenAccept(failureHandler);
-              return TransactionExecutor.open(context, connector, database, failureHandler)
+              return CollationCheck.checkDatabase(connector, context.cluster())
+                  .thenCompose(
+                      checked ->
+                          TransactionExecutor.open(context, connector, database, failureHandler))
                   .thenApply(
                       executor -> {
                         started.executor = executor;

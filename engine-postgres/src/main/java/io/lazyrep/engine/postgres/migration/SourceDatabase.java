@@ -51,6 +51,10 @@ public final class SourceDatabase implements AutoCloseable {
     return Long.parseLong(session.queryValue("SELECT pg_database_size(current_database())::text"));
   }
 
+  public SourceLocale fetchLocale() throws IOException {
+    return SourceLocale.fetchLocale(session);
+  }
+
   public long countLargeObjects() throws IOException {
     return Long.parseLong(session.queryValue("SELECT count(*)::text FROM pg_largeobject_metadata"));
   }

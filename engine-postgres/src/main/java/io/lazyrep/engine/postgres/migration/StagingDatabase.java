@@ -72,6 +72,12 @@ public final class StagingDatabase {
                 SqlText.quoteLiteral(cluster.ownerVerifier())));
   }
 
+  public SourceLocale fetchLocale() throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      return SourceLocale.fetchLocale(session);
+    }
+  }
+
   /** Returns the source's extensions that a client of the cluster could not create. */
   public List<String> listOmittedExtensions(SourceDatabase source) throws IOException {
     List<String> extensions = new ArrayList<>(source.listExtensions());

@@ -23,6 +23,7 @@ public final class SchemaInstaller {
   private static final List<String> SCRIPTS =
       List.of(
           "base.sql",
+          "collations.sql",
           "capture.sql",
           "roles.sql",
           "ddl-checks.sql",
@@ -71,8 +72,11 @@ public final class SchemaInstaller {
         "DROP ROLE IF EXISTS " + owner,
         "CREATE ROLE %s LOGIN CREATEROLE PASSWORD %s"
             .formatted(owner, SqlText.quoteLiteral(cluster.ownerVerifier())),
-        "CREATE DATABASE %s OWNER %s"
-            .formatted(SqlText.quoteIdentifier(cluster.database()), owner));
+        "CREATE DATABASE %s OWNER %s %s"
+            .formatted(
+                SqlText.quoteIdentifier(cluster.database()),
+                owner,
+                DatabaseLocale.formatCreateOptions(cluster)));
   }
 
   /** Runs the scripts in one transaction. The extraction functions then require {@code secret}. */

@@ -1,11 +1,4 @@
 -- What the import changes or leaves out, apart from extensions and passwords.
-SELECT format('the collation %s of the database becomes C, so ORDER BY sorts text by code point '
-    'unless a column or query names a collation',
-    coalesce(locales ->> 'datlocale', locales ->> 'daticulocale', datcollate))
-FROM pg_database d, to_jsonb(d) locales
-WHERE datname = current_database()
-  AND coalesce(locales ->> 'datlocale', locales ->> 'daticulocale', datcollate) !~ '^(C|POSIX)(\.|$)'
-UNION ALL
 SELECT format('role %I loses the attribute %s', rolname, attribute)
 FROM pg_roles, LATERAL (VALUES (rolsuper, 'SUPERUSER'), (rolbypassrls AND NOT rolsuper, 'BYPASSRLS'),
   (rolreplication AND NOT rolsuper, 'REPLICATION')) attributes (is_set, attribute)

@@ -68,6 +68,11 @@ BEGIN
             least(lazyrep_internal.take_oid() + 50000, 4294967295)::oid, last_command,
             NULL::bytea, NULL::bytea;
     END IF;
+    IF changes_schema THEN
+        RETURN QUERY SELECT 'Q'::"char", 0::oid, last_command,
+            convert_to(format('SELECT lazyrep_internal.require_collations(%L)',
+                lazyrep_internal.describe_collations()), 'UTF8'), NULL::bytea;
+    END IF;
     IF changes_schema OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')
         AND lazyrep_internal.has_own_object_names())
     THEN
