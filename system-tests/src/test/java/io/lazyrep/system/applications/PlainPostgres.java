@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One ordinary PostgreSQL server at REPEATABLE READ, with a cluster's database and user. */
-final class PlainPostgres implements AutoCloseable {
+public final class PlainPostgres implements AutoCloseable {
   private static final boolean IS_ROOT = new UnixSystem().getUid() == 0;
 
   private final PortRange ports = PortRange.reserve();
@@ -28,7 +28,7 @@ final class PlainPostgres implements AutoCloseable {
     directory = Files.createTempDirectory("lazyrep-plain-");
   }
 
-  static PlainPostgres start(Path binDirectory) throws IOException, SQLException {
+  public static PlainPostgres start(Path binDirectory) throws IOException, SQLException {
     PlainPostgres server = new PlainPostgres(binDirectory);
     try {
       server.initialize();
@@ -48,7 +48,7 @@ final class PlainPostgres implements AutoCloseable {
     return ports.getBasePort();
   }
 
-  String getJdbcUrl() {
+  public String getJdbcUrl() {
     return "jdbc:" + getUri();
   }
 

@@ -23,7 +23,11 @@ final class Cast extends Operation1 {
     boolean parsesText =
         TypeCategory.of(arg.getType()) == TypeCategory.STRING
             && TypeCategory.of(type) != TypeCategory.STRING;
-    if (!parsesText && Conversions.isSameInH2(arg.getType(), type)) {
+    boolean canOverflow =
+        Conversions.needsRangeCheck(type)
+            && !(type.getValueType() == Value.DOUBLE
+                && arg.getType().getValueType() != Value.NUMERIC);
+    if (!parsesText && !canOverflow && Conversions.isSameInH2(arg.getType(), type)) {
       return new CastSpecification(arg, type).optimize(session);
     }
     return arg.isConstant() ? TypedValueExpression.get(getValue(session), type) : this;

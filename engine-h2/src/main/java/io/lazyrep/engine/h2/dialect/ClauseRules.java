@@ -6,8 +6,10 @@ import io.lazyrep.engine.h2.types.Conversions;
 import io.lazyrep.engine.h2.types.Refusals;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.h2.command.dml.Insert;
@@ -18,6 +20,7 @@ import org.h2.command.query.Select;
 import org.h2.command.query.SelectUnion;
 import org.h2.command.query.TableValueConstructor;
 import org.h2.expression.Expression;
+import org.h2.expression.ExpressionColumn;
 import org.h2.expression.ValueExpression;
 import org.h2.table.Column;
 import org.h2.table.TableFilter;
@@ -48,18 +51,30 @@ final class ClauseRules {
 
   private static void checkSelect(Select select) {
     Set<String> names = new HashSet<>();
+    List<Column> mergedColumns = new ArrayList<>();
     for (Object element : (List<?>) H2Internals.getFieldValue(select, "filters")) {
       TableFilter filter = (TableFilter) element;
       if (!names.add(filter.getSchemaName() + "." + filter.getTableAlias())) {
         throw new SqlErrorException(
             "42712", "table name \"" + filter.getTableAlias() + "\" specified more than once");
       }
+      if (filter.getCommonJoinColumns() != null) {
+        mergedColumns.addAll(filter.getCommonJoinColumns().keySet());
+      }
+      Arrays.stream(filter.getColumns())
+          .filter(filter::isCommonJoinColumnToExclude)
+          .forEach(mergedColumns::add);
+    }
+    checkMergedColumns(mergedColumns);
+    if (select.isStandardDistinct()
+        && (Integer) H2Internals.getFieldValue(select, "resultColumnCount")
+            > select.getColumnCount()) {
+      throw Refusals.create("SELECT DISTINCT with a sort key that is not in the select list");
     }
     if (H2Internals.findFieldValue(select, "distinctIndexes") instanceof int[] indexes
         && H2Internals.findFieldValue(select, "orderList") instanceof List<?> order) {
       IntFunction<String> formatColumn =
-          index ->
-              GroupingRule.formatKey(select.getExpressions().get(index).getNonAliasExpression());
+          index -> formatSortKey(select.getExpressions().get(index).getNonAliasExpression());
       List<String> keys = Arrays.stream(indexes).mapToObj(formatColumn).toList();
       if (order.stream()
           .mapToInt(item -> ((QueryOrderBy) item).columnIndexExpr.getValue(null).getInt() - 1)
@@ -68,6 +83,22 @@ final class ClauseRules {
           .limit(keys.size())
           .anyMatch(key -> !keys.contains(key))) {
         throw Refusals.create("DISTINCT ON with other expressions than the first of ORDER BY");
+      }
+    }
+  }
+
+  private static String formatSortKey(Expression key) {
+    return (key instanceof ExpressionColumn column ? column.getTableAlias() : "")
+        + GroupingRule.formatKey(key);
+  }
+
+  /** PostgreSQL converts both columns of {@code USING} to one type, and H2 picks one of them. */
+  private static void checkMergedColumns(List<Column> columns) {
+    Map<String, Integer> typesByName = new HashMap<>();
+    for (Column column : columns) {
+      int type = column.getType().getValueType();
+      if (typesByName.computeIfAbsent(column.getName(), name -> type) != type) {
+        throw Refusals.create("USING or NATURAL with columns of different types", "Use ON.");
       }
     }
   }
@@ -134,6 +165,11 @@ final class ClauseRules {
       }
     }
     if (query instanceof SelectUnion union) {
+      for (Query side : List.of(union.getLeft(), union.getRight())) {
+        if (side instanceof SelectUnion) {
+          Operand.listColumns(side).forEach(types::resolveAsText);
+        }
+      }
       resolveColumns(
           List.of(Operand.listColumns(union.getLeft()), Operand.listColumns(union.getRight())));
     } else if (query instanceof TableValueConstructor) {

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,7 +41,7 @@ final class ColumnNames {
             || Arrays.asList(SELECT_LIST_ENDS).contains(token.value()));
   }
 
-  /** Corrects {@code h2Names}, which are right only for aliases and for columns. */
+  /** Corrects {@code h2Names}, which are right only for the columns of an asterisk. */
   static List<String> deriveNames(List<Token> query, List<String> h2Names) {
     int columnCount = h2Names.size();
     List<List<Token>> items = findSelectItems(query);
@@ -51,11 +52,10 @@ final class ColumnNames {
     // An asterisk stands for an unknown number of columns, so items are matched from both ends.
     int count = Math.min(items.size(), columnCount);
     for (int i = 0; i < count && !isAsterisk(items.get(i)); i++) {
-      names.set(i, correctName(items.get(i), h2Names.get(i)));
+      names.set(i, deriveName(items.get(i)));
     }
     for (int i = 1; i <= count && !isAsterisk(items.get(items.size() - i)); i++) {
-      names.set(
-          columnCount - i, correctName(items.get(items.size() - i), h2Names.get(columnCount - i)));
+      names.set(columnCount - i, deriveName(items.get(items.size() - i)));
     }
     return names;
   }
@@ -84,18 +84,18 @@ final class ColumnNames {
     return result;
   }
 
-  /** Whether the last token can be an alias or the name of a column. */
+  /** Whether H2 derives the item's name itself. */
   private static boolean endsWithName(List<Token> item) {
-    Token last = item.get(item.size() - 1);
-    Token previous = item.get(Math.max(0, item.size() - 2));
-    if (previous.isWord("as") || item.get(0).isWord("generate_series")) {
-      return true;
-    }
-    return last.isIdentifier()
-        && Stream.of("end", "null", "true", "false").noneMatch(last::isWord)
-        && (previous.type() != Token.Type.SYMBOL
-            || previous.isSymbol(")")
-            || (previous.isSymbol(".") && item.size() <= 5 && item.get(1).isSymbol(".")));
+    return hasAlias(item)
+        || item.get(0).isWord("generate_series")
+        || (item.size() == 1 && ExpressionGrammar.isName(item.get(0)))
+        || (item.size() == 3 && item.get(1).isSymbol("."));
+  }
+
+  private static boolean hasAlias(List<Token> item) {
+    ExpressionGrammar grammar = new ExpressionGrammar(subquery -> {});
+    return !isAsterisk(item)
+        && new TokenCursor(item).capture(grammar::readValue).size() < item.size();
   }
 
   static List<List<Token>> findSelectItems(List<Token> query) {
@@ -137,9 +137,7 @@ final class ColumnNames {
   }
 
   static String deriveName(List<Token> item) {
-    return item.size() > 2 && item.get(item.size() - 2).isWord("as")
-        ? item.get(item.size() - 1).value()
-        : findName(item).text();
+    return hasAlias(item) ? item.get(item.size() - 1).value() : findName(item).text();
   }
 
   private static Name findName(List<Token> expression) {
@@ -177,6 +175,9 @@ final class ColumnNames {
       return readCaseName(cursor);
     } else if (ExpressionGrammar.isAtSubquery(cursor)) {
       List<List<Token>> items = findSelectItems(cursor.readGroup());
+      if (!items.isEmpty() && isAsterisk(items.get(0))) {
+        throw Refusals.create("an asterisk in a scalar subquery", "Name the column.");
+      }
       return new Name(items.isEmpty() ? "column1" : deriveName(items.get(0)), false);
     } else if (cursor.isAt("(")) {
       return findName(cursor.readGroup());
@@ -213,10 +214,5 @@ final class ColumnNames {
 
   private static String readTypeName(TokenCursor cursor) {
     return TypeName.read(cursor).type().name().toLowerCase(Locale.ROOT);
-  }
-
-  private static String correctName(List<Token> item, String h2Name) {
-    Token last = item.get(item.size() - 1);
-    return last.isIdentifier() && last.value().equals(h2Name) ? h2Name : deriveName(item);
   }
 }

@@ -12,6 +12,7 @@ import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.h2.result.Row;
 import org.h2.table.Column;
 import org.h2.table.Table;
+import org.h2.table.TableView;
 import org.h2.util.StringUtils;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +188,7 @@ public final class DdlRunner {
     cursor.expect("as");
     List<Token> tokens = cursor.readUntil();
     StatementGrammar.checkQuery(scope, tokens);
-    ExpressionTranslator translator = new ExpressionTranslator(scope, List.of());
+    ExpressionTranslator translator = ExpressionTranslator.createForDefinition(scope);
     String query = translator.translateSubquery(tokens);
     if (translator.hasSideEffects() || translator.getParameterCount() > 0) {
       throw Refusals.create("locking clauses and parameters in a view");
@@ -195,6 +197,12 @@ public final class DdlRunner {
         .describeColumns(tokens).stream()
             .skip(columns.size())
             .forEach(column -> columns.add(column.name()));
+    if (replaces && scope.findRelation(name) instanceof TableView view) {
+      List<String> oldColumns = Arrays.stream(view.getColumns()).map(Column::getName).toList();
+      if (Collections.indexOfSubList(columns, oldColumns) != 0) {
+        throw new SqlErrorException("42P16", "cannot drop or rename columns of a view");
+      }
+    }
     executeEdit(
         "CREATE "
             + (replaces ? "OR REPLACE " : "")

@@ -202,12 +202,17 @@ public final class DmlPlan implements Plan {
     translator.defineRow(
         "excluded", name -> formatRowParameter(proposedRowIndex, table.getColumn(name)));
     List<Token> assignments = cursor.readUntil("where");
-    TokenCursor.splitAtCommas(assignments).forEach(this::checkColumnsAreQualified);
+    for (List<Token> assignment : TokenCursor.splitAtCommas(assignments)) {
+      TokenCursor value = new TokenCursor(assignment);
+      value.readUntil("=");
+      checkColumnsAreQualified(value.readUntil());
+    }
+    List<Token> condition = cursor.accept("where") ? cursor.readUntil() : List.of();
+    checkColumnsAreQualified(condition);
     StringBuilder sql =
         new StringBuilder("UPDATE " + formatTarget() + translator.translate(assignments));
     sql.append(" WHERE ")
-        .append(
-            cursor.accept("where") ? "(" + translator.translate(cursor.readUntil()) + ")" : "TRUE");
+        .append(condition.isEmpty() ? "TRUE" : "(" + translator.translate(condition) + ")");
     for (int columnId : keyColumns) {
       Column column = table.getColumn(columnId);
       sql.append(" AND ").append(SqlText.quoteIdentifier(column.getName()));
@@ -217,14 +222,15 @@ public final class DmlPlan implements Plan {
   }
 
   /** In {@code DO UPDATE}, a bare column name could mean the existing or the proposed row. */
-  private void checkColumnsAreQualified(List<Token> assignment) {
-    TokenCursor cursor = new TokenCursor(assignment);
-    cursor.readUntil("=");
+  private void checkColumnsAreQualified(List<Token> expression) {
+    TokenCursor cursor = new TokenCursor(expression);
     while (!cursor.isAtEnd() && !cursor.isAt("select")) {
       Token previous = cursor.peek(-1);
       Token token = cursor.next();
-      if ((previous.isSymbol("=") || previous.isSymbol("(") || previous.isSymbol("+"))
-          && token.isIdentifier()
+      if (Stream.of(".", "::").noneMatch(previous::isSymbol)
+          && !previous.isWord("as")
+          && previous.type() != Token.Type.STRING
+          && ExpressionGrammar.isName(token)
           && table.doesColumnExist(token.value())
           && !cursor.isAt(".")
           && !cursor.isAt("(")

@@ -101,6 +101,19 @@ final class ExpressionAdapter {
     return scope;
   }
 
+  private static void checkRecursion(SelectUnion union) {
+    if (union.getRight() instanceof Select step && step.isGroupQuery()) {
+      throw Refusals.create("grouping in the recursive part of a WITH query");
+    }
+    for (int index = 0; index < union.getColumnCount(); index++) {
+      if (Operand.listColumns(union).get(index).getValueType()
+          != Operand.listColumns(union.getLeft()).get(index).getValueType()) {
+        throw Refusals.create(
+            "a recursion that changes the type of a column", "Cast its first value.");
+      }
+    }
+  }
+
   /** The adaptation of one parsed text. */
   private final class Pass implements SyntaxTreeWalker.Visitor {
     private final Prepared statement;
@@ -153,6 +166,9 @@ final class ExpressionAdapter {
       Prepared nested =
           H2Internals.parseStatement(session, nestedSql, findVisibleScope(table), outermost);
       new Pass(nested, sql, outermost, false).adaptStatement();
+      if (table instanceof CTE cte && cte.isRecursive() && nested instanceof SelectUnion union) {
+        checkRecursion(union);
+      }
       for (int index = 0; index < table.getColumns().length; index++) {
         if (StringTypes.isVarchar((Query) nested, index)
             != StringTypes.isVarchar(table.getQuery(), index)) {

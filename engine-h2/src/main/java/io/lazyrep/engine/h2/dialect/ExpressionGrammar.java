@@ -355,7 +355,7 @@ final class ExpressionGrammar {
       cursor.next();
       cursor.next();
       if (cursor.peek(0).type() == Token.Type.WORD
-          && IntervalLiteral.isUnit(cursor.peek(0).value())) {
+          && IntervalLiteral.isQualifier(cursor.peek(0).value())) {
         cursor.next();
       }
     } else if (isWordIn(token, LITERAL_TYPES)
@@ -436,10 +436,24 @@ final class ExpressionGrammar {
 
   private void readArguments(TokenCursor cursor) {
     if (!cursor.isAt(")") && !cursor.accept("*")) {
-      cursor.acceptAny("distinct", "all");
-      readList(cursor, this::readValue);
+      boolean isDistinct =
+          cursor.acceptAny("distinct", "all") && cursor.peek(-1).isWord("distinct");
+      List<Token> arguments = cursor.capture(content -> readList(content, this::readValue));
+      if (isDistinct && cursor.accept("order", "by")) {
+        // The only valid sort key is the argument itself.
+        if (!formatTokens(cursor.capture(this::readValue))
+            .equals(formatTokens(TokenCursor.splitAtCommas(arguments).get(0)))) {
+          throw Refusals.create("an aggregate with DISTINCT that sorts by another value");
+        }
+        readDirection(cursor);
+        return;
+      }
       readOrder(cursor);
     }
+  }
+
+  private static List<String> formatTokens(List<Token> tokens) {
+    return tokens.stream().map(Token::value).toList();
   }
 
   private void readTrimArguments(TokenCursor cursor) {

@@ -31,7 +31,7 @@ public final class ExpressionTranslator {
   public static final String SERVER_VERSION = "15.0";
 
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
-  private static final Pattern OPERATOR = Pattern.compile("(?:[*/<>=]|<=|>=|<>|!=)?[+-]*|%|\\|\\|");
+  private static final Pattern OPERATOR = Pattern.compile("(?:[*/<>=]|<=|>=|<>)?[+-]*|!=|%|\\|\\|");
   private static final Set<String> PUNCTUATION = Set.of("(", ")", ",", ".");
 
   /**
@@ -70,12 +70,20 @@ public final class ExpressionTranslator {
   private int depth;
   private int subqueryDepth;
   private boolean isInsertSource;
+  private boolean isStored;
   private boolean mayNeedOuterColumns;
 
   ExpressionTranslator(NameScope scope, List<Integer> declaredParameterTypes) {
     this.scope = scope;
     this.declaredParameterTypes = declaredParameterTypes;
     parameterCount = declaredParameterTypes.size();
+  }
+
+  /** Returns a translator for a view or a table definition, which other sessions will evaluate. */
+  static ExpressionTranslator createForDefinition(NameScope scope) {
+    ExpressionTranslator translator = new ExpressionTranslator(scope, List.of());
+    translator.isStored = true;
+    return translator;
   }
 
   Workspace.RowLockMode getRowLockMode() {
@@ -268,6 +276,9 @@ public final class ExpressionTranslator {
     } else if (cursor.accept("current_database", "(", ")") || cursor.accept("current_catalog")) {
       return SqlText.quoteLiteral(scope.database());
     } else if (cursor.accept("current_schema")) {
+      if (isStored) {
+        throw Refusals.create("current_schema in a view or a table definition");
+      }
       cursor.accept("(", ")");
       return scope.searchPath().isEmpty()
           ? "NULL"
@@ -282,9 +293,12 @@ public final class ExpressionTranslator {
         String text = cursor.next().value();
         boolean hasUnit =
             cursor.peek(0).type() == Token.Type.WORD
-                && IntervalLiteral.isUnit(cursor.peek(0).value());
+                && IntervalLiteral.isQualifier(cursor.peek(0).value());
+        if (hasUnit && !text.matches("[+-]?\\d+")) {
+          throw Refusals.create("a unit after an interval that is not a whole number");
+        }
         return IntervalLiteral.translate(
-            hasUnit ? text + " " + cursor.next().value() : text, scope.zone());
+            hasUnit ? text + " " + cursor.next().value() : text, scope.zone(), isStored);
       } else if (Set.of("date", "time", "timestamp", "timestamptz", "uuid").contains(word)) {
         TypeName type = TypeName.read(cursor);
         return formatLiteral(cursor.next().value(), type);
@@ -413,7 +427,7 @@ public final class ExpressionTranslator {
 
   private String translateString(String text, TokenCursor cursor) {
     if (cursor.accept("::", "interval")) {
-      return IntervalLiteral.translate(text, scope.zone());
+      return IntervalLiteral.translate(text, scope.zone(), isStored);
     }
     return cursor.accept("::")
         ? formatLiteral(text, TypeName.read(cursor))
@@ -421,7 +435,7 @@ public final class ExpressionTranslator {
   }
 
   String formatLiteral(String text, TypeName type) {
-    Value value = TextInput.parseValue(text, type.type(), scope::zone);
+    Value value = TextInput.parseValue(text, type.type(), () -> LiteralZone.resolve(scope.zone()));
     String literal = value.getSQL(HasSQL.DEFAULT_SQL_FLAGS);
     return "CAST(" + literal + " AS " + type.h2Name() + ")";
   }

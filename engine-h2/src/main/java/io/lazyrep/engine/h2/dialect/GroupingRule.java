@@ -52,7 +52,7 @@ final class GroupingRule {
   private void checkExpression(Expression expression) {
     if (expression instanceof ExpressionColumn reference) {
       TableFilter filter = reference.getTableFilter();
-      if (isOwnColumn(reference)
+      if (isColumnOf(select, reference)
           && !isKey(filter, reference.getColumn())
           && !isGroupedByPrimaryKey(filter)) {
         throw new SqlErrorException(
@@ -66,6 +66,13 @@ final class GroupingRule {
     } else if (expression instanceof Subquery
         || expression instanceof ExistsPredicate
         || expression instanceof ConditionInQuery) {
+      SyntaxTreeWalker.visitAll(
+          expression,
+          node -> {
+            if (node instanceof Aggregate nested && nested.getOverCondition() == null) {
+              checkAggregate(nested);
+            }
+          });
       listColumns(expression).forEach(this::checkExpression);
     } else if (keys.stream().noneMatch(key -> formatKey(key).equals(formatKey(expression)))) {
       for (Operand operand : operandsByNode.getOrDefault(expression, List.of())) {
@@ -76,13 +83,14 @@ final class GroupingRule {
 
   private void checkAggregate(Aggregate aggregate) {
     List<ExpressionColumn> columns = listColumns(aggregate);
-    if (!columns.isEmpty() && columns.stream().noneMatch(this::isOwnColumn)) {
+    Select owner = (Select) H2Internals.getFieldValue(aggregate, "select");
+    if (!columns.isEmpty() && columns.stream().noneMatch(column -> isColumnOf(owner, column))) {
       throw Refusals.create(
           "an aggregate that reads no column of its own query", "Move it to the outer query.");
     }
   }
 
-  private boolean isOwnColumn(ExpressionColumn reference) {
+  private static boolean isColumnOf(Select select, ExpressionColumn reference) {
     return reference.getTableFilter() != null
         && select.equals(reference.getTableFilter().getSelect());
   }

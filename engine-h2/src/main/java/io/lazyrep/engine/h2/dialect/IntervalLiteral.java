@@ -1,11 +1,12 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.engine.h2.storage.SqlFunctions;
 import io.lazyrep.engine.h2.types.Refusals;
 import java.math.BigDecimal;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,12 +23,20 @@ final class IntervalLiteral {
 
   private IntervalLiteral() {}
 
-  static boolean isUnit(String word) {
+  /** Whether {@code word} can follow the literal, as in {@code INTERVAL '2' DAY}. */
+  static boolean isQualifier(String word) {
+    return Set.of("second", "minute", "hour", "day", "month", "year").contains(word);
+  }
+
+  private static boolean isUnit(String word) {
     return SECONDS_BY_UNIT.containsKey(word) || MONTHS_BY_UNIT.containsKey(word);
   }
 
-  /** H2 adds days and months at a fixed offset, so they are refused in zones other than UTC. */
-  static String translate(String text, ZoneId zone) {
+  /**
+   * H2 adds days and months at a fixed offset, so they are refused in zones other than UTC. If
+   * {@code isStored}, each session that evaluates the interval checks its own zone.
+   */
+  static String translate(String text, ZoneId zone, boolean isStored) {
     String input = text.strip().toLowerCase(Locale.ROOT);
     Matcher part = PART.matcher(input);
     BigDecimal seconds = BigDecimal.ZERO;
@@ -50,12 +59,19 @@ final class IntervalLiteral {
       throw Refusals.create(
           "the interval \"" + text + "\"",
           "Write whole months, or days and smaller units, as in '1 day 2 hours'.");
-    } else if (dependsOnZone && !zone.normalized().equals(ZoneOffset.UTC)) {
-      throw Refusals.create(
-          "intervals of days or months in time zone " + zone, "Use hours, or SET TIME ZONE 'UTC'.");
+    } else if (dependsOnZone) {
+      SqlFunctions.checkUtc(zone);
     }
-    return months.signum() == 0
-        ? "INTERVAL '" + seconds.toPlainString() + "' SECOND"
-        : "INTERVAL '" + months.toPlainString() + "' MONTH";
+    String literal =
+        months.signum() == 0
+            ? "INTERVAL '" + seconds.toPlainString() + "' SECOND"
+            : "INTERVAL '" + months.toPlainString() + "' MONTH";
+    return dependsOnZone && isStored
+        ? "CASE WHEN "
+            + SqlFunctions.getH2Name(SqlFunctions.UTC_CHECK)
+            + "() THEN "
+            + literal
+            + " END"
+        : literal;
   }
 }

@@ -36,7 +36,10 @@ public record NameScope(
       target.setCurrentSchemaName(currentSchema);
     }
     target.setSchemaSearchPath(searchPath.toArray(String[]::new));
-    target.setTimeZone(TimeZoneProvider.ofId(zone.getId()));
+    target.setTimeZone(
+        zone.getRules().isFixedOffset()
+            ? TimeZoneProvider.ofId(zone.getId())
+            : new SessionTimeZone(zone));
   }
 
   /** Qualifies the name of an object that a statement creates. */

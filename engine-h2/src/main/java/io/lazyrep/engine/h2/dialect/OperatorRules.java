@@ -74,7 +74,12 @@ final class OperatorRules {
    * result, or null if H2 derives it correctly.
    */
   @Nullable TypeInfo applyRule(Expression node, List<Operand> operands) {
-    if (node instanceof Comparison || node instanceof BetweenPredicate) {
+    if (operands.stream()
+        .anyMatch(
+            operand ->
+                operand.getExpression() instanceof Subquery && operand.expandRow().size() > 1)) {
+      throw new SqlErrorException("42601", "subquery must return only one column");
+    } else if (node instanceof Comparison || node instanceof BetweenPredicate) {
       resolveComparison(operands);
     } else if (node instanceof NullIfFunction) {
       resolveNullIf(operands.get(0), operands.get(1));
@@ -126,11 +131,20 @@ final class OperatorRules {
         throw new SqlErrorException(UNDEFINED, getName(node) + " takes three arguments");
       }
       operands.forEach(operand -> requireString(operand, getName(node)));
+      if (node instanceof TrimFunction && operands.size() > 1) {
+        Expression characters = operands.get(1).getExpression();
+        if (!characters.isConstant() || "".equals(characters.getValue(null).getString())) {
+          throw Refusals.create("trim() of characters that are not a non-empty constant");
+        }
+      }
     } else if (node instanceof MathFunction) {
       resolveMathFunction(getName(node), operands);
     } else if (node instanceof JavaFunction) {
       resolveJavaFunction(node, operands);
     } else if (node instanceof Aggregate aggregate) {
+      if (aggregate.isDistinct() && aggregate.getOverCondition() != null) {
+        throw Refusals.create("DISTINCT in a window function");
+      }
       for (Operand filter : selectOperands(operands, "filterCondition")) {
         types.requireBoolean(filter);
         if (filter.getExpression().isConstant()) {

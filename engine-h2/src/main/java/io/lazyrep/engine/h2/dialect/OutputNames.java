@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * meaning.
  */
 final class OutputNames {
-  /** A column of {@code FROM}. {@code table} is null if a join has merged two columns. */
+  /** A column of {@code FROM}. {@code name} is empty if a join has merged it into another one. */
   record Input(@Nullable String table, String name) {}
 
   /**
@@ -32,10 +32,17 @@ final class OutputNames {
     this.inputs = inputs;
   }
 
-  /** Returns the columns of a set operation or a {@code VALUES} list. */
+  /** Returns the columns of a set operation. */
   static OutputNames ofNames(List<String> names) {
     OutputNames result = new OutputNames(List.of());
     names.forEach(name -> result.outputs.add(new Output(name, null, false)));
+    return result;
+  }
+
+  static OutputNames ofValues(int columnCount) {
+    OutputNames result = new OutputNames(List.of());
+    ColumnNames.listValuesNames(columnCount)
+        .forEach(name -> result.outputs.add(new Output(name, null, true)));
     return result;
   }
 
@@ -46,7 +53,7 @@ final class OutputNames {
   /** Adds the columns of {@code table.*}, or of {@code *} if {@code table} is null. */
   void addAsterisk(@Nullable String table) {
     inputs.stream()
-        .filter(input -> table == null || table.equals(input.table()))
+        .filter(input -> table == null ? !input.name().isEmpty() : table.equals(input.table()))
         .forEach(input -> outputs.add(new Output(input.name(), input, false)));
   }
 

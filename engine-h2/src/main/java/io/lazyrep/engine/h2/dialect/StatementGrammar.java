@@ -11,8 +11,10 @@ import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.h2.table.Column;
@@ -235,7 +237,7 @@ final class StatementGrammar {
       row = TokenCursor.splitAtCommas(cursor.readGroup());
       row.forEach(value -> readAll(value, expressions::readValue));
     } while (cursor.accept(","));
-    return OutputNames.ofNames(ColumnNames.listValuesNames(row.size()));
+    return OutputNames.ofValues(row.size());
   }
 
   private OutputNames readSelect(TokenCursor cursor) {
@@ -252,7 +254,12 @@ final class StatementGrammar {
     readList(cursor, item -> items.add(readItem(item)));
     List<Input> inputs = new ArrayList<>();
     if (cursor.accept("from")) {
-      readList(cursor, item -> inputs.addAll(readJoins(item)));
+      Set<String> outerTables = new HashSet<>();
+      readList(cursor, item -> inputs.addAll(readJoins(item, outerTables)));
+      if (inputs.stream().anyMatch(input -> outerTables.contains(input.table()))) {
+        throw Refusals.create(
+            "a join condition that names a table outside its join", "Move it to WHERE.");
+      }
     }
     OutputNames columns = new OutputNames(inputs);
     items.forEach(item -> item.accept(columns));
@@ -290,8 +297,12 @@ final class StatementGrammar {
     return cursor.accept("as") || isName(cursor.peek(0)) ? readName(cursor) : null;
   }
 
-  private List<Input> readJoins(TokenCursor cursor) {
-    List<Input> inputs = new ArrayList<>(readTable(cursor));
+  /**
+   * Adds the qualifiers that its conditions use, but that it has not joined, to {@code
+   * outerTables}.
+   */
+  private List<Input> readJoins(TokenCursor cursor, Set<String> outerTables) {
+    List<Input> inputs = new ArrayList<>(readTable(cursor, outerTables));
     while (Stream.of("join", "inner", "left", "right", "cross", "natural").anyMatch(cursor::isAt)) {
       boolean isCross = cursor.accept("cross");
       boolean isNatural = !isCross && cursor.accept("natural");
@@ -299,7 +310,7 @@ final class StatementGrammar {
         cursor.accept("outer");
       }
       cursor.expect("join");
-      List<Input> right = readTable(cursor);
+      List<Input> right = readTable(cursor, outerTables);
       List<String> merged = List.of();
       if (isNatural) {
         List<String> rightNames = right.stream().map(Input::name).toList();
@@ -308,7 +319,15 @@ final class StatementGrammar {
         merged = cursor.readIdentifierList();
       } else if (!isCross) {
         cursor.expect("on");
-        expressions.readFilter(cursor);
+        TokenCursor condition = new TokenCursor(cursor.capture(expressions::readFilter));
+        while (!condition.isAtEnd()) {
+          String name = condition.next().value();
+          if (condition.isAt(".")
+              && Stream.concat(inputs.stream(), right.stream())
+                  .noneMatch(input -> name.equals(input.table()))) {
+            outerTables.add(name);
+          }
+        }
       }
       for (String name : merged) {
         if (inputs.stream().filter(input -> input.name().equals(name)).count() > 1
@@ -317,22 +336,20 @@ final class StatementGrammar {
         }
       }
       for (Input input : right) {
-        if (!merged.contains(input.name())) {
-          inputs.add(input);
-        }
+        inputs.add(merged.contains(input.name()) ? new Input(input.table(), "") : input);
       }
     }
     return inputs;
   }
 
-  private List<Input> readTable(TokenCursor cursor) {
+  private List<Input> readTable(TokenCursor cursor, Set<String> outerTables) {
     List<String> names;
     String name = null;
     if (isAtSubquery(cursor)) {
       names = readWholeQuery(cursor.readGroup());
     } else if (cursor.isAt("(")) {
       List<Input> inputs = new ArrayList<>();
-      expressions.readGroup(cursor, content -> inputs.addAll(readJoins(content)));
+      expressions.readGroup(cursor, content -> inputs.addAll(readJoins(content, outerTables)));
       return inputs;
     } else if (cursor.isAt("generate_series", "(") || cursor.isAt("pg_sleep", "(")) {
       name = cursor.peek(0).value();

@@ -107,7 +107,7 @@ final class TableElements {
       throw Refusals.create("subqueries and parameters in a table definition");
     }
     StatementGrammar.checkExpression(edit.getScope(), tokens);
-    ExpressionTranslator translator = new ExpressionTranslator(edit.getScope(), List.of());
+    ExpressionTranslator translator = ExpressionTranslator.createForDefinition(edit.getScope());
     String sql = "(" + translator.translate(tokens) + ")";
     if (translator.hasCalled("set_config") || translator.hasCalled("pg_notify")) {
       throw Refusals.create("set_config() and pg_notify() in a table definition");

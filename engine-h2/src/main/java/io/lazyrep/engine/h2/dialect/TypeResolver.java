@@ -88,7 +88,15 @@ final class TypeResolver {
   void resolveComparison(List<List<Operand>> rows) {
     for (List<Operand> operands : transposeRows(rows)) {
       TypeInfo type = unifyTypes(operands, UNDEFINED_FUNCTION);
-      if (operands.stream().anyMatch(TypeResolver::isPadded)) {
+      if (isStored
+          && type != null
+          && type.getValueType() == Value.TIMESTAMP_TZ
+          && operands.stream().anyMatch(TypeResolver::isLocalTimeConstant)) {
+        // H2 would convert the constant once, in the time zone of the definition.
+        throw Refusals.create(
+            "comparing timestamptz with a date or timestamp constant in a view or a table definition",
+            "Cast the constant to timestamptz.");
+      } else if (operands.stream().anyMatch(TypeResolver::isPadded)) {
         resolvePaddedComparison(operands);
       } else if (type != null && Conversions.isFloat(type.getValueType())) {
         // H2 would compare the decimal digits of a floating-point value.
@@ -100,6 +108,11 @@ final class TypeResolver {
         }
       }
     }
+  }
+
+  private static boolean isLocalTimeConstant(Operand operand) {
+    return operand.getExpression().isConstant()
+        && (operand.getValueType() == Value.DATE || operand.getValueType() == Value.TIMESTAMP);
   }
 
   /** Trailing spaces count in a comparison of {@code char} with {@code text}, and only there. */
@@ -318,7 +331,9 @@ final class TypeResolver {
     Value text = expression.getValue(session);
     Value value =
         TextInput.parseValue(
-            text.getString(), PgType.of(type), () -> ZoneId.of(session.currentTimeZone().getId()));
+            text.getString(),
+            PgType.of(type),
+            () -> LiteralZone.resolve(ZoneId.of(session.currentTimeZone().getId())));
     if (!isReplaceable(operand) && !isSameConversionInH2(text, value)) {
       throw Refusals.create(
           "this untyped literal as type " + TypeCategory.formatType(type), "Cast the literal.");

@@ -7,7 +7,18 @@ final class CodePointCollation extends CompareMode {
   static final CodePointCollation INSTANCE = new CodePointCollation();
 
   private CodePointCollation() {
-    super(OFF, 0);
+    // Under the name OFF, ILIKE would bypass equalsChars.
+    super("CODE_POINT", 0);
+  }
+
+  /** {@code ILIKE} compares in lower case. H2 would also match letters with the same upper case. */
+  @Override
+  public boolean equalsChars(
+      String first, int firstIndex, String second, int secondIndex, boolean ignoresCase) {
+    char left = first.charAt(firstIndex);
+    char right = second.charAt(secondIndex);
+    return left == right
+        || (ignoresCase && Character.toLowerCase(left) == Character.toLowerCase(right));
   }
 
   @Override

@@ -39,6 +39,8 @@ public final class ScratchDatabase {
   static {
     // Keeps the scale of a value in an unconstrained numeric column. Conversions pads the others.
     Mode.getInstance("PostgreSQL").convertOnlyToSmallerScale = true;
+    // GROUP BY matches a key with the output column of the same name, so names must be distinct.
+    Mode.getInstance("PostgreSQL").expressionNames = Mode.ExpressionNames.OPTIMIZED_SQL;
   }
 
   private ScratchDatabase() {}

@@ -5,8 +5,10 @@ import io.lazyrep.engine.h2.types.Refusals;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.sql.Connection;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -16,10 +18,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
+import org.h2.jdbc.JdbcConnection;
 import org.jspecify.annotations.Nullable;
 
 /** The PostgreSQL functions that H2 lacks or evaluates differently. H2 calls them by reflection. */
 public final class SqlFunctions {
+  /** The name of {@link #checkSessionZone}, which clients cannot call. */
+  public static final String UTC_CHECK = "check_session_zone";
+
   private static final Map<String, String> VOLATILE_METHODS =
       Map.of(
           "now",
@@ -95,6 +101,7 @@ public final class SqlFunctions {
                                 getH2Name(name), modifier, SqlFunctions.class.getName(), method)));
     declareAll.accept(VOLATILE_METHODS, "");
     declareAll.accept(IMMUTABLE_METHODS, "DETERMINISTIC");
+    declareAll.accept(Map.of(UTC_CHECK, "checkSessionZone"), "");
     return declarations;
   }
 
@@ -104,6 +111,19 @@ public final class SqlFunctions {
 
   public static OffsetDateTime getTransactionTime() {
     return getContext().getTransactionTime();
+  }
+
+  public static boolean checkSessionZone(Connection connection) {
+    checkUtc(ZoneId.of(((JdbcConnection) connection).currentTimeZone().getId()));
+    return true;
+  }
+
+  /** Refuses calendar arithmetic in {@code zone} unless that is UTC. */
+  public static void checkUtc(ZoneId zone) {
+    if (!zone.normalized().equals(ZoneOffset.UTC)) {
+      throw Refusals.create(
+          "intervals of days or months in time zone " + zone, "Use hours, or SET TIME ZONE 'UTC'.");
+    }
   }
 
   public static OffsetDateTime getClockTime() {

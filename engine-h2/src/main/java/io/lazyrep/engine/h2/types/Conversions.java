@@ -7,6 +7,7 @@ import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.function.Supplier;
 import org.h2.engine.SessionLocal;
+import org.h2.util.DateTimeUtils;
 import org.h2.util.JSR310Utils;
 import org.h2.value.DataType;
 import org.h2.value.TypeInfo;
@@ -15,6 +16,9 @@ import org.h2.value.ValueChar;
 import org.h2.value.ValueDouble;
 import org.h2.value.ValueNull;
 import org.h2.value.ValueNumeric;
+import org.h2.value.ValueTime;
+import org.h2.value.ValueTimestamp;
+import org.h2.value.ValueTimestampTimeZone;
 import org.h2.value.ValueVarchar;
 
 /** The conversions between types in which PostgreSQL differs from H2. */
@@ -111,6 +115,9 @@ public final class Conversions {
   private static Value prepareValue(Value value, TypeInfo target, SessionLocal session) {
     int from = value.getValueType();
     int to = target.getValueType();
+    if (from == to && needsRangeCheck(target)) {
+      checkRounding(value, target);
+    }
     if (from == Value.NULL || (from == to && to != Value.NUMERIC && to != Value.TIMESTAMP_TZ)) {
       return value;
     }
@@ -124,6 +131,9 @@ public final class Conversions {
         DataType.isCharacterStringType(from)
             ? TextInput.parseValue(value.getString(), PgType.of(target), zone)
             : value;
+    if (needsRangeCheck(target)) {
+      checkRounding(result, target);
+    }
     if (to == Value.NUMERIC) {
       return toNumeric(result, target);
     } else if (to == Value.TIMESTAMP_TZ) {
@@ -131,6 +141,46 @@ public final class Conversions {
       return JSR310Utils.instantToValue(JSR310Utils.valueToInstant(result, session));
     }
     return isFloat(from) && isInteger(to) ? ValueDouble.get(Math.rint(value.getDouble())) : result;
+  }
+
+  /**
+   * Whether H2 converts some values to {@code target} that PostgreSQL rejects or rounds otherwise.
+   */
+  public static boolean needsRangeCheck(TypeInfo target) {
+    return isFloat(target.getValueType())
+        || (DataType.isDateTimeType(target.getValueType())
+            && target.getValueType() != Value.DATE
+            && target.getScale() < 6);
+  }
+
+  private static void checkRounding(Value value, TypeInfo target) {
+    if (isFloat(target.getValueType())) {
+      double number = target.getValueType() == Value.REAL ? value.getFloat() : value.getDouble();
+      boolean isFinite = !isFloat(value.getValueType()) || Double.isFinite(value.getDouble());
+      if ((Double.isInfinite(number) && isFinite) || (number == 0 && value.getSignum() != 0)) {
+        throw new SqlErrorException(
+            "22003", "value out of range for type " + TypeCategory.formatType(target));
+      }
+    } else if (value.getValueType() != Value.DATE) {
+      long[] dateAndTime =
+          value instanceof ValueTime time
+              ? new long[] {0, time.getNanos()}
+              : value instanceof ValueTimestamp local
+                  ? new long[] {local.getDateValue(), local.getTimeNanos()}
+                  : new long[] {
+                    ((ValueTimestampTimeZone) value).getDateValue(),
+                    ((ValueTimestampTimeZone) value).getTimeNanos()
+                  };
+      long unitNanos = (long) Math.pow(10, 9 - target.getScale());
+      // PostgreSQL has the time 24:00, and rounds a tie away from the year 2000.
+      if (target.getValueType() == Value.TIME
+          ? dateAndTime[1] + unitNanos / 2 >= DateTimeUtils.NANOS_PER_DAY
+          : dateAndTime[1] % unitNanos == unitNanos / 2
+              && DateTimeUtils.yearFromDateValue(dateAndTime[0]) < 2000) {
+        throw Refusals.create(
+            "rounding " + value.getString() + " to " + target.getScale() + " decimal places");
+      }
+    }
   }
 
   private static Value toNumeric(Value value, TypeInfo target) {

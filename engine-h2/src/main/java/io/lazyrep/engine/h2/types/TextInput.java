@@ -172,6 +172,9 @@ public final class TextInput {
         parts.group(7) == null ? 0 : (long) Math.rint(Double.parseDouble(parts.group(7)) * 1e6);
     LocalTime time = LocalTime.of(parseGroup(parts, 4), parseGroup(parts, 5), parseGroup(parts, 6));
     if (type == PgType.TIME) {
+      if (time.plusNanos(microseconds * 1000).isBefore(time)) {
+        throw Refusals.create("the time 24:00");
+      }
       return JSR310Utils.localTimeToValue(time.plusNanos(microseconds * 1000));
     }
     LocalDate date = LocalDate.of(parseGroup(parts, 1), parseGroup(parts, 2), parseGroup(parts, 3));
