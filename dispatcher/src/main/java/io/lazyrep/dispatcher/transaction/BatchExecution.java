@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
@@ -60,6 +61,7 @@ public final class BatchExecution
   private @Nullable LockCallHandler lockCalls;
   private @Nullable Completion completion;
   private @Nullable Certification certification;
+  private Cancellable writesetMemory = () -> {};
 
   /** {@code finish} commits the transaction after the batch. */
   public BatchExecution(
@@ -395,6 +397,7 @@ public final class BatchExecution
       onCommitted();
       return;
     }
+    writesetMemory = source.takeOfferedMemory();
     preconditions.awaitAdmission(
         () -> {
           certification =
@@ -504,6 +507,7 @@ public final class BatchExecution
       session.discardAttempt(attempt);
     }
     output.discard();
+    writesetMemory.cancel();
     hasRetried = true;
     race = null;
     renewal = null;
@@ -582,6 +586,7 @@ public final class BatchExecution
     if (transaction.permit != null) {
       transaction.permit.stopWaiting();
     }
+    writesetMemory.cancel();
     hasEnded = true;
     cluster.watchdog().remove(this);
     session.getLocks().startFenceTimer();
