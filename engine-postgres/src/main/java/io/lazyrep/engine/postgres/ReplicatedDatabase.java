@@ -8,6 +8,7 @@ import io.lazyrep.engine.postgres.apply.ChecksumSnapshot;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.KeyDeriver;
 import io.lazyrep.engine.postgres.capture.RoundTripVerifier;
+import io.lazyrep.engine.postgres.capture.RowSizeVerifier;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.capture.WalTracker;
 import io.lazyrep.engine.postgres.catalog.Catalog;
@@ -84,6 +85,7 @@ public final class ReplicatedDatabase {
                                     applier,
                                     new KeyDeriver(keyConnection),
                                     new RoundTripVerifier(keyConnection),
+                                    new RowSizeVerifier(keyConnection),
                                     walTracker,
                                     eventLoop,
                                     secret),

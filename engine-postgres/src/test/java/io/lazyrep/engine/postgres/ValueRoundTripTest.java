@@ -157,6 +157,57 @@ class ValueRoundTripTest {
   }
 
   @Test
+  void refusesRowThatFitsOnlyWithTheCompressionOfItsOrigin() {
+    PAIR.commit(
+        "CREATE DOMAIN text_image AS int",
+        "CREATE TABLE indexed (v text PRIMARY KEY)",
+        "CREATE TABLE indexed_text (v text UNIQUE, d text_image)",
+        "CREATE TABLE plain (v text)",
+        "ALTER TABLE plain ALTER v SET STORAGE PLAIN");
+    // The method pglz gives up if the first kilobyte has no repetition, and lz4 does not.
+    String value =
+        "SELECT repeat(string_agg(chr(19968 + (hashint4(i) & 16383)), ''), 4) FROM generate_series(1, 700) i";
+    for (String table : List.of("indexed", "indexed_text")) {
+      assertThat(
+              PAIR.getSqlState(
+                  "SET LOCAL default_toast_compression = lz4",
+                  "INSERT INTO " + table + " " + value))
+          .isEqualTo("0A000");
+      PAIR.commit("INSERT INTO " + table + " VALUES (repeat('a', 20000))");
+      assertThat(PAIR.queryRows("SELECT length(v) FROM " + table)).containsExactly("20000");
+    }
+    assertThat(PAIR.getSqlState("INSERT INTO plain TABLE indexed")).isIn("0A000", "54000");
+  }
+
+  @Test
+  void appliesRowsOnWhichAnalyzeFails() {
+    PAIR.commit("CREATE TABLE t (v numrange)");
+    PAIR.commit("INSERT INTO t SELECT numrange(0, 1e400) FROM generate_series(1, 1000)");
+    assertThat(PAIR.queryRows("SELECT count(*) FROM t")).containsExactly("1000");
+  }
+
+  @Test
+  void appliesRowThatAnIndexAcceptedOnlyWhileItWasEmpty() {
+    PAIR.commit("CREATE TABLE t (span numrange)", "CREATE INDEX ON t USING gist (span)");
+    Writeset extreme = PAIR.second.capture("INSERT INTO t VALUES (numrange(0, 1e400))");
+    PAIR.commit("INSERT INTO t SELECT numrange(i, i + 1) FROM generate_series(1, 900) i");
+    PAIR.apply(PAIR.first, List.of(extreme));
+    PAIR.apply(PAIR.second, List.of(extreme));
+    assertThat(PAIR.queryRows("SELECT count(*) FROM t WHERE span @> 1000.0")).containsExactly("1");
+  }
+
+  @Test
+  void appliesRowsThatAnIndexCannotCompare() {
+    PAIR.commit("CREATE TABLE t (documents json[])", "CREATE INDEX ON t (documents)");
+    String insertion = "INSERT INTO t VALUES ('{1}')";
+    List<Writeset> writesets =
+        List.of(PAIR.first.capture(insertion), PAIR.second.capture(insertion));
+    PAIR.apply(PAIR.first, writesets);
+    PAIR.apply(PAIR.second, writesets);
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("{1}", "{1}");
+  }
+
+  @Test
   void ignoresVirtualColumns() {
     assumeVersion18();
     PAIR.commit(

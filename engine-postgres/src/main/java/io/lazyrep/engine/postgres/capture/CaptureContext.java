@@ -12,6 +12,7 @@ public record CaptureContext(
     Applier applier,
     KeyDeriver keyDeriver,
     RoundTripVerifier roundTripVerifier,
+    RowSizeVerifier rowSizeVerifier,
     WalTracker walTracker,
     Executor eventLoop,
     byte[] secret) {}

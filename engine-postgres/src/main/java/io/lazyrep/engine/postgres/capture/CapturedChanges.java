@@ -31,7 +31,8 @@ public final class CapturedChanges {
       boolean dependsOnSchema,
       ConflictKeyBuilder keys,
       Map<Long, List<byte[]>> imagesToDerive,
-      Map<RoundTripVerifier.Source, List<byte[]>> unknownValues) {}
+      Map<RoundTripVerifier.Source, List<byte[]>> unknownValues,
+      List<RowSizeVerifier.LargeRows> largeRows) {}
 
   private final CaptureContext context;
   private final Map<String, Long> statementVersions;
@@ -98,6 +99,9 @@ public final class CapturedChanges {
                     .deriveKeyRecords(context.keyDeriver(), draft.imagesToDerive())
                     .thenCompose(
                         derived -> context.roundTripVerifier().verifyValues(draft.unknownValues()))
+                    .thenCompose(
+                        verified ->
+                            context.rowSizeVerifier().verifyRows(catalog, draft.largeRows()))
                     .thenCompose(verified -> finishDraft(catalog, draft, snapshotVersion)))
         .whenComplete(
             (writeset, failure) -> {
@@ -145,7 +149,9 @@ public final class CapturedChanges {
         dependsOnSchema,
         keys,
         keys.listImagesToDerive(),
-        RoundTripVerifier.listUnknownValues(allSteps));
+        RoundTripVerifier.listUnknownValues(allSteps),
+        // A schema change has a trial of its own.
+        changesSchema ? List.of() : RowSizeVerifier.listLargeRows(catalog, allSteps));
   }
 
   private boolean hasOnlySelfContainedTables(Catalog catalog) {

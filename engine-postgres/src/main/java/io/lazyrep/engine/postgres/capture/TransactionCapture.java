@@ -140,7 +140,11 @@ public final class TransactionCapture {
   /** Must precede {@link #enqueueExtraction}, which is skipped with the error of a failed check. */
   public void enqueueDeferredChecks(BackendConnection connection) {
     if (mayHaveDeferredChecks()) {
-      connection.enqueue("SET CONSTRAINTS ALL IMMEDIATE");
+      // Only a client's trigger can defer a check again.
+      connection.enqueue(
+          hasOnlyPlainDml
+              ? "SET CONSTRAINTS ALL IMMEDIATE"
+              : "SELECT lazyrep_internal.run_deferred_checks()");
     }
   }
 

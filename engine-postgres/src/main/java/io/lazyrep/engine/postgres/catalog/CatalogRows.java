@@ -84,6 +84,8 @@ record CatalogRows(
             WHERE table_id = ANY ($1) AND (expression::text ~ '\\{COERCE(TODOMAIN|VIAIO) ' OR EXISTS (
               SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384)
               OR NOT lazyrep_internal.is_repeatable(expression))
+            UNION ALL SELECT indrelid FROM pg_index
+              WHERE indrelid = ANY ($1) AND indrelid >= 16384 AND lazyrep_internal.has_fallible_keys(indexrelid)
             UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgenabled IN ('A', 'R')
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_enabled IN ('A', 'R')),
           c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND NOT tgisinternal

@@ -10,7 +10,8 @@ import java.util.stream.Collectors;
  *
  * @param rootName the name that stands for its partition or inheritance tree
  * @param fileNode changes when the table is rewritten
- * @param needsOwnerRights whether reading or storing a row image can run a client's code
+ * @param needsOwnerRights whether reading or storing a row image can run a client's code, or can
+ *     fail where it succeeded on the origin
  * @param hasOnlyBuiltInTypes whether no column has a type that a client has defined
  * @param supportsMerge whether {@code RowStatements} can update it with MERGE
  * @param identity the columns that identify a row; empty if only the whole image does

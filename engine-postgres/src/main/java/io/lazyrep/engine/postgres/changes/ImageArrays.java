@@ -70,6 +70,22 @@ public final class ImageArrays {
         });
   }
 
+  /**
+   * Like {@link #bindImages} for several statements, which run as the table's owner. Temporary
+   * tables that they create are dropped afterwards.
+   */
+  public static Call bindImagesToScript(Table table, String script, List<byte[]> images) {
+    String call =
+        "SELECT lazyrep_internal.run_as(relowner, '{}', $2::text, %s, false) FROM pg_class WHERE oid = $1::oid";
+    if (table.hasTextImages()) {
+      String sql = script.replace(PLACEHOLDER, SqlText.quoteLiteral(encodeTextArray(images)));
+      return new Call(call.formatted("0"), new Object[] {table.oid(), sql});
+    }
+    return new Call(
+        call.formatted("$3::" + table.name().toSql() + "[]"),
+        new Object[] {table.oid(), script, encodeBinaryArray(RowImage.FOREIGN_TYPE_OID, images)});
+  }
+
   /** Returns a one-dimensional array of the rows or other values {@code images}. */
   public static byte[] encodeBinaryArray(int elementOid, List<byte[]> images) {
     int size = ARRAY_HEADER_BYTES;

@@ -73,7 +73,7 @@ LANGUAGE sql AS $$ SELECT sql_state ~ '^(08|40|5[378]|55P03|XX)' $$;
 
 -- Applies rows that the origin has accepted, after a function that is wrongly declared immutable has
 -- rejected them here. The checks of the table, its partition and all domains are off meanwhile. If
--- that is not enough, the table's indexes that call user functions become invalid until REINDEX.
+-- that is not enough, the table's indexes that can reject a row become invalid until REINDEX.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_unchecked(
     table_id oid, owner_id oid, settings jsonb, statement text, argument anyelement)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -91,10 +91,11 @@ BEGIN
         IF lazyrep_internal.is_server_error(SQLSTATE) THEN
             RAISE;
         END IF;
-        RAISE WARNING 'invalidating the indexes of % that call user functions: %',
+        RAISE WARNING 'invalidating the indexes of % that can reject a row: %',
             table_id::regclass, SQLERRM;
         UPDATE pg_index SET indisvalid = false, indisready = false
-        WHERE indrelid = table_id AND (concat(indexprs, indpred) ~ '\{COERCE|:(op)?funcid \d{5}'
+        WHERE indrelid = table_id AND (lazyrep_internal.has_fallible_keys(indexrelid)
+            OR concat(indexprs, indpred) ~ '\{COERCE|:(op)?funcid \d{5}'
             OR NOT lazyrep_internal.is_repeatable(indexprs) OR NOT lazyrep_internal.is_repeatable(indpred));
         -- The update also invalidates the cached plans that use those indexes.
         UPDATE pg_class SET relchecks = 0 WHERE oid = table_id;
@@ -304,6 +305,11 @@ BEGIN
     IF (SELECT reltuples <= 0 AND NOT relhassubclass FROM pg_class WHERE oid = table_id)
         AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = table_id)
     THEN
-        EXECUTE format('ANALYZE %s', table_id::regclass);
+        BEGIN
+            EXECUTE format('ANALYZE %s', table_id::regclass);
+        EXCEPTION WHEN data_exception OR undefined_function THEN
+            -- The width of a numeric range can overflow, for example.
+            RAISE WARNING 'could not analyze %: %', table_id::regclass, SQLERRM;
+        END;
     END IF;
 END $$;

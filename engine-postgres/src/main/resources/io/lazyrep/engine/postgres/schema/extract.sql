@@ -100,3 +100,40 @@ BEGIN
         INSERT INTO lazyrep_internal.sealed_transactions VALUES (pg_current_xact_id());
     END IF;
 END $$;
+
+-- A number that grows with each row write that can queue a deferred trigger. Writes of permanent
+-- tables record events.
+CREATE OR REPLACE FUNCTION lazyrep_internal.count_row_writes() RETURNS bigint
+LANGUAGE plpgsql AS $$
+DECLARE
+    write_count pg_catalog.int8 :=
+        pg_catalog.pg_stat_get_xact_tuples_inserted('lazyrep_internal.events'::pg_catalog.regclass);
+BEGIN
+    IF pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0::pg_catalog.oid THEN
+        RETURN write_count OPERATOR(pg_catalog.+) lazyrep_internal.count_deferrable_writes();
+    END IF;
+    RETURN write_count;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.count_deferrable_writes() RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(tgrelid)
+            + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid)), 0)
+        FROM pg_trigger WHERE tgdeferrable);
+END $$;
+
+-- A trigger can defer the checks of its own writes again, so this repeats until a round writes
+-- nothing. The triggers need the client's role and search_path.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_deferred_checks() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    write_count pg_catalog.int8;
+BEGIN
+    LOOP
+        write_count := lazyrep_internal.count_row_writes();
+        SET CONSTRAINTS ALL IMMEDIATE;
+        EXIT WHEN write_count OPERATOR(pg_catalog.=) lazyrep_internal.count_row_writes();
+    END LOOP;
+END $$;

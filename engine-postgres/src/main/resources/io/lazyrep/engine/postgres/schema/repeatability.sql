@@ -49,6 +49,23 @@ BEGIN
             ELSE typname ~ '^(xml$|oid$|aclitem$|reg(?!config$|dictionary$))' END);
 END $$;
 
+-- Whether an index can reject a key because of its other entries, which differ between replicas. The
+-- distance of two geometric values or numeric ranges can overflow, and json in an array or a composite
+-- has no order.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_fallible_keys(index_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM (
+            SELECT atttypid FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
+            WHERE indexrelid = index_id
+            UNION SELECT atttypid FROM pg_attribute WHERE attrelid = index_id
+        ) keys, lazyrep_internal.expand_type(atttypid)
+        WHERE atttypid <> ALL ('{int2,int4,int8,text,varchar,uuid,timestamptz}'::regtype[])
+            AND (typcategory = 'G' OR (typtype = 'r' AND oid >= 16384)
+                OR typname ~ '^(numrange|json|jsonpath|xml|[xc]id|aclitem|refcursor|\w+_snapshot)$'));
+END $$;
+
 -- Precedes a command that can change column types, after which the old types are unknown. It
 -- records the tables whose values include object ids, which differ between replicas.
 CREATE OR REPLACE FUNCTION lazyrep_internal.record_object_references() RETURNS void
