@@ -101,10 +101,7 @@ final class ExtendedProtocol {
     }
     runner.checkRunnable(statement);
     Portal replaced = portals.add(name, portal);
-    // Otherwise an error aborts every portal anyway.
-    if (portals.hasSavepoint()) {
-      pipeline.getUndoLog().addBind(() -> portals.replace(name, replaced));
-    }
+    pipeline.getUndoLog().addBind(() -> portals.replace(name, replaced));
     if (portal.isCommand()) {
       pipeline.reply(BIND_COMPLETE);
     } else {

@@ -88,10 +88,6 @@ final class PortalTable {
     return portal == null ? portals.remove(name) : portals.put(name, portal);
   }
 
-  boolean hasSavepoint() {
-    return savepointDepth > 0;
-  }
-
   /** Whether {@code portal} is older than the innermost savepoint. */
   boolean survivesError(Portal portal) {
     return portal.savepointDepth < savepointDepth;

@@ -24,7 +24,7 @@ final class UndoLog {
     entries.addLast(new Entry('1', undoAction, onParsed));
   }
 
-  /** Registers either every Bind of a batch, or none. */
+  /** Registers every Bind. */
   void addBind(Runnable undoAction) {
     entries.addLast(new Entry('2', undoAction, null));
   }

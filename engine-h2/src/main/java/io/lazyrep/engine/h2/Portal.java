@@ -127,7 +127,11 @@ final class Portal {
   /** {@code rowCount} is the number of rows that this Execute has sent. */
   String getCommandTag(int rowCount) {
     String tag = Objects.requireNonNull(result).tag();
-    return tag != null ? tag : "SELECT " + rowCount;
+    if (tag == null) {
+      return "SELECT " + rowCount;
+    }
+    int countIndex = tag.lastIndexOf(' ') + 1;
+    return returnsRows() && countIndex > 0 ? tag.substring(0, countIndex) + rowCount : tag;
   }
 
   void writeDescription(ByteBuf output) {

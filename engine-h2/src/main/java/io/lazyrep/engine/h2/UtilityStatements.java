@@ -76,6 +76,7 @@ final class UtilityStatements {
               Plan.Signature.NONE,
               command,
               transaction -> Plan.Result.ofTag(transaction.runDdl(scope, tokens)));
+      case DEALLOCATE -> planDeallocate(tokens.get(tokens.size() - 1));
       case TRUNCATE -> planTruncate(cursor, scope);
       case LOCK -> planLock(cursor, scope);
       case NOTIFY -> {
@@ -171,6 +172,18 @@ final class UtilityStatements {
             new Plan.Result(
                 "SHOW",
                 List.<Value[]>of(new Value[] {ValueVarchar.get(SqlFunctions.getSetting(name))})));
+  }
+
+  /** The dispatcher removes a driver's statements, and SQL {@code PREPARE} is refused. */
+  private static Plan planDeallocate(Token name) {
+    return createPlan(
+        "DEALLOCATE ALL",
+        transaction -> {
+          if (!name.isWord("all")) {
+            throw new SqlErrorException(
+                "26000", "prepared statement \"" + name.value() + "\" does not exist");
+          }
+        });
   }
 
   private static Plan planTruncate(TokenCursor cursor, NameScope scope) {
