@@ -35,6 +35,8 @@ final class OperationWriter {
   /** The arguments of a Bind without parameters and with text results. */
   static final byte[] NO_ARGUMENTS = new byte[3 * Short.BYTES];
 
+  private static final String COMMAND_PORTAL = "lazyrep:command";
+
   private record StatementKey(Statement statement, String parsingKey) {}
 
   private final TransactionExecutor executor;
@@ -219,16 +221,26 @@ final class OperationWriter {
       portals.addPortal("", profile, null);
       RuleQuery.write(profile.statement().text(), connection, handler, createHiddenHandler(index));
     } else {
-      portals.addPortal("", profile, clause);
+      // The dispatcher sends these as a Query also for a named portal, which keeps the unnamed one.
+      String portal =
+          switch (profile.kind()) {
+            case SAVEPOINT, RELEASE, ROLLBACK_TO, SET, DEALLOCATE -> COMMAND_PORTAL;
+            default -> "";
+          };
+      if (!portal.isEmpty()) {
+        // It remains after a failure inside a savepoint.
+        connection.writeClose('P', portal, handler);
+      }
+      portals.addPortal(portal, profile, clause);
       byte[] arguments =
           profile.kind() == StatementKind.FETCH
               ? BinaryCursors.getBindArguments(profile.statement().text(), variables)
               : NO_ARGUMENTS;
-      connection.writeBind("", name, Portals.adaptArguments(arguments, clause), handler);
-      connection.writeDescribe('P', "", portals.filterReplies("", handler));
-      writeExecute(index, "", 0, handler);
+      connection.writeBind(portal, name, Portals.adaptArguments(arguments, clause), handler);
+      connection.writeDescribe('P', portal, portals.filterReplies(portal, handler));
+      writeExecute(index, portal, 0, handler);
       if (copyHandler == null) {
-        connection.writeClose('P', "", handler);
+        connection.writeClose('P', portal, handler);
       }
     }
   }
