@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param isPlainRead whether it cannot write, lock or change session state
  * @param isDeterministic whether it is a plain read whose result depends only on its text, its
  *     parameters, the session's state and the rows of {@code tables}
+ * @param isGroupable whether it is known not to observe its transaction, such as the start time or
+ *     the id, so that it can share one with other autocommit statements
  * @param scopeKeys those of its one target table, if built-in equality conditions on their columns
  *     would bound the rows of that table that it depends on
  */
@@ -19,10 +21,11 @@ public record Analysis(
     @Nullable List<String> tables,
     boolean isPlainRead,
     boolean isDeterministic,
+    boolean isGroupable,
     List<ScopeKey> scopeKeys) {
   public static final Analysis UNKNOWN = new Analysis(null, false);
 
   public Analysis(@Nullable List<String> tables, boolean isPlainRead) {
-    this(tables, isPlainRead, false, List.of());
+    this(tables, isPlainRead, false, false, List.of());
   }
 }

@@ -6,6 +6,8 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
+import io.lazyrep.sql.RelativeTime;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -107,6 +109,13 @@ public final class Batch {
   /** The arguments of its last Bind. */
   byte @Nullable [] getArguments() {
     return arguments;
+  }
+
+  /** Whether a literal or an argument of its last Bind may stand for the transaction's time. */
+  boolean hasRelativeTime() {
+    return statements.stream().anyMatch(ParsedStatement::hasRelativeTime)
+        || (arguments != null
+            && RelativeTime.occursIn(new String(arguments, StandardCharsets.ISO_8859_1)));
   }
 
   /** Returns the first statement that has a shape. */

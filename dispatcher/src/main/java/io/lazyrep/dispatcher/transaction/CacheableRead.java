@@ -12,8 +12,6 @@ import io.lazyrep.dispatcher.cluster.ReplicaConnection;
 import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
-import io.lazyrep.sql.RelativeTime;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -95,13 +93,11 @@ final class CacheableRead {
    * Stores {@code messages}, which are the whole output of {@code attempt}, if it ended normally.
    */
   void putResult(Attempt attempt, byte[] messages, Completion completion) {
-    byte[] arguments = batch.getArguments();
     if (completion.equals(
             Completion.of(
                 new Outcome.Finished(null, null, false, false), completion.snapshotVersion()))
         && freshness.hasAnalyzedSchema(attempt)
-        && (arguments == null
-            || !RelativeTime.occursIn(new String(arguments, StandardCharsets.ISO_8859_1)))) {
+        && !batch.hasRelativeTime()) {
       Result result = new Result(attempt.getReplica().getId(), cluster.getNanoTime(), messages);
       cluster.results().putResult(key, RESULT_CODEC.encode(result), freshness.getSnapshotVersion());
     }

@@ -134,7 +134,9 @@ public final class ContentionControl {
     // Shapes with the same tables share a semaphore and a replica.
     List<String> tables = analysis.tables();
     long key = Hashing.hash(0, tables == null ? shape : new TreeSet<>(tables).toString());
-    if (tables != null && contention.isGroupable(cluster.getNanoTime()) && isGroupable(queued)) {
+    if (analysis.isGroupable()
+        && contention.isGroupable(cluster.getNanoTime())
+        && isGroupable(queued)) {
       transaction.analyzedSchemaVersion = cluster.versions().getSchemaVersion();
       queues
           .computeIfAbsent(
@@ -198,7 +200,8 @@ public final class ContentionControl {
         && transaction.getReadOnly() == null
         && !queued.session().getParameters().get("default_transaction_read_only").equals("on")
         && canRunAnywhere(queued.session())
-        && StatementGroup.acceptsBatch(queued.batch());
+        && StatementGroup.acceptsBatch(queued.batch())
+        && !queued.batch().hasRelativeTime();
   }
 
   private static boolean canRunAnywhere(SessionContext session) {

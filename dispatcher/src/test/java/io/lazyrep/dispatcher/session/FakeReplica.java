@@ -87,7 +87,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
               analyze.requestId(),
               table.equals("function")
                   ? Analysis.UNKNOWN
-                  : new Analysis(List.of("public." + table), false),
+                  : new Analysis(List.of("public." + table), false, false, true, List.of()),
               0));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
       source.send(

@@ -93,6 +93,18 @@ class ConflictKeysTest extends EngineTest {
   }
 
   @Test
+  void groupsOnlyStatementsThatCannotObserveTheirTransaction() {
+    database.executeSuccessfully(
+        "CREATE TABLE stamped (n int, stamp timestamptz DEFAULT now());"
+            + "CREATE TABLE keyed (id int DEFAULT 7, n int)");
+    assertThat(analyze("UPDATE stamped SET n = n + 1").isGroupable()).isTrue();
+    assertThat(analyze("INSERT INTO keyed (n) VALUES (1)").isGroupable()).isTrue();
+    assertThat(analyze("UPDATE stamped SET stamp = now()").isGroupable()).isFalse();
+    assertThat(analyze("UPDATE stamped SET stamp = DEFAULT").isGroupable()).isFalse();
+    assertThat(analyze("INSERT INTO stamped (n) VALUES (1)").isGroupable()).isFalse();
+  }
+
+  @Test
   void reportsEveryTableThatAStatementCanReach() {
     database.executeSuccessfully(
         "CREATE TABLE c (id int PRIMARY KEY REFERENCES t ON DELETE CASCADE); CREATE TABLE g (id int REFERENCES c);"
@@ -101,7 +113,7 @@ class ConflictKeysTest extends EngineTest {
     assertThat(analyze("SELECT 1 FROM t WHERE 1 = 0 AND EXISTS (SELECT 1 FROM g)").tables())
         .containsExactly("public.g", "public.t");
     assertThat(analyze("INSERT INTO g VALUES (1)"))
-        .isEqualTo(new Analysis(List.of("public.c", "public.g"), false));
+        .isEqualTo(new Analysis(List.of("public.c", "public.g"), false, false, true, List.of()));
     assertThat(analyze("DELETE FROM t").tables())
         .containsExactly("public.c", "public.g", "public.t");
     assertThat(analyze("SELECT * FROM t FOR UPDATE").isPlainRead()).isFalse();

@@ -6,11 +6,14 @@ import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.h2.expression.ExpressionVisitor;
 import org.h2.schema.Schema;
+import org.h2.table.Column;
 import org.h2.table.Table;
 import org.h2.table.TableView;
 
@@ -46,7 +49,27 @@ public final class TableSetAnalyzer {
             && !tables.isEmpty()
             && tables.size() == relations.size()
             && !ExpressionTranslator.isMutable(tokens);
-    return new Analysis(tables, isPlainRead, isDeterministic, listScopeKeys(tokens, plan));
+    boolean isGroupable =
+        plan instanceof DmlPlan
+            && tables.size() == relations.size()
+            && isGroupable(tokens, relations);
+    return new Analysis(
+        tables, isPlainRead, isDeterministic, isGroupable, listScopeKeys(tokens, plan));
+  }
+
+  /** Only an insertion and the word DEFAULT evaluate the defaults of columns. */
+  private static boolean isGroupable(List<Token> tokens, Set<Table> relations) {
+    boolean usesDefaults =
+        tokens.stream().anyMatch(token -> token.isWord("insert") || token.isWord("default"));
+    return !ExpressionTranslator.isMutable(tokens)
+        && !(usesDefaults
+            && relations.stream()
+                .flatMap(table -> Arrays.stream(table.getColumns()))
+                .map(Column::getDefaultExpression)
+                .anyMatch(
+                    value ->
+                        value != null
+                            && !value.isEverything(ExpressionVisitor.DETERMINISTIC_VISITOR)));
   }
 
   private static List<ScopeKey> listScopeKeys(List<Token> tokens, Plan plan) {

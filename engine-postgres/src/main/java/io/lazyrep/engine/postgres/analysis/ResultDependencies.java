@@ -5,11 +5,28 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Narrows what a statement with a known table set depends on. */
 final class ResultDependencies {
+  /**
+   * The OIDs of random, pg_sleep, clock_timestamp and gen_random_uuid, which no release changes.
+   */
+  private static final Set<Long> TRANSACTION_INDEPENDENT_FUNCTIONS =
+      Set.of(1598L, 2626L, 2649L, 3432L);
+
   private ResultDependencies() {}
+
+  /** As {@code Analysis.isGroupable}. */
+  static boolean isGroupable(QueryTree tree, SchemaFacts facts) {
+    return !tree.hasUnstableNode
+        && tree.functions.stream()
+            .allMatch(
+                oid ->
+                    facts.immutableFunctions().contains(oid)
+                        || TRANSACTION_INDEPENDENT_FUNCTIONS.contains(oid));
+  }
 
   /** As {@code Analysis.isDeterministic}, for a plain read. Views and catalogs are left out. */
   static boolean isDeterministic(QueryTree tree, Catalog catalog, SchemaFacts facts) {

@@ -201,6 +201,7 @@ public final class StatementAnalyzer {
             tables,
             isPlainRead,
             isPlainRead && ResultDependencies.isDeterministic(tree, catalog.get(), facts),
+            !usesSequence && ResultDependencies.isGroupable(tree, facts),
             ResultDependencies.listScopeKeys(tree, catalog.get(), dml)),
         tree.locksRows,
         tree.writes,

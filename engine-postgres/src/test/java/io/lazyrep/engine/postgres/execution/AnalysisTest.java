@@ -25,7 +25,28 @@ class AnalysisTest extends SharedReplica {
             "SELECT FROM (SELECT FROM b FOR SHARE) s")) {
       assertThat(session.analyze(text))
           .as(text)
-          .isEqualTo(new Analysis(List.of("public.b"), false));
+          .isEqualTo(new Analysis(List.of("public.b"), false, false, true, List.of()));
+    }
+  }
+
+  @Test
+  void groupsOnlyStatementsThatCannotObserveTheirTransaction() {
+    session.query(
+        "CREATE TABLE stamped (id uuid DEFAULT gen_random_uuid(), n int, at timestamptz DEFAULT now())");
+    for (String text :
+        List.of(
+            "UPDATE stamped SET n = n + 1",
+            "INSERT INTO stamped (at) VALUES (clock_timestamp())")) {
+      assertThat(session.analyze(text).isGroupable()).as(text).isTrue();
+    }
+    for (String text :
+        List.of(
+            "INSERT INTO stamped (n) VALUES (1)",
+            "UPDATE stamped SET at = current_timestamp",
+            "UPDATE stamped SET at = n::text::timestamptz",
+            "UPDATE stamped SET n = 1 WHERE xmin = '5'",
+            "DELETE FROM stamped RETURNING transaction_timestamp()")) {
+      assertThat(session.analyze(text).isGroupable()).as(text).isFalse();
     }
   }
 
