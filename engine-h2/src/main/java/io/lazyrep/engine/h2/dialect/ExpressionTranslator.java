@@ -250,19 +250,26 @@ public final class ExpressionTranslator {
     };
   }
 
+  /** The strongest clause of a statement applies to all of its locks. H2 knows only one. */
+  private String addLockingClause(Workspace.RowLockMode mode) {
+    rowLockMode = rowLockMode.getStronger(mode);
+    return "FOR UPDATE";
+  }
+
   /** Returns null, and reads nothing, unless a keyword with a special form comes next. */
   private @Nullable String translateKeyword(TokenCursor cursor) {
     String word = cursor.peek(0).value();
     String now = SqlFunctions.getH2Name("now") + "()";
     if (!cursor.peek(-1).isWord("as") && (cursor.accept("isnull") || cursor.accept("notnull"))) {
       return word.equals("isnull") ? "IS NULL" : "IS NOT NULL";
-    } else if (cursor.accept("for", "update") || cursor.accept("for", "no", "key", "update")) {
-      rowLockMode = Workspace.RowLockMode.EXCLUSIVE;
-      return "FOR UPDATE";
-    } else if (cursor.accept("for", "share") || cursor.accept("for", "key", "share")) {
-      rowLockMode =
-          rowLockMode == Workspace.RowLockMode.NONE ? Workspace.RowLockMode.SHARED : rowLockMode;
-      return "FOR UPDATE";
+    } else if (cursor.accept("for", "update")) {
+      return addLockingClause(Workspace.RowLockMode.UPDATE);
+    } else if (cursor.accept("for", "no", "key", "update")) {
+      return addLockingClause(Workspace.RowLockMode.NO_KEY_UPDATE);
+    } else if (cursor.accept("for", "share")) {
+      return addLockingClause(Workspace.RowLockMode.SHARE);
+    } else if (cursor.accept("for", "key", "share")) {
+      return addLockingClause(Workspace.RowLockMode.KEY_SHARE);
     } else if (cursor.accept("current_timestamp")
         || cursor.accept("transaction_timestamp", "(", ")")) {
       return now;

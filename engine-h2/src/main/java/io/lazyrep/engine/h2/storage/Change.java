@@ -10,7 +10,11 @@ sealed interface Change {
   record RowWrite(TableLayout layout, Value @Nullable [] oldRow, Value @Nullable [] newRow)
       implements Change {}
 
-  record RowLock(TableLayout layout, Value[] row, boolean isShared) implements Change {}
+  record RowLock(TableLayout layout, Value[] row, Workspace.RowLockMode mode) implements Change {
+    boolean isShared() {
+      return mode == Workspace.RowLockMode.KEY_SHARE || mode == Workspace.RowLockMode.SHARE;
+    }
+  }
 
   /** A new foreign-key reference to the {@code columns} of {@code parentRow}. */
   record Reference(TableLayout layout, Value[] parentRow, int[] columns) implements Change {}

@@ -17,6 +17,7 @@ import org.h2.value.Value;
 /**
  * Collects the conflict keys of a transaction. A row has one key for its identity, and one for each
  * unique value. References use the latter, so they do not conflict with updates of other columns.
+ * {@code FOR UPDATE} takes both kinds, and {@code FOR KEY SHARE} counts as a reference.
  */
 final class ConflictKeys {
   private static final int ROW_IDENTITY = 0;
@@ -54,9 +55,27 @@ final class ConflictKeys {
 
   void addRowLock(Change.RowLock lock) {
     TableLayout layout = lock.layout();
+    if (lock.mode() == Workspace.RowLockMode.UPDATE) {
+      addUniqueValues(lock);
+    } else if (lock.mode() == Workspace.RowLockMode.KEY_SHARE && addUniqueValues(lock)) {
+      return;
+    }
     TableKeys keys = getKeys(layout, TableAccess.Mode.WRITE);
     RowScopes.addRow(keys.scopes, layout, lock.row());
     addKey(keys, lock.isShared(), layout, ROW_IDENTITY, lock.row(), layout.keyColumns());
+  }
+
+  /** Returns false if the locked row has no value that a foreign key can reference. */
+  private boolean addUniqueValues(Change.RowLock lock) {
+    TableKeys keys = getKeys(lock.layout(), TableAccess.Mode.REFERENCE);
+    boolean hasValue = false;
+    for (TableLayout.UniqueKey key : lock.layout().uniqueKeys()) {
+      if (Rows.hasDistinctKey(lock.row(), null, key.columns())) {
+        addKey(keys, lock.isShared(), lock.layout(), UNIQUE_VALUE, lock.row(), key.columns());
+        hasValue = true;
+      }
+    }
+    return hasValue;
   }
 
   void addReference(Change.Reference reference) {

@@ -215,7 +215,9 @@ public final class RowWriter {
           throw new SqlErrorException(
               "21000", "ON CONFLICT DO UPDATE command cannot affect row a second time");
         }
-        workspace.addChange(new Change.RowLock(table.getLayout(), existingRow, false));
+        workspace.addChange(
+            new Change.RowLock(
+                table.getLayout(), existingRow, Workspace.RowLockMode.NO_KEY_UPDATE));
         handler.update().accept(existingRow, row);
       }
       throw DbException.get(ErrorCode.DUPLICATE_KEY_1, key.name());

@@ -24,11 +24,17 @@ public final class Workspace {
 
   private static final VarHandle SNAPSHOT_ID = findSnapshotIdField();
 
-  /** The lock that a statement's locking clause takes. */
+  /** The lock that a statement's locking clause takes, in the order of strength. */
   public enum RowLockMode {
     NONE,
-    SHARED,
-    EXCLUSIVE
+    KEY_SHARE,
+    SHARE,
+    NO_KEY_UPDATE,
+    UPDATE;
+
+    public RowLockMode getStronger(RowLockMode other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
   }
 
   /** A state between two statements. */
@@ -147,11 +153,10 @@ public final class Workspace {
     int[] resultColumns =
         IntStream.range(keyIndex, keyIndex + layout.keyColumns().length).toArray();
     for (Value[] result : results) {
+      Value[] key = layout.createBound(layout.keyColumns(), result, resultColumns);
       changes.add(
           new Change.RowLock(
-              layout,
-              layout.createBound(layout.keyColumns(), result, resultColumns),
-              mode == RowLockMode.SHARED));
+              layout, Objects.requireNonNull(getVisibleData(table).findByKey(key)), mode));
     }
   }
 
@@ -209,9 +214,7 @@ public final class Workspace {
 
   void lockRow(StoredTable table, Row row) {
     if (rowLockMode != RowLockMode.NONE) {
-      changes.add(
-          new Change.RowLock(
-              table.getLayout(), table.toStoredRow(row), rowLockMode == RowLockMode.SHARED));
+      changes.add(new Change.RowLock(table.getLayout(), table.toStoredRow(row), rowLockMode));
     }
   }
 

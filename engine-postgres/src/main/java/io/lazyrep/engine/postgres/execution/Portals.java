@@ -66,9 +66,4 @@ final class Portals {
   static byte[] adaptArguments(byte[] arguments, @Nullable ReturningClause clause) {
     return clause == null ? arguments : ReturnedRowFilter.adaptArguments(clause, arguments);
   }
-
-  /** No extraction takes locked rows as a parameter any more. */
-  boolean takeAwaitsLockedRows() {
-    return false;
-  }
 }

@@ -230,8 +230,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
 
   private void endSegment() {
     BackendConnection connection = getBackend().connection;
-    // The locked rows are a parameter of the extraction, which then needs a segment of its own.
-    if (!getWriter().getPortals().takeAwaitsLockedRows() && finishes && !isMaintenance) {
+    if (finishes && !isMaintenance) {
       finisher =
           new TransactionFinisher(
               this, executor, start, getBackend(), getWriter(), snapshotVersion);
@@ -297,9 +296,6 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
       completeRun(ExecutionErrors.createFailed(Math.max(0, index), error, start.isExplicit()));
     } else if (finisher != null) {
       finisher.finish();
-    } else if (finishes && !isMaintenance) {
-      state = State.RUNNING;
-      endSegment();
     } else if (finishes) {
       completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     } else {

@@ -16,7 +16,7 @@ BEGIN
     IF NOT starts_with(parameter_name, 'lazyrep_internal.wal_start_') THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can mark a WAL position';
     END IF;
-    RETURN set_config(parameter_name, pg_current_wal_insert_lsn()::text, true);
+    RETURN lazyrep_set_config(parameter_name, pg_current_wal_insert_lsn()::text, true);
 END $$;
 
 -- Whether the transaction can have locked a row without a locking clause on its table. A BEFORE
@@ -54,7 +54,7 @@ BEGIN
             searched_tables := searched_tables || relation_id;
         END IF;
     END LOOP;
-    PERFORM set_config('lazyrep_internal.row_lock_search',
+    PERFORM lazyrep_set_config('lazyrep_internal.row_lock_search',
         concat(searched_tables, ' ', pg_current_wal_insert_lsn()), true);
     IF searched_tables <> '{}' THEN
         RETURN QUERY SELECT 'W'::"char", 0::oid;
