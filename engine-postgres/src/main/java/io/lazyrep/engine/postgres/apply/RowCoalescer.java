@@ -45,7 +45,7 @@ final class RowCoalescer {
       // Version 0.1.0 logged the NULL flags of arrays as the origin had stored them.
       for (Step.Rows step : steps) {
         Stream.of(step.deleted(), step.updated(), step.inserted())
-            .forEach(images -> images.forEach(RowImage::eraseLocalOids));
+            .forEach(images -> images.forEach(RowImage::normalizeImage));
       }
     }
     Step.Rows merged =

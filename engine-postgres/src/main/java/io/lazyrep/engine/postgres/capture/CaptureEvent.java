@@ -90,15 +90,15 @@ record CaptureEvent(
             row.getNullableBytes(3),
             row.getNullableBytes(4));
     if (event.kind == BINARY_ROW || event.kind == COPIED_BINARY_ROW) {
-      eraseLocalOids(event.first);
-      eraseLocalOids(event.second);
+      normalizeImage(event.first);
+      normalizeImage(event.second);
     }
     return event;
   }
 
-  private static void eraseLocalOids(byte @Nullable [] image) {
+  private static void normalizeImage(byte @Nullable [] image) {
     if (image != null) {
-      RowImage.eraseLocalOids(image);
+      RowImage.normalizeImage(image);
     }
   }
 

@@ -89,7 +89,7 @@ final class ConflictKeyBuilder {
         table.keys().referenceKeys().forEach(key -> lockTableUnlessExclusive(key.rootName()));
       } else {
         if (event.isRowLock() && !table.hasTextImages()) {
-          RowImage.eraseLocalOids(Objects.requireNonNull(event.first()));
+          RowImage.normalizeImage(Objects.requireNonNull(event.first()));
         }
         keyedEvents.add(event);
       }

@@ -20,7 +20,7 @@ final class ReturnedRows {
       events.clear();
       return;
     }
-    RowImage.eraseLocalOids(image);
+    RowImage.normalizeImage(image);
     long oid = clause.tableOid();
     int commandId = CaptureEvent.RETURNED_COMMAND_ID;
     events.add(

@@ -65,7 +65,7 @@ public final class RowImage {
    * Overwrites the parts of a binary image that can differ between replicas which hold the same
    * row: the OIDs of types that are not built in, and the NULL flags of arrays.
    */
-  public static void eraseLocalOids(byte[] binaryImage) {
+  public static void normalizeImage(byte[] binaryImage) {
     ByteBuffer buffer = ByteBuffer.wrap(binaryImage);
     int index = Integer.BYTES;
     while (index < binaryImage.length) {
