@@ -304,7 +304,8 @@ public final class ReplicaAgent {
             certifier.getHistoryId(),
             appliedVersion.get(),
             queueLength,
-            pacing.getIdleDelayNanos());
+            pacing.getIdleDelayNanos(),
+            isServing && engine.isFull());
     dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
   }
 

@@ -18,10 +18,25 @@ public sealed interface ReplicaResponse {
    * @param historyId the history to which the replica's versions belong
    * @param queueLength the attempts that are held back or running, from all dispatchers
    * @param idleDelayNanos the part of its lag that an idle replica ends as soon as it is needed
+   * @param isFull whether a further interactive transaction would wait for a connection
    */
   record Heartbeat(
-      boolean isServing, long historyId, long appliedVersion, int queueLength, long idleDelayNanos)
-      implements ReplicaResponse {}
+      boolean isServing,
+      long historyId,
+      long appliedVersion,
+      int queueLength,
+      long idleDelayNanos,
+      boolean isFull)
+      implements ReplicaResponse {
+    public Heartbeat(
+        boolean isServing,
+        long historyId,
+        long appliedVersion,
+        int queueLength,
+        long idleDelayNanos) {
+      this(isServing, historyId, appliedVersion, queueLength, idleDelayNanos, false);
+    }
+  }
 
   /** The first parts of a large result, as whole backend messages. */
   record Output(long attemptId, byte[] messages) implements ReplicaResponse {}

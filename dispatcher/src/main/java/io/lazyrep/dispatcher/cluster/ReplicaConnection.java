@@ -33,6 +33,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   private static final long MAX_PENALTY_NANOS = 50_000_000;
 
+  /** The expected wait for a connection of a full replica. */
+  private static final long FULL_WAIT_NANOS = 250_000_000;
+
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
 
@@ -47,6 +50,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private @Nullable Link<ReplicaRequest> link;
   private long nextId = 1;
   private boolean isServing;
+  private boolean isFull;
   private boolean isUnused;
   private long servingSinceNanos;
   private long appliedVersion;
@@ -131,6 +135,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
         && lagNanos <= MAX_HEALTHY_LAG_NANOS;
   }
 
+  /** Whether an interactive transaction would wait for one of its connections. */
+  public boolean isFull() {
+    return isFull;
+  }
+
   /** Diverts new transactions after another replica overtook an attempt. The effect decays. */
   public void addPenalty(long delayNanos) {
     penaltyNanos = Math.min(MAX_PENALTY_NANOS, penaltyNanos + delayNanos / 8);
@@ -161,6 +170,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     long waitNanos =
         (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS
             + penaltyNanos
+            + (isFull ? FULL_WAIT_NANOS : 0)
             + getOverdueNanos(nowNanos);
     if (inFlightCount > 0) {
       waitNanos += Math.min(MAX_STALL_NANOS, (nowNanos - lastProgressNanos) / 4);
@@ -286,6 +296,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       servingSinceNanos = scheduler.getNanoTime();
     }
     appliedVersion = heartbeat.appliedVersion();
+    isFull = heartbeat.isFull();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
     long sampleNanos =
         history.getLagNanos(appliedVersion, lastMessageNanos) - heartbeat.idleDelayNanos();

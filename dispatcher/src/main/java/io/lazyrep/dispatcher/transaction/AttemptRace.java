@@ -124,6 +124,14 @@ final class AttemptRace implements Attempt.Listener {
     boolean isSilent = overdueNanos > 0 && overdueNanos >= (ageNanos - overdueNanos) / 4;
     long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
     boolean isSlow = older == null && usualNanos > 0 && ageNanos > policy.getDelayNanos(usualNanos);
+    // A session with object ids keeps its replica, which will abort an idle transaction for it.
+    if (!finish
+        && older == null
+        && replica.isFull()
+        && replica != session.getPreferredReplica()
+        && resendIfOtherHasCapacity(replica, nowNanos)) {
+      return;
+    }
     if (replica == session.getPreferredReplica()) {
       // Only a statement with object ids can get another result elsewhere.
       long timeoutNanos =
@@ -195,6 +203,16 @@ final class AttemptRace implements Attempt.Listener {
     return attempt != null
         && !attempt.isHeldBack()
         && !attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0);
+  }
+
+  /** Returns whether another replica has a free connection. */
+  private boolean resendIfOtherHasCapacity(ReplicaConnection full, long nowNanos) {
+    ReplicaConnection candidate = chooseReplica(full);
+    boolean hasCapacity = candidate != null && !candidate.isFull();
+    if (hasCapacity) {
+      resend(full, nowNanos, true);
+    }
+    return hasCapacity;
   }
 
   private void resend(ReplicaConnection suspect, long nowNanos, boolean needsNoPermit) {

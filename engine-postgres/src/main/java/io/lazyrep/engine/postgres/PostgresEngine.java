@@ -200,6 +200,11 @@ public final class PostgresEngine implements Engine {
   }
 
   @Override
+  public boolean isFull() {
+    return run.executor != null && run.executor.isFull();
+  }
+
+  @Override
   public boolean isResponsive() {
     return run.executor == null || run.executor.isServerResponsive();
   }

@@ -68,6 +68,11 @@ public interface Engine extends AutoCloseable {
    */
   CompletableFuture<Void> stop();
 
+  /** Whether open transactions hold all the connections that interactive ones may use. */
+  default boolean isFull() {
+    return false;
+  }
+
   /** False while a separate database server is paused or hangs, before that counts as a failure. */
   default boolean isResponsive() {
     return true;

@@ -52,6 +52,7 @@ final class BackendPool {
   private final int maxActiveCount;
   private final Duration waitTimeout;
   private final Duration maxTransactionAge;
+  private final IdleTransactionEvictor evictor;
   private final Cancellable sweepTimer;
   private final Map<Integer, PooledBackend> backends = new LinkedHashMap<>();
 
@@ -89,6 +90,7 @@ final class BackendPool {
     maxActiveCount = cluster.get(PostgresSettings.ACTIVE_CONNECTIONS);
     waitTimeout = cluster.get(PostgresSettings.CONNECTION_WAIT_TIMEOUT);
     maxTransactionAge = cluster.get(PostgresSettings.MAX_TRANSACTION_AGE);
+    evictor = new IdleTransactionEvictor(waitTimeout);
     sweepTimer = scheduler.scheduleRepeating(SWEEP_INTERVAL, this::sweep);
   }
 
@@ -273,7 +275,7 @@ final class BackendPool {
     return autocommit == null ? null : autocommitWaiters;
   }
 
-  private boolean hasInteractiveCapacity() {
+  boolean hasInteractiveCapacity() {
     return backends.size() - idleBackends.size() < maxInteractiveCount
         || countBackends(
                 backend ->
@@ -373,6 +375,7 @@ final class BackendPool {
           waiter -> now - waiter.arrivalNanos() > waitTimeout.toNanos(),
           ExecutionErrors.createPoolExhausted(maxCount));
     }
+    evictor.sweep(getBackends(), countStarvedWaiters(now), now);
     for (PooledBackend backend : getBackends()) {
       long ageNanos = now - backend.ownerChangeNanos;
       if (backend.borrower != null && ageNanos > maxTransactionAge.toNanos()) {
@@ -385,6 +388,15 @@ final class BackendPool {
         && now - leastRecentlyUsed.ownerChangeNanos > IDLE_TIMEOUT_NANOS) {
       retire(leastRecentlyUsed);
     }
+  }
+
+  /** Counts the waiters that their dispatchers have had time to send to another replica. */
+  private long countStarvedWaiters(long nowNanos) {
+    return hasInteractiveCapacity()
+        ? 0
+        : interactiveWaiters.stream()
+            .filter(waiter -> nowNanos - waiter.arrivalNanos() > SWEEP_INTERVAL.toNanos())
+            .count();
   }
 
   private void abortWaiters(Predicate<Waiter> predicate, SqlError error) {

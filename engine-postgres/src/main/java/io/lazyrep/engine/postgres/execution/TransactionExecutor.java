@@ -231,6 +231,10 @@ public final class TransactionExecutor {
     return monitor.isResponsive();
   }
 
+  public boolean isFull() {
+    return !pool.hasInteractiveCapacity();
+  }
+
   public int getConnectionCount() {
     return pool.getBackendCount();
   }

@@ -358,16 +358,28 @@ class ExecutionTest extends SharedReplica {
   }
 
   @Test
-  void servesAutocommitStatementsWhileIdleTransactionsFillThePool() {
+  void abortsTheLongestIdleTransactionOnlyForAnInteractiveWaiter() {
     List<TestSession.Transaction> open = new ArrayList<>();
     for (int count = 1; count < MAX_CONNECTIONS; count++) {
       open.add(session.begin());
       open.get(count - 1).query("SELECT 1");
     }
-    TestSession.Transaction refused =
-        session.begin().send(TestSession.toQueries("SELECT 1"), false);
     assertThat(otherSession.query("SELECT 2")).containsExactly("2");
-    assertThat(refused.awaitResult().getSqlState()).isEqualTo("57P03");
+    TestSession.Transaction queued = session.begin().send(TestSession.toQueries("SELECT 3"), false);
+    assertThat(queued.awaitResult().getRows()).containsExactly("3");
+    queued.commit();
+    assertThat(open.stream().map(transaction -> transaction.commit().getSqlState()))
+        .startsWith("40001")
+        .containsOnlyOnce("40001");
+  }
+
+  @Test
+  void refusesATransactionWhileRunningOnesFillThePool() {
+    List<TestSession.Transaction> open = new ArrayList<>();
+    for (int count = 1; count < MAX_CONNECTIONS; count++) {
+      open.add(session.begin().send(TestSession.toQueries("SELECT pg_sleep(60)"), false));
+    }
+    assertThat(session.begin().run("SELECT 1").getSqlState()).isEqualTo("57P03");
     TestSession.Transaction queued = session.begin().send(TestSession.toQueries("SELECT 3"), false);
     open.forEach(transaction -> transaction.call(EngineTransaction::abort));
     assertThat(queued.awaitResult().getRows()).containsExactly("3");

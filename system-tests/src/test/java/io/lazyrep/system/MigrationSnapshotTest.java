@@ -1,0 +1,184 @@
+package io.lazyrep.system;
+
+import static io.lazyrep.system.Sql.assertFails;
+import static io.lazyrep.system.Sql.execute;
+import static io.lazyrep.system.Sql.queryColumn;
+import static io.lazyrep.system.Sql.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.EngineKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A migration or a lock holder on one replica, and a writer that commits on another. */
+class MigrationSnapshotTest {
+  @RegisterExtension
+  static final SharedClusters CLUSTERS =
+      new SharedClusters(builder -> builder.replicas(2).dispatchers(2));
+
+  private TestCluster cluster;
+  private Connection migration;
+  private Connection writer;
+
+  @AfterEach
+  void compareReplicas() throws SQLException {
+    migration.close();
+    writer.close();
+    cluster.assertReplicasIdentical();
+  }
+
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void theFirstQueryTakesTheSnapshot(EngineKind engine) throws SQLException {
+    createTables(engine);
+    int rowCount = 1;
+    for (String opening :
+        List.of("SET LOCAL app.tenant = 'a'", "SHOW TimeZone", "SAVEPOINT s", "LOCK venues")) {
+      execute(migration, "BEGIN; " + opening);
+      insertPrice(++rowCount);
+      execute(migration, "SET LOCAL statement_timeout = '9s'");
+      insertPrice(++rowCount);
+      assertThat(queryColumn(migration, "SELECT id FROM prices")).as(opening).hasSize(rowCount);
+      assertThat(queryValue(migration, "SHOW statement_timeout")).isEqualTo("9s");
+      execute(migration, "COMMIT");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void aBackfillCommitsWithTheRowsBeforeItsLock(EngineKind engine) throws SQLException {
+    for (String opening :
+        List.of(
+            "SELECT id FROM venues",
+            "ALTER TABLE venues ADD name text",
+            "INSERT INTO venues VALUES (1)")) {
+      createTables(engine);
+      execute(migration, "BEGIN; " + opening);
+      insertPrice(2);
+      execute(migration, "ALTER TABLE prices ADD cents int");
+      execute(migration, "UPDATE prices SET cents = euros * 100");
+      execute(migration, "ALTER TABLE prices DROP euros");
+      execute(migration, "COMMIT");
+      assertThat(queryColumn(writer, "SELECT cents FROM prices ORDER BY id"))
+          .as(opening)
+          .containsExactly("100", "200");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void aCopyThatMissedARowCannotTruncate(EngineKind engine) throws SQLException {
+    createTables(engine);
+    execute(migration, "BEGIN; INSERT INTO venues SELECT id FROM prices");
+    insertPrice(2);
+    assertFails(migration, "TRUNCATE prices", "40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE prices RENAME TO old; CREATE TABLE prices AS TABLE old; DROP TABLE old",
+        "DO $$ BEGIN LOCK prices; CREATE TABLE old AS TABLE prices; TRUNCATE prices;"
+            + " INSERT INTO prices TABLE old; DROP TABLE old; END $$",
+        "ALTER TABLE venues ADD FOREIGN KEY (id) REFERENCES prices"
+      })
+  void aMigrationAfterOtherDdlKeepsEveryRow(String statements) throws SQLException {
+    createTables(EngineKind.POSTGRES);
+    execute(migration, "BEGIN; ALTER TABLE venues ADD name text");
+    insertPrice(2);
+    execute(migration, statements);
+    execute(migration, "COMMIT");
+    assertThat(queryColumn(writer, "SELECT id FROM prices")).hasSize(2);
+  }
+
+  @Test
+  void withoutAReplayOnlyDdlCanCommit() throws SQLException {
+    for (boolean backfills : List.of(false, true)) {
+      createTables(EngineKind.POSTGRES);
+      execute(migration, "BEGIN; INSERT INTO venues VALUES (1); SELECT now()");
+      insertPrice(2);
+      execute(migration, "ALTER TABLE prices ADD cents int");
+      if (backfills) {
+        assertFails(migration, "UPDATE prices SET cents = euros * 100; COMMIT", "40001");
+      } else {
+        execute(migration, "COMMIT");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_advisory_lock", "pg_try_advisory_xact_lock_shared"})
+  void aLockHolderSeesTheCommitOfASessionLevelHolder(String function) throws SQLException {
+    createTables(EngineKind.POSTGRES);
+    execute(migration, "BEGIN; INSERT INTO venues VALUES (1)");
+    execute(writer, "SELECT pg_advisory_lock(7)");
+    insertPrice(2);
+    execute(writer, "SELECT pg_advisory_unlock(7)");
+    assertThat(queryValue(migration, "SELECT (SELECT count(*) FROM prices), " + function + "(7)"))
+        .isEqualTo("2");
+    execute(migration, "COMMIT; SELECT pg_advisory_unlock_all()");
+  }
+
+  @Test
+  void aPausedDispatcherEndsTheSessionThatLostItsLock() throws SQLException {
+    createTables(EngineKind.POSTGRES);
+    execute(migration, "SELECT pg_advisory_lock(8)");
+    cluster.pause("dispatcher-1");
+    execute(writer, "SELECT pg_advisory_lock(8)");
+    execute(writer, "SELECT pg_advisory_unlock(8)");
+    cluster.resume("dispatcher-1");
+    assertFails(
+        migration, "SELECT pg_advisory_lock_shared(8); INSERT INTO venues VALUES (1)", "57P02");
+    assertThat(queryColumn(writer, "TABLE venues")).isEmpty();
+  }
+
+  @Test
+  void aSchemaChangeDoesNotWaitForeverForAnIdleWriter() throws Exception {
+    createTables(EngineKind.POSTGRES);
+    try (Connection idleWriter = connectThrough(1)) {
+      execute(idleWriter, "BEGIN; INSERT INTO prices VALUES (2, 2)");
+      FutureTask<Boolean> ddl =
+          new FutureTask<>(
+              () -> migration.createStatement().execute("ALTER TABLE prices ADD cents int"));
+      new Thread(ddl).start();
+      ddl.get(1, TimeUnit.MINUTES);
+      insertPrice(3);
+      assertFails(idleWriter, "COMMIT", "40001");
+    }
+  }
+
+  private void createTables(EngineKind engine) throws SQLException {
+    if (cluster == null) {
+      cluster = CLUSTERS.get(engine);
+      migration = connectThrough(1);
+      writer = connectThrough(2);
+    }
+    execute(
+        writer,
+        """
+        DROP TABLE IF EXISTS venues, prices;
+        CREATE TABLE venues (id int PRIMARY KEY);
+        CREATE TABLE prices (id int PRIMARY KEY, euros int)
+        """);
+    insertPrice(1);
+  }
+
+  private void insertPrice(int id) throws SQLException {
+    execute(writer, "INSERT INTO prices (id, euros) VALUES (%d, %d)".formatted(id, id));
+  }
+
+  private Connection connectThrough(int number) throws SQLException {
+    Connection connection = cluster.connect(number);
+    execute(connection, "SET lazyrep.replica = 'replica-" + number + "'");
+    return connection;
+  }
+}
