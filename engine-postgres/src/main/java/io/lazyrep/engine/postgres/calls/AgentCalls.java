@@ -29,9 +29,7 @@ public final class AgentCalls {
 
   public AgentCalls(Scheduler scheduler, CertifierClient certifier, Path socketDirectory) {
     this.socketDirectory = socketDirectory;
-    sequences =
-        new SequenceAllocator(
-            scheduler, (command, callback) -> certifier.submit(command, callback));
+    sequences = new SequenceAllocator(scheduler, certifier::submit);
   }
 
   /** Must follow the start and each schema change. {@code connection} is a superuser's. */

@@ -38,6 +38,8 @@ public final class SchemaInstaller {
           "session.sql",
           "agent-calls.sql",
           "sequences.sql",
+          "identity.sql",
+          "transaction-ids.sql",
           "activate.sql");
 
   /** The events table is mostly dead rows, so its statistics would suggest a sequential scan. */

@@ -1,5 +1,9 @@
 package io.lazyrep.engine.postgres.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -14,6 +18,7 @@ import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NettyTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +45,26 @@ final class TestReplica implements AutoCloseable {
     engine =
         new PostgresEngine(
             new EngineContext(
-                cluster, node, directory, reactor, null, new SimpleMeterRegistry(), failures::add));
+                cluster,
+                node,
+                directory,
+                reactor,
+                createCertifier(),
+                new SimpleMeterRegistry(),
+                failures::add));
     start();
+  }
+
+  /** It accepts only the drop of sequence counters, which no caller waits for. */
+  private static CertifierClient createCertifier() {
+    return (CertifierClient)
+        Proxy.newProxyInstance(
+            CertifierClient.class.getClassLoader(),
+            new Class<?>[] {CertifierClient.class},
+            (proxy, method, arguments) -> {
+              assertThat(arguments[0]).isInstanceOf(Command.DropCounters.class);
+              return null;
+            });
   }
 
   /** Starts or restarts the engine, and returns its version. */

@@ -1,0 +1,312 @@
+-- The default of an identity column calls no function that can be replaced. It draws a native value
+-- from the sequence's storage on this replica, and a row trigger exchanges that for a shared value.
+--
+-- The trigger must tell a native value from an explicit one. It compares an observation of the
+-- sequence with the previous one, which a setting keeps for each sequence's storage:
+--   native    the backend's native currval
+--   stored    the last value in the storage, which other backends advance too
+--   reads     the backend's count of reads of the storage; a draw that misses its cache makes one
+--   depth     the call depth of the last statement or row
+--   pending   the draws of rows whose expressions are still running, and may insert other rows:
+--             a list of {first, last, depth, value}. value is the shared value if one is assigned.
+--             is_uncertain marks a range that can also contain the draws of other backends.
+
+-- Like draw_tickets, it shows that a rollback has restored an outdated setting.
+CREATE UNLOGGED SEQUENCE IF NOT EXISTS lazyrep_internal.identity_tickets CACHE 1000;
+
+-- The identity columns of a table and of the tables that it is a partition of.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_identity_columns(table_id oid)
+RETURNS TABLE (sequence oid, column_name name, is_inherited boolean) LANGUAGE sql STABLE AS $$
+  SELECT objid, attname, id <> table_id
+  FROM (SELECT table_id UNION SELECT pg_catalog.pg_partition_ancestors(table_id)::oid) tables (id)
+  JOIN pg_catalog.pg_attribute ON attrelid = id AND attidentity <> ''
+  JOIN pg_catalog.pg_depend ON refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = id
+    AND refobjsubid = attnum AND classid = refclassid AND deptype = 'i'
+$$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.find_native_value(sequence regclass) RETURNS bigint
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN lazyrep_currval(sequence);
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_identity_states() RETURNS jsonb LANGUAGE sql STABLE
+RETURN nullif(current_setting('lazyrep_internal.identity_values', true), '')::jsonb;
+
+-- Stores "state" with a new observation.
+CREATE OR REPLACE FUNCTION lazyrep_internal.store_identity_state(
+  sequence regclass, state jsonb, native_value bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  stored_value bigint := pg_sequence_last_value(sequence);
+  ignored text;
+BEGIN
+  ignored := lazyrep_set_config('lazyrep_internal.identity_values', (
+    coalesce(lazyrep_internal.get_identity_states(), '{}') || jsonb_build_object(
+      'ticket', lazyrep_nextval('lazyrep_internal.identity_tickets'),
+      pg_relation_filenode(sequence), state || jsonb_build_object(
+        'sequence', sequence::oid, 'native', native_value, 'stored', stored_value,
+        'reads', pg_stat_get_xact_blocks_fetched(sequence))))::text, true);
+END $$;
+
+-- Whether no rollback has undone an observation. Otherwise a new native value can be that of a row
+-- which has failed.
+CREATE OR REPLACE FUNCTION lazyrep_internal.are_identity_states_current() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (lazyrep_internal.get_identity_states() -> 'ticket')::bigint
+    IS NOT DISTINCT FROM lazyrep_internal.find_native_value('lazyrep_internal.identity_tickets');
+END $$;
+
+-- Returns the shared value that stands for native_value, and makes it the session's currval.
+CREATE OR REPLACE FUNCTION lazyrep_internal.exchange_value(sequence regclass, native_value bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  value bigint := lazyrep_internal.draw_value(sequence);
+BEGIN
+  IF value IS NULL THEN
+    PERFORM lazyrep_internal.send_to_agent(
+      concat_ws(' ', 'current', lazyrep_internal.get_sequence_key(sequence), native_value));
+  END IF;
+  RETURN coalesce(value, native_value);
+END $$;
+
+-- Assigns the shared values of the rows whose expressions are running, so that those expressions
+-- see them in currval and lastval, and draw later values.
+CREATE OR REPLACE FUNCTION lazyrep_internal.assign_pending_identities() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state jsonb;
+  sequence regclass;
+  native_value bigint;
+BEGIN
+  FOR state IN
+    SELECT value FROM jsonb_each(lazyrep_internal.get_identity_states() - 'ticket')
+    WHERE key = pg_relation_filenode((value ->> 'sequence')::oid)::text
+  LOOP
+    sequence := (state ->> 'sequence')::oid;
+    native_value := lazyrep_internal.find_native_value(sequence);
+    IF native_value IS DISTINCT FROM (state ->> 'native')::bigint AND native_value IS NOT NULL
+      AND lazyrep_internal.are_identity_states_current()
+    THEN
+      PERFORM lazyrep_internal.store_identity_state(sequence, jsonb_insert(state, '{pending,0}',
+        jsonb_build_object('first', native_value, 'last', native_value, 'depth', state -> 'depth',
+          'value', lazyrep_internal.exchange_value(sequence, native_value))), native_value);
+    END IF;
+  END LOOP;
+END $$;
+
+-- Must follow a native nextval or setval that belongs to no row.
+CREATE OR REPLACE FUNCTION lazyrep_internal.skip_native_value(sequence regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  state jsonb := lazyrep_internal.get_identity_states() -> pg_relation_filenode(sequence)::text;
+BEGIN
+  IF state IS NOT NULL THEN
+    PERFORM lazyrep_internal.store_identity_state(
+      sequence, state, lazyrep_internal.find_native_value(sequence));
+  END IF;
+END $$;
+
+-- Returns the range that the backend has drawn between the observation "state" and native_value, or
+-- null. A WITH query that inserts into the same table draws while the outer row is incomplete.
+CREATE OR REPLACE FUNCTION lazyrep_internal.find_unobserved_draws(
+  sequence regclass, state jsonb, native_value bigint, read_count bigint)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  step numeric := state ->> 'step';
+  cache_size numeric := state ->> 'cache';
+  previous numeric := coalesce(state ->> 'stored', state ->> 'before_start');
+  stored_value numeric;
+  is_uncertain boolean;
+BEGIN
+  IF cache_size = 1 AND read_count = 1 THEN
+    RETURN NULL;
+  END IF;
+  stored_value := pg_sequence_last_value(sequence);
+  is_uncertain := read_count > 0 AND stored_value - previous <> read_count * cache_size * step;
+  IF is_uncertain AND read_count = 1 AND stored_value - native_value = (cache_size - 1) * step THEN
+    RETURN NULL;
+  ELSIF read_count = 0
+    OR (previous - (state ->> 'native')::numeric) / step BETWEEN 0 AND cache_size - 1
+  THEN
+    previous := state ->> 'native';
+  END IF;
+  RETURN CASE WHEN (native_value - previous) / step > 1 THEN jsonb_build_object(
+    'first', previous + step, 'last', native_value - step, 'is_uncertain', is_uncertain) END;
+END $$;
+
+-- A row was routed by its native value, and cannot move. Returns a shared value that belongs to the
+-- same hash partition. For other strategies, the next attempt is routed by a nearby value.
+CREATE OR REPLACE FUNCTION lazyrep_internal.fit_partition(
+  table_id oid, new_row anyelement, column_name text, sequence regclass, value bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  condition text := pg_get_partition_constraintdef(table_id);
+  fits boolean;
+BEGIN
+  -- A key expression must not run with the rights of this function.
+  IF strpos(condition, column_name) > 0 AND NOT EXISTS (
+    SELECT FROM pg_partitioned_table
+    WHERE partrelid IN (SELECT pg_partition_ancestors(table_id)) AND partexprs IS NOT NULL)
+  THEN
+    FOR draw_count IN 1 .. CASE WHEN condition ~ 'satisfies_hash_partition' THEN 10000 ELSE 1 END LOOP
+      IF draw_count > 1 THEN
+        value := lazyrep_internal.draw_value(sequence);
+      END IF;
+      EXECUTE format('SELECT %s FROM (SELECT ($1).*) t', condition) INTO fits
+      USING jsonb_populate_record(new_row, jsonb_build_object(column_name, value));
+      IF fits THEN
+        RETURN value;
+      END IF;
+    END LOOP;
+    PERFORM lazyrep_setval(sequence, value) FROM pg_sequence
+    WHERE seqrelid = sequence AND (value > pg_sequence_last_value(sequence)) = (seqincrement > 0);
+    RAISE serialization_failure USING MESSAGE = format(
+      'the next value of sequence %s belongs to another partition than %s', sequence, table_id::regclass);
+  END IF;
+  RETURN value;
+END $$;
+
+-- A statement inherits the pending draws of its callers.
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_identity_statement(sequence regclass, depth int)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  state jsonb := lazyrep_internal.get_identity_states() -> pg_relation_filenode(sequence)::text;
+  native_value bigint := lazyrep_internal.find_native_value(sequence);
+  pending jsonb := '[]';
+BEGIN
+  IF state IS NOT NULL AND depth > 1 THEN
+    pending := jsonb_path_query_array(
+      state -> 'pending', '$[*] ? (@.depth < $depth)', jsonb_build_object('depth', depth));
+    IF native_value IS DISTINCT FROM (state ->> 'native')::bigint AND native_value IS NOT NULL THEN
+      pending := pending || jsonb_build_object('first', native_value, 'last', native_value,
+        'depth', depth - 1, 'value', CASE WHEN lazyrep_internal.are_identity_states_current()
+          THEN lazyrep_internal.exchange_value(sequence, native_value) END);
+    END IF;
+  END IF;
+  PERFORM lazyrep_internal.store_identity_state(sequence, jsonb_build_object(
+    'step', seqincrement, 'cache', seqcache, 'before_start', seqstart::numeric - seqincrement,
+    'depth', depth, 'pending', pending), native_value)
+  FROM pg_sequence WHERE seqrelid = sequence;
+END $$;
+
+-- Returns the final value of a row's column, or null if the row has an explicit value.
+CREATE OR REPLACE FUNCTION lazyrep_internal.resolve_identity(
+  new_row anyelement, column_name text, sequence regclass, depth int)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  state jsonb := lazyrep_internal.get_identity_states() -> pg_relation_filenode(sequence)::text;
+  read_count bigint := pg_stat_get_xact_blocks_fetched(sequence) - (state ->> 'reads')::bigint;
+  native_value bigint := lazyrep_internal.find_native_value(sequence);
+  pending jsonb := state -> 'pending';
+  draws jsonb;
+  draws_index int;
+  row_value bigint;
+  value bigint;
+BEGIN
+  IF state IS NULL OR native_value IS NULL THEN
+    RETURN NULL;
+  END IF;
+  -- setval and the applier can move the storage back, so a native value can repeat.
+  IF native_value IS DISTINCT FROM (state ->> 'native')::bigint OR read_count > 0 THEN
+    draws := lazyrep_internal.find_unobserved_draws(sequence, state, native_value, read_count);
+    IF draws IS NOT NULL THEN
+      pending := pending || (draws || jsonb_build_object('depth', depth));
+    END IF;
+    IF lazyrep_internal.has_value(new_row, column_name, native_value) THEN
+      value := lazyrep_internal.exchange_value(sequence, native_value);
+    ELSIF native_value IS DISTINCT FROM (state ->> 'native')::bigint THEN
+      pending := pending
+        || jsonb_build_object('first', native_value, 'last', native_value, 'depth', depth);
+    END IF;
+  ELSIF pending = '[]' THEN
+    RETURN NULL;
+  END IF;
+  IF value IS NULL AND pending <> '[]' THEN
+    EXECUTE format('SELECT ($1).%I', column_name) INTO row_value USING new_row;
+    SELECT entry, index - 1 INTO draws, draws_index
+    FROM jsonb_array_elements(pending) WITH ORDINALITY entries (entry, index)
+    WHERE row_value BETWEEN SYMMETRIC (entry ->> 'first')::numeric AND (entry ->> 'last')::numeric
+      AND (row_value - (entry ->> 'first')::numeric) % (state ->> 'step')::numeric = 0
+      AND (entry ->> 'depth')::int >= depth;
+    IF (draws -> 'is_uncertain')::boolean THEN
+      RAISE serialization_failure USING MESSAGE = format(
+        'value %s of column %I may or may not have been drawn from sequence %s',
+        row_value, column_name, sequence);
+    ELSIF draws IS NOT NULL THEN
+      value := coalesce((draws ->> 'value')::bigint, lazyrep_internal.exchange_value(sequence, row_value));
+      IF draws -> 'first' = draws -> 'last' THEN
+        pending := pending - draws_index;
+      END IF;
+    END IF;
+  END IF;
+  PERFORM lazyrep_internal.store_identity_state(
+    sequence, state || jsonb_build_object('depth', depth, 'pending', pending), native_value);
+  RETURN value;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.replace_identity() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  target record;
+  context text;
+  depth int;
+  value bigint;
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  -- It matches "PL/pgSQL function " too, so a client's own statement has depth 1.
+  depth := cardinality(string_to_array(context, 'SQL function ')) - 1;
+  FOR target IN SELECT * FROM lazyrep_internal.list_identity_columns(TG_RELID) LOOP
+    IF TG_LEVEL = 'STATEMENT' THEN
+      PERFORM lazyrep_internal.begin_identity_statement(target.sequence, depth);
+      CONTINUE;
+    END IF;
+    value := lazyrep_internal.resolve_identity(NEW, target.column_name, target.sequence, depth);
+    CONTINUE WHEN value IS NULL;
+    IF target.is_inherited AND NOT lazyrep_internal.has_value(NEW, target.column_name, value) THEN
+      value := lazyrep_internal.fit_partition(TG_RELID, NEW, target.column_name, target.sequence, value);
+    END IF;
+    NEW := jsonb_populate_record(NEW, jsonb_build_object(target.column_name, value));
+  END LOOP;
+  RETURN NEW;
+END $$;
+
+-- The names sort before those of the client's triggers, which must see the final value.
+CREATE OR REPLACE FUNCTION lazyrep_internal.install_identity_triggers(table_id oid, has_rows boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  firing_clause text := (
+    SELECT 'BEFORE INSERT OR UPDATE OF ' || string_agg(DISTINCT quote_ident(column_name), ', ')
+    FROM lazyrep_internal.list_identity_columns(table_id));
+BEGIN
+  IF firing_clause IS NULL THEN
+    RETURN;
+  END IF;
+  PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_statement', firing_clause,
+    'STATEMENT', 'lazyrep_internal.replace_identity');
+  IF has_rows THEN
+    PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_row', firing_clause,
+      'ROW', 'lazyrep_internal.replace_identity');
+  END IF;
+  -- The column list must not keep a column from being dropped or changing its type.
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND refobjsubid > 0 AND objid IN (
+    SELECT oid FROM pg_trigger
+    WHERE tgrelid = table_id AND tgfoid = 'lazyrep_internal.replace_identity'::regproc);
+END $$;
+
+-- to_jsonb would run the casts that clients define on other columns with this function's rights.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_value(new_row anyelement, column_name text, value bigint)
+RETURNS boolean LANGUAGE sql
+AS $$ SELECT pg_catalog.record_image_eq(
+  $1, pg_catalog.jsonb_populate_record($1, pg_catalog.jsonb_build_object($2, $3))) $$;
+
+REVOKE ALL ON FUNCTION
+  lazyrep_internal.store_identity_state, lazyrep_internal.exchange_value,
+  lazyrep_internal.assign_pending_identities, lazyrep_internal.skip_native_value,
+  lazyrep_internal.begin_identity_statement(regclass, int), lazyrep_internal.resolve_identity,
+  lazyrep_internal.replace_identity
+FROM PUBLIC;
