@@ -48,13 +48,17 @@ public final class CapturedChanges {
     this.statementVersions = statementVersions;
   }
 
+  /** Like {@link #addEvent}, but throws if {@code memory} refuses the event. */
+  void addEvent(CaptureEvent event, CaptureMemory memory) {
+    if (!memory.tryAdd(event)) {
+      events.clear();
+      memory.checkAdmitted();
+    }
+    addEvent(event);
+  }
+
   void addEvent(CaptureEvent event) {
     byteCount += event.getByteCount();
-    // An update has two images, of which the writeset keeps one.
-    if (byteCount > 2L * Writeset.MAX_BYTES) {
-      events.clear();
-      throw CaptureErrors.createSizeError();
-    }
     if (event.kind() == CaptureEvent.SCHEMA_HASH) {
       schemaHash = event;
     }

@@ -1,8 +1,6 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
-import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,18 +10,17 @@ import java.util.List;
  */
 final class ReturnedRows {
   private final List<CaptureEvent> events = new ArrayList<>();
-  private long byteCount;
+  private final CaptureMemory memory;
+
+  ReturnedRows(CaptureMemory memory) {
+    this.memory = memory;
+  }
 
   void add(ReturningClause clause, byte[] image) {
-    byteCount += image.length;
-    if (isTooLarge()) {
-      events.clear();
-      return;
-    }
     RowImage.normalizeImage(image);
     long oid = clause.tableOid();
     int commandId = CaptureEvent.RETURNED_COMMAND_ID;
-    events.add(
+    CaptureEvent event =
         switch (clause.effect()) {
           case INSERT -> new CaptureEvent(CaptureEvent.BINARY_ROW, oid, commandId, null, image);
           case UPDATE ->
@@ -35,19 +32,18 @@ final class ReturnedRows {
           case FOR_SHARE -> new CaptureEvent(CaptureEvent.FOR_SHARE, oid, commandId, image, null);
           case FOR_KEY_SHARE ->
               new CaptureEvent(CaptureEvent.FOR_KEY_SHARE, oid, commandId, image, null);
-        });
+        };
+    if (memory.tryAdd(event)) {
+      events.add(event);
+    } else {
+      events.clear();
+    }
   }
 
   /** Adds the events to {@code changes} and returns it, or throws if they exceed the size limit. */
   CapturedChanges addTo(CapturedChanges changes) {
-    if (isTooLarge()) {
-      throw CaptureErrors.createSizeError();
-    }
+    memory.checkAdmitted();
     events.forEach(changes::addEvent);
     return changes;
-  }
-
-  private boolean isTooLarge() {
-    return byteCount > 2L * Writeset.MAX_BYTES;
   }
 }

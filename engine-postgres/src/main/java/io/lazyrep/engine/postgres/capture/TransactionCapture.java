@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -39,7 +40,8 @@ public final class TransactionCapture {
 
   private final CaptureContext context;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
-  private final ReturnedRows returnedRows = new ReturnedRows();
+  private final CaptureMemory memory = new CaptureMemory(MemoryBudget.getNodeBudget());
+  private final ReturnedRows returnedRows = new ReturnedRows(memory);
   private final CallEffects callEffects = new CallEffects();
   private @Nullable WalRanges walRanges;
   private boolean hasOnlyPlainDml = true;
@@ -119,6 +121,11 @@ public final class TransactionCapture {
     return !hasOnlyPlainDml || context.applier().getCatalog().hasDeferrableTriggers();
   }
 
+  /** Follows the end of the transaction. */
+  public void releaseMemory() {
+    memory.release();
+  }
+
   public CallEffects getCallEffects() {
     return callEffects;
   }
@@ -160,7 +167,7 @@ public final class TransactionCapture {
         row -> {
           CaptureEvent event = CaptureEvent.read(row);
           if (event.kind() != CaptureEvent.FLUSH_REQUEST) {
-            changes.addEvent(event);
+            changes.addEvent(event, memory);
           } else if (walRanges != null) {
             context.walTracker().requestFlush();
           }

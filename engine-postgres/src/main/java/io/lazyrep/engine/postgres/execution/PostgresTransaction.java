@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.pgwire.FrontendMessages;
@@ -467,6 +468,10 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   private void end() {
     State previous = state;
     state = State.ENDED;
+    TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
+    if (capture != null) {
+      capture.releaseMemory();
+    }
     if (previous == State.ACQUIRING && backend == null) {
       executor.getPool().withdraw(this);
     } else if (previous == State.AWAITING_VERDICT) {
