@@ -145,7 +145,7 @@ class SequencesAndLocksTest {
     execute(second, "LISTEN news");
     execute(
         first,
-        "BEGIN; NOTIFY News, 'é'; SAVEPOINT s; NOTIFY news, 'lost'; ROLLBACK TO s; SELECT pg_notify('news', 'é'), pg_notify('news', 'last'); COMMIT");
+        "BEGIN; NOTIFY News, 'é'; SAVEPOINT s; NOTIFY news, 'lost'; ROLLBACK TO s; SELECT pg_notify('news', 'é'); DO $$ BEGIN NOTIFY news, 'last'; END $$; COMMIT");
     List<String> payloads = new ArrayList<>();
     while (!payloads.contains("last")) {
       PGNotification[] received = second.unwrap(PGConnection.class).getNotifications(30_000);
@@ -153,7 +153,6 @@ class SequencesAndLocksTest {
       Arrays.stream(received).map(PGNotification::getParameter).forEach(payloads::add);
     }
     assertThat(payloads).containsExactly("é", "last");
-    assertFails(first, "DO $$ BEGIN NOTIFY news; END $$", "0A000");
     assertFails(first, "DO $$ BEGIN EXECUTE format('NOTIFY %I', 'news'); END $$", "0A000");
     execute(first, "DO $$ BEGIN RAISE NOTICE 'notify them'; END $$");
   }

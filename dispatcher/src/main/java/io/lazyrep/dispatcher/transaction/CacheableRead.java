@@ -13,6 +13,7 @@ import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,17 @@ import org.jspecify.annotations.Nullable;
  * version.
  */
 final class CacheableRead {
-  /** Everything but the rows that the result depends on. */
-  private record Key(SessionState state, List<Operation> operations) {}
+  /** Everything but the rows that the result depends on, which includes no session variable. */
+  private record Key(
+      String user,
+      Map<String, String> startupParameters,
+      Map<String, String> settings,
+      @Nullable Map<String, String> defaults,
+      List<Operation> operations) {
+    Key(SessionState state, List<Operation> operations) {
+      this(state.user(), state.startupParameters(), state.settings(), state.defaults(), operations);
+    }
+  }
 
   /**
    * The object ids in {@code messages} are those that {@code replicaId} had at {@code timeNanos}.

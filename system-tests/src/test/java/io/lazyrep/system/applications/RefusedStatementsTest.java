@@ -25,7 +25,7 @@ class RefusedStatementsTest {
           "BEGIN; SET TRANSACTION SNAPSHOT '00000003-00000001-1'",
           "DO 'BEGIN DELETE FROM items; COMMIT; END'",
           "SELECT lazyrep.transaction_id(), id FROM items",
-          "DO 'BEGIN NOTIFY changes; END'",
+          "CREATE RULE announce AS ON INSERT TO items DO ALSO (NOTIFY changes)",
           "DO $$ DECLARE command text := 'NOTIFY changes, ' || quote_literal(1); BEGIN EXECUTE command; END $$",
           "DO 'BEGIN LISTEN changes; END'",
           "SELECT pg_listening_channels()",

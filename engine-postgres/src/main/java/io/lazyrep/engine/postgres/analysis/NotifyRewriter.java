@@ -4,6 +4,7 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Replaces {@code NOTIFY} in the body of a routine or DO block with a call of {@code pg_notify},
@@ -11,6 +12,7 @@ import java.util.List;
  */
 final class NotifyRewriter {
   private static final int MAX_CHANNEL_LENGTH = 63;
+  private static final Set<String> WORDS_BEFORE_RULE_ACTION = Set.of("do", "also", "instead");
 
   private NotifyRewriter() {}
 
@@ -51,7 +53,9 @@ final class NotifyRewriter {
     StringBuilder result = new StringBuilder();
     int copiedEnd = 0;
     for (int index = 0; index < tokens.size(); index++) {
-      if (!tokens.get(index).isWord("notify") || !RoutineRefusals.isChannelCommand(tokens, index)) {
+      if (!tokens.get(index).isWord("notify")
+          || (index > 0 && WORDS_BEFORE_RULE_ACTION.contains(tokens.get(index - 1).value()))
+          || !RoutineRefusals.isChannelCommand(tokens, index)) {
         continue;
       }
       boolean hasPayload = index + 3 < tokens.size() && tokens.get(index + 2).isSymbol(",");

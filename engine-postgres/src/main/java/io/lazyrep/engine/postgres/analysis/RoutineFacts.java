@@ -32,18 +32,24 @@ public record RoutineFacts(
   }
 
   /**
-   * Returns the object id, the source, the names of the SET clauses, whether its language keeps
-   * only plans, and whether the planner can fold a result that depends on the session. A trusted
-   * extension's functions belong to the superuser.
+   * Returns the object id, the source, the names of the SET clauses, whether it leaves only plans,
+   * and whether the planner can fold a result that depends on the session. A trusted extension's
+   * functions belong to the superuser. The caches of domains and relations keep the result of a
+   * call with constant arguments.
    */
   private static final String ROUTINES =
       """
+      WITH folded_calls AS (
+        SELECT (regexp_matches(tree, ':funcid (\\d+) [^{}]*:args (<>|\\(\\{CONST )', 'g'))[1]::oid
+        FROM (SELECT conbin::text FROM pg_constraint WHERE contypid >= 16384
+          UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indexrelid >= 16384
+          UNION ALL SELECT partexprs::text FROM pg_partitioned_table) AS cached_expressions (tree))
       SELECT p.oid::int8,
         CASE WHEN lanname IN ('c', 'internal') THEN ''
           WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc)
           ELSE 'EXECUTE' END,
         array_to_string(ARRAY(SELECT lower(split_part(entry, '=', 1)) FROM unnest(proconfig) entry), ' '),
-        lanname IN ('sql', 'plpgsql') OR %s,
+        (lanname IN ('sql', 'plpgsql') AND p.oid NOT IN (TABLE folded_calls)) OR %s,
         provolatile = 'i' AND proowner NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
       WHERE p.oid >= 16384 AND nspname !~ '^(lazyrep_internal$|lazyrep_private$|pg_temp_)'

@@ -27,6 +27,12 @@ public final class RoutineRefusals {
           "this SET or RESET inside a routine or DO block cannot reach the session",
           "Call set_config(name, value, false).");
 
+  private static final int MAX_NESTING_DEPTH = 8;
+  private static final SqlError TOO_DEEP =
+      SqlError.of(
+          SqlError.PROGRAM_LIMIT_EXCEEDED,
+          "routine definitions are nested more than " + MAX_NESTING_DEPTH + " deep");
+
   private static final Set<String> WORDS_BEFORE_STATEMENT =
       Set.of("begin", "then", "else", "loop", "do", "also", "instead");
 
@@ -34,7 +40,7 @@ public final class RoutineRefusals {
 
   /** Returns the refusal of the DDL statement or DO block {@code text}, or null. */
   public static @Nullable SqlError findRefusal(String text) {
-    return findDefinitionRefusal(SqlLexer.tokenize(text));
+    return findDefinitionRefusal(SqlLexer.tokenize(text), 0);
   }
 
   /**
@@ -51,7 +57,7 @@ public final class RoutineRefusals {
       }
     }
     SqlError refusal = tokens.isEmpty() ? null : findCommandRefusal(tokens, 0);
-    return refusal == null ? findDefinitionRefusal(tokens) : refusal;
+    return refusal == null ? findDefinitionRefusal(tokens, 0) : refusal;
   }
 
   /** Whether {@code tokens} are a DO block, or create a function or procedure. */
@@ -64,13 +70,17 @@ public final class RoutineRefusals {
         && isWord(tokens, isWord(tokens, 1, "or") ? 3 : 1, objectType);
   }
 
-  private static @Nullable SqlError findDefinitionRefusal(List<Token> tokens) {
+  private static @Nullable SqlError findDefinitionRefusal(List<Token> tokens, int depth) {
     if (!definesRoutine(tokens)) {
-      return creates(tokens, "rule") ? scanCommands(tokens) : null;
+      return creates(tokens, "rule") ? scanCommands(tokens, depth) : null;
+    } else if (depth > MAX_NESTING_DEPTH) {
+      return TOO_DEEP;
     }
     for (Token token : tokens) {
       SqlError refusal =
-          token.type() == Token.Type.STRING ? scanCommands(SqlLexer.tokenize(token.value())) : null;
+          token.type() == Token.Type.STRING
+              ? scanCommands(SqlLexer.tokenize(token.value()), depth)
+              : null;
       if (refusal != null) {
         return refusal;
       }
@@ -78,25 +88,19 @@ public final class RoutineRefusals {
     return null;
   }
 
-  private static @Nullable SqlError scanCommands(List<Token> tokens) {
-    for (int index = 0; index < tokens.size(); index++) {
-      Token token = tokens.get(index);
-      SqlError refusal = findCommandRefusal(tokens, index);
-      if (refusal == null && token.isWord("do") && isStatementStart(tokens, index)) {
-        refusal = findDefinitionRefusal(tokens.subList(index, findStatementEnd(tokens, index)));
-      } else if (token.isWord("create")) {
-        refusal = findNestedDefinitionRefusal(tokens, index);
-      }
-      if (refusal != null) {
-        return refusal;
+  private static @Nullable SqlError scanCommands(List<Token> tokens, int depth) {
+    SqlError refusal = null;
+    int index = 0;
+    while (index < tokens.size() && refusal == null) {
+      if (isStatementStart(tokens, index) && definesRoutine(tokens.subList(index, tokens.size()))) {
+        int end = findStatementEnd(tokens, index);
+        refusal = findDefinitionRefusal(tokens.subList(index, end), depth + 1);
+        index = end;
+      } else {
+        refusal = findCommandRefusal(tokens, index++);
       }
     }
-    return null;
-  }
-
-  private static @Nullable SqlError findNestedDefinitionRefusal(List<Token> tokens, int start) {
-    List<Token> statement = tokens.subList(start, findStatementEnd(tokens, start));
-    return definesRoutine(statement) ? findDefinitionRefusal(statement) : null;
+    return refusal;
   }
 
   private static int findStatementEnd(List<Token> tokens, int start) {

@@ -74,11 +74,10 @@ public record StatementProfile(
             tokens, kind == StatementKind.PROCEDURAL || kind == StatementKind.DDL));
   }
 
-  /** Whether a statement of its kind can call a routine. {@code SET CONSTRAINTS} runs triggers. */
+  /** Whether it can call a routine, other than a deferred trigger of an earlier statement. */
   public boolean canRunCode() {
     return switch (kind) {
-      case LOCK, NOTIFY, DISCARD -> false;
-      case SET -> settingChange == null;
+      case SET, LOCK, NOTIFY, DISCARD -> false;
       default -> true;
     };
   }

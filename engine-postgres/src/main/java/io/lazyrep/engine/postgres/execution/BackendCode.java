@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * constants of the session that first ran it. See journal/backend-isolation.md.
  */
 final class BackendCode {
+  /** The owner of the plans of one session, until its next {@code DISCARD}. */
+  record SessionPlans(SessionId session, String generation) {}
+
   /** The effects of the routines that the catalog lacks: temporary and uncommitted ones. */
   SessionEffects privateEffects = SessionEffects.NONE;
 
   /** The only session that may run user code here, if that code keeps more than plans. */
   private @Nullable SessionId exclusiveSession;
 
-  /** The session or the parsing key that the cached plans belong to. Null if there are none. */
+  /** The parsing key or the {@link SessionPlans} of the cached plans. Null if there are none. */
   private @Nullable Object planOwner;
 
   /** The owner once an unanswered {@code DISCARD PLANS} has succeeded. */
@@ -73,6 +76,8 @@ final class BackendCode {
 
   /** Whether user code of {@code session} would discard the plans that another session has here. */
   boolean hasPlansOfAnother(@Nullable SessionId session) {
-    return session != null && planOwner instanceof SessionId && !session.equals(planOwner);
+    return session != null
+        && planOwner instanceof SessionPlans plans
+        && !session.equals(plans.session());
   }
 }

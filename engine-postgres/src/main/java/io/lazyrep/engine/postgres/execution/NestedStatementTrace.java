@@ -82,8 +82,11 @@ final class NestedStatementTrace {
       watch = null;
       return;
     }
+    // SET CONSTRAINTS runs deferred triggers.
     boolean runsCode =
-        isOpaque && profile.kind() != StatementKind.MAINTENANCE && profile.canRunCode();
+        profile.kind() == StatementKind.SET
+            ? profile.settingChange() == null
+            : isOpaque && profile.kind() != StatementKind.MAINTENANCE && profile.canRunCode();
     // A definition does not run its body.
     SessionEffects effects =
         profile.kind() == StatementKind.DDL ? SessionEffects.NONE : profile.effects();

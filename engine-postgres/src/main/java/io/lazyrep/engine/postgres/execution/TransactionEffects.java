@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks what the statements of one transaction can have done to its tables and its session. */
 final class TransactionEffects {
+  /** A session variable, which {@code DISCARD} removes because it cannot reach every backend. */
+  private static final String PLAN_GENERATION_KEY = "plan_generation";
+
   private final TransactionExecutor executor;
   private final TransactionStart start;
   private final PooledBackend backend;
@@ -25,6 +28,7 @@ final class TransactionEffects {
   private @Nullable TransactionCapture capture;
   private @Nullable SettingTracker settingTracker;
   private boolean isParsingAltered;
+  private boolean sharesPlans;
 
   TransactionEffects(
       TransactionExecutor executor,
@@ -87,6 +91,14 @@ final class TransactionEffects {
     }
     isParsingAltered |=
         profile.affectsParsing() || (profile.canRunCode() && routines.effects().affectsParsing());
+    if (isParsingAltered && sharesPlans) {
+      // A deferred trigger would add its plans under the new settings.
+      sharesPlans = false;
+      backend.code.disownPlans();
+    }
+    if (profile.kind() == StatementKind.DISCARD) {
+      variables.update(-1, map -> map.remove(PLAN_GENERATION_KEY));
+    }
   }
 
   /**
@@ -104,9 +116,19 @@ final class TransactionEffects {
       // It must be the first statement of its segment.
       backend.code.disownPlans();
     } else {
-      boolean sharesPlans = canSharePlan(facts) && !isParsingAltered && !profile.affectsParsing();
-      backend.code.claimPlans(sharesPlans ? parsingKey : start.session(), backend.connection);
+      sharesPlans = canSharePlan(facts) && !isParsingAltered && !profile.affectsParsing();
+      backend.code.claimPlans(sharesPlans ? parsingKey : getSessionPlans(), backend.connection);
     }
+  }
+
+  private BackendCode.SessionPlans getSessionPlans() {
+    String stored = variables.getAll().get(PLAN_GENERATION_KEY);
+    String generation =
+        stored != null ? stored : Long.toString(executor.getScheduler().getNanoTime());
+    if (stored == null) {
+      variables.update(-1, map -> map.put(PLAN_GENERATION_KEY, generation));
+    }
+    return new BackendCode.SessionPlans(start.session(), generation);
   }
 
   /** Whether the plan of a statement suits every session that has the same parsing key. */

@@ -123,21 +123,11 @@ BEGIN
     FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema());
 END $$;
 
--- Whether this transaction has defined or can have fired a rule with a NOTIFY action.
-CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_has_locked_notify_rule() RETURNS boolean
-LANGUAGE sql STABLE
-RETURN EXISTS (
-  SELECT FROM pg_rewrite
-  WHERE oid >= 16384 AND CASE WHEN ev_type <> '1' AND ev_enabled <> 'D'
-    THEN strpos(ev_action::text, ':utilityStmt {') > 0 AND ev_class IN (
-      SELECT relation FROM pg_lock_status()
-      WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END);
-
 -- Returns the journal and these entries:
 --   "C<name>"  the current value of each of the comma-separated names
 --   "X<name>"  the assigned parameters of extensions, if C code may have assigned one
 --   "I"        if the isolation level was lowered
---   "N"        if a rule can have run NOTIFY
+--   "N"        if the transaction has defined or can have fired a rule with NOTIFY
 --   "P"        identifies the held cursors and temporary objects
 --   "T"        if the transaction has written a temporary table
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_session_state(names bytea)
@@ -156,7 +146,11 @@ BEGIN ATOMIC
       WHERE oid >= 16384 AND provolatile = 'v' AND probin !~ '(pgcrypto|uuid-ossp|pg_walinspect)$'
         AND pg_stat_get_xact_function_calls(oid) > 0)
     UNION ALL
-    SELECT 'N', NULL WHERE lazyrep_has_locked_notify_rule()
+    SELECT 'N', NULL FROM pg_rewrite
+    WHERE oid >= 16384 AND CASE WHEN ev_type <> '1' AND ev_enabled <> 'D'
+      THEN strpos(ev_action::text, ':utilityStmt {') > 0 AND ev_class IN (
+        SELECT relation FROM pg_lock_status()
+        WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END
     UNION ALL
     SELECT 'I', NULL WHERE current_setting('transaction_isolation') <> 'repeatable read'
     UNION ALL

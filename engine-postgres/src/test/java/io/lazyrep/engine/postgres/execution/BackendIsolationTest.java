@@ -41,6 +41,33 @@ class BackendIsolationTest extends SharedReplica {
   }
 
   @Test
+  void foldsTheCheckOfADomainForEachSession() {
+    session.query(
+        "CREATE FUNCTION get_tenant() RETURNS text IMMUTABLE LANGUAGE sql RETURN current_setting('app.tenant', true)",
+        "CREATE DOMAIN own_tenant AS text CHECK (VALUE = get_tenant())");
+    session.query("SET app.tenant = a");
+    otherSession.query("SET app.tenant = b");
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      assertThat(session.query("SELECT 'a'::own_tenant")).containsExactly("a");
+      assertThat(otherSession.query("SELECT 'b'::own_tenant")).containsExactly("b");
+    }
+  }
+
+  @Test
+  void discardsThePlansOfASessionInEveryBackend() {
+    session.query(
+        "CREATE FUNCTION get_start() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN timestamptz 'now'; END $$");
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      // The open transaction occupies the backend that has the session's plans.
+      TestSession.Transaction occupant = otherSession.begin();
+      occupant.query("SHOW work_mem");
+      session.query("DISCARD PLANS");
+      occupant.commit();
+      assertThat(session.query("SELECT get_start() = now()")).containsExactly("t");
+    }
+  }
+
+  @Test
   void plansARepeatedQueryOfOneSessionAgain() {
     session.query(
         "CREATE FUNCTION get_tenant() RETURNS text IMMUTABLE LANGUAGE sql RETURN current_setting('app.tenant')");
@@ -100,9 +127,7 @@ class BackendIsolationTest extends SharedReplica {
             "SELECT set_local()",
             "SELECT 1 / set_local()",
             "SELECT set_config('leak' || '.a', '1', true)::int / 0",
-            "DO $$ BEGIN PERFORM set_config('leak' || '.a', '1', true); RAISE 'undone'; EXCEPTION WHEN OTHERS THEN END $$",
-            "CREATE FUNCTION with_clause() RETURNS int LANGUAGE sql SET leak.a = 1 AS 'SELECT 1'",
-            "SELECT with_clause()");
+            "DO $$ BEGIN PERFORM set_config('leak' || '.a', '1', true); RAISE 'undone'; EXCEPTION WHEN OTHERS THEN END $$");
     for (String statement : statements) {
       replica.openSession().run(statement);
       assertThat(replica.openSession().query("SELECT current_setting('leak.a', true)"))

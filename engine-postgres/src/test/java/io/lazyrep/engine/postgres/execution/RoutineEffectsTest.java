@@ -51,6 +51,15 @@ class RoutineEffectsTest extends SharedReplica {
   }
 
   @Test
+  void limitsTheNestingOfDefinitions() {
+    String block = "NULL";
+    for (int depth = 0; depth < 12; depth++) {
+      block = "DO $d" + depth + "$ BEGIN " + block + "; END $d" + depth + "$";
+    }
+    assertThat(session.run(block).getSqlState()).isEqualTo("54000");
+  }
+
+  @Test
   void returnsTheRowsThatARuleSelects() {
     session.query(
         "CREATE TABLE echoed (id int PRIMARY KEY)",
