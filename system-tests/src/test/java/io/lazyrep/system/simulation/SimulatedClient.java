@@ -1,8 +1,5 @@
 package io.lazyrep.system.simulation;
 
-import com.ongres.scram.common.ScramFunctions;
-import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.session.ClientConnection;
 import io.lazyrep.dispatcher.session.ClientSocket;
@@ -11,10 +8,10 @@ import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.Scram;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.system.ScramProof;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
-import java.util.Base64;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -27,8 +24,6 @@ final class SimulatedClient implements ClientSocket {
   private static final String PASSWORD = "secret";
   static final String VERIFIER = Scram.createVerifier(PASSWORD);
 
-  private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
-  private static final String CLIENT_FIRST = "n=,r=nonce";
   private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
 
@@ -76,34 +71,12 @@ final class SimulatedClient implements ClientSocket {
       writePasswordMessage(
           output -> {
             WireFormat.writeString(output, Scram.MECHANISM);
-            output.writeInt(CLIENT_FIRST.length() + 3);
+            output.writeInt(ScramProof.CLIENT_FIRST.length() + 3);
           },
-          "n,," + CLIENT_FIRST);
+          "n,," + ScramProof.CLIENT_FIRST);
     } else if (requestCode == AUTHENTICATION_SASL_CONTINUE) {
-      writePasswordMessage(output -> {}, createClientFinal(serverFirst));
+      writePasswordMessage(output -> {}, ScramProof.createClientFinal(serverFirst, PASSWORD));
     }
-  }
-
-  private static String createClientFinal(String serverFirst) {
-    String[] fields = serverFirst.split(",", -1);
-    byte[] salt = Base64.getDecoder().decode(fields[1].substring(2));
-    int iterationCount = Integer.parseInt(fields[2].substring(2));
-    byte[] saltedPassword =
-        ScramFunctions.saltedPassword(
-            MECHANISM,
-            StringPreparation.NO_PREPARATION,
-            PASSWORD.toCharArray(),
-            salt,
-            iterationCount);
-    byte[] key = ScramFunctions.clientKey(MECHANISM, saltedPassword);
-    String prefix = "c=biws," + fields[0];
-    String transcript = String.join(",", CLIENT_FIRST, serverFirst, prefix);
-    byte[] signature =
-        ScramFunctions.clientSignature(
-            MECHANISM, ScramFunctions.storedKey(MECHANISM, key), transcript);
-    return prefix
-        + ",p="
-        + Base64.getEncoder().encodeToString(ScramFunctions.clientProof(key, signature));
   }
 
   private void writePasswordMessage(Consumer<ByteBuf> headerWriter, String text) {
