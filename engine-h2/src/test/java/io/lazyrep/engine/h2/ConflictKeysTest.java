@@ -68,6 +68,26 @@ class ConflictKeysTest extends EngineTest {
   }
 
   @Test
+  void onlyForUpdateExcludesReferencesAndKeyShareAllowsUpdates() {
+    database.executeSuccessfully(
+        "CREATE TABLE p (id int PRIMARY KEY, code int UNIQUE, n int); INSERT INTO p VALUES (1, 7, 0);"
+            + "CREATE TABLE c (code int REFERENCES p (code))");
+    for (String query : List.of("SELECT n FROM p FOR ", "SELECT n FROM p LIMIT 1 FOR ")) {
+      for (String mode : List.of("KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE")) {
+        String lock = query + mode;
+        assertThat(haveConflict(lock, "INSERT INTO c VALUES (7)"))
+            .as(lock)
+            .isEqualTo(mode.equals("UPDATE"));
+        assertThat(haveConflict(lock, "UPDATE p SET n = 1"))
+            .as(lock)
+            .isEqualTo(!mode.equals("KEY SHARE"));
+        assertThat(haveConflict(lock, "DELETE FROM p")).as(lock).isTrue();
+        assertThat(haveConflict(lock, "SELECT n FROM p FOR UPDATE")).as(lock).isTrue();
+      }
+    }
+  }
+
+  @Test
   void conflictsWithEveryWriteToATableThatDdlValidatesOrRewrites() {
     database.executeSuccessfully("UPDATE t SET n = id");
     for (String ddl :

@@ -136,12 +136,7 @@ public final class CatalogLoader {
   }
 
   private Map<String, Catalog.Tree> buildTrees() {
-    // The general path certifies the parent rows that the checks of these tables have locked.
-    Set<Long> crossTypeChildren =
-        rows.foreignKeys().stream()
-            .filter(this::isCrossType)
-            .map(ForeignKey::tableOid)
-            .collect(Collectors.toSet());
+    Set<Long> crossTypeChildren = listChildrenOfCrossTypeParents();
     Map<String, Catalog.Tree> trees = new HashMap<>();
     for (Relation table : userTables.values()) {
       boolean runsUserCode =
@@ -165,6 +160,23 @@ public final class CatalogLoader {
       }
     }
     return trees;
+  }
+
+  /**
+   * Returns the tables whose writes need the general path, which certifies the parent rows that
+   * checks have locked. That includes the parent's other children: a row that one of their checks
+   * has already locked gets no second lock record.
+   */
+  private Set<Long> listChildrenOfCrossTypeParents() {
+    Set<Long> parentOids =
+        rows.foreignKeys().stream()
+            .filter(this::isCrossType)
+            .map(ForeignKey::parentOid)
+            .collect(Collectors.toSet());
+    return rows.foreignKeys().stream()
+        .filter(key -> parentOids.contains(key.parentOid()))
+        .map(ForeignKey::tableOid)
+        .collect(Collectors.toSet());
   }
 
   private boolean isCrossType(ForeignKey key) {

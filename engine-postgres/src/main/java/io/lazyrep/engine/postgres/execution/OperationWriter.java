@@ -422,10 +422,6 @@ final class OperationWriter {
     return effects;
   }
 
-  Portals getPortals() {
-    return portals;
-  }
-
   SnapshotCheck getSnapshotCheck() {
     return snapshotCheck;
   }

@@ -267,4 +267,17 @@ class RowLockTest extends SharedReplica {
     assertThat(listConflictingIds(writeset, "DELETE FROM slots WHERE key = '" + value + "'"))
         .containsExactly(2);
   }
+
+  @Test
+  void referenceAcrossTypesCountsIfAnotherCheckHasLockedItsParent() {
+    session.query(
+        "CREATE TABLE days (id int PRIMARY KEY, start timestamp UNIQUE)",
+        "CREATE TABLE shifts (day_id int REFERENCES days)",
+        "CREATE TABLE visits (start date REFERENCES days (start))",
+        "INSERT INTO days VALUES (1, '2030-01-01')");
+    Writeset writeset =
+        capture("INSERT INTO shifts VALUES (1) # INSERT INTO visits VALUES ('2030-01-01')");
+
+    assertThat(haveConflict(writeset, capture("UPDATE days SET start = '2030-01-02'"))).isTrue();
+  }
 }
