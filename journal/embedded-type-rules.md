@@ -42,8 +42,8 @@ recursive `UNION` never ended, and `n ISNULL` was read as an alias. They are in
   are constant, and otherwise drops its text. One `COALESCE(x)` and `OFFSET 0` prevent both.
 - `equals` on H2's tables compares ids, and every derived table has the id 0.
 
-## Still different
+## What remained
 
-A computed `varchar` is described as `text`, and a constant NULL that H2 folds in a derived table or
-a dead `CASE` branch loses its type. PostgreSQL prints the `real` nearest to 9e9 as `8.999999e+09`
-and Java as `9e+09`, which is the same value.
+A computed `varchar` was described as `text`, and a constant NULL that H2 folded lost its type.
+PostgreSQL prints the `real` nearest to 9e9 as `8.999999e+09` and Java as `9e+09`.
+`embedded-grammar.md` continues from there.

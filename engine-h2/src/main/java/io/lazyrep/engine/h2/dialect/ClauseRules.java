@@ -38,6 +38,8 @@ final class ClauseRules {
   Runnable createRule(Object node) {
     if (node instanceof Update update) {
       return createUpdateRule(update);
+    } else if (node instanceof TableFilter filter) {
+      return () -> removeLimitedLookups(filter);
     } else if (node instanceof Insert insert) {
       return () -> checkInsert(insert);
     } else if (node instanceof Query query) {
@@ -47,6 +49,21 @@ final class ClauseRules {
       return () -> checkQuery(query);
     }
     return () -> {};
+  }
+
+  /**
+   * H2 fails if it looks up the duplicates of a limited subquery in an index of several columns.
+   */
+  private static void removeLimitedLookups(TableFilter filter) {
+    if (filter.getTable() instanceof StoredTable
+        && filter.getIndex() != null
+        && filter.getIndex().getIndexColumns().length > 1) {
+      ((List<?>) H2Internals.getFieldValue(filter, "indexConditions"))
+          .removeIf(
+              condition ->
+                  H2Internals.findFieldValue(condition, "expressionQuery") instanceof Query query
+                      && (query.getFetch() != null || query.getOffset() != null));
+    }
   }
 
   private static void checkSelect(Select select) {
@@ -88,7 +105,7 @@ final class ClauseRules {
   }
 
   private static String formatSortKey(Expression key) {
-    return (key instanceof ExpressionColumn column ? column.getTableAlias() : "")
+    return (key instanceof ExpressionColumn column ? column.getTableFilter() : "")
         + GroupingRule.formatKey(key);
   }
 

@@ -24,6 +24,7 @@ import org.h2.expression.ExpressionList;
 import org.h2.expression.Parameter;
 import org.h2.expression.Subquery;
 import org.h2.expression.ValueExpression;
+import org.h2.expression.analysis.DataAnalysisOperation;
 import org.h2.expression.condition.ConditionAndOr;
 import org.h2.expression.function.CastSpecification;
 import org.h2.expression.function.CoalesceFunction;
@@ -122,6 +123,7 @@ final class ExpressionAdapter {
     private final TypeResolver types;
     private final OperatorRules operators;
     private final List<Runnable> clauseRules = new ArrayList<>();
+    private final List<Runnable> correlationRules = new ArrayList<>();
     private final List<Select> selects = new ArrayList<>();
     private final IdentityHashMap<Object, List<Operand>> operandsByNode = new IdentityHashMap<>();
 
@@ -144,6 +146,7 @@ final class ExpressionAdapter {
       new SyntaxTreeWalker(this).walkStatement(statement);
       selects.forEach(select -> GroupingRule.checkSelect(select, operandsByNode));
       statement.prepare();
+      correlationRules.forEach(Runnable::run);
       operators.restoreSumTypes();
       selects.forEach(IndexOrder::avoidSort);
       clauseRules.forEach(Runnable::run);
@@ -228,6 +231,10 @@ final class ExpressionAdapter {
           || node instanceof ExpressionList) {
         operandsByNode.put(node, operands);
         return node;
+      }
+      if (node instanceof DataAnalysisOperation call
+          && !statement.equals(H2Internals.findFieldValue(call, "select"))) {
+        correlationRules.add(() -> GroupingRule.checkCorrelation(call, operands));
       }
       Expression operation = replaceOperation(node);
       List<Operand> inputs =

@@ -377,6 +377,8 @@ public final class ExpressionTranslator {
           + "("
           + translate(cursor.readGroup())
           + ") AS pg_sleep)";
+    } else if (name.equals("gen_random_uuid")) {
+      return "random_uuid";
     } else if (name.equals("setval")) {
       throw Refusals.create("setval()", "Use ALTER SEQUENCE name RESTART WITH value.");
     } else if (name.equals("nextval") && cursor.peek(1).type() == Token.Type.STRING) {

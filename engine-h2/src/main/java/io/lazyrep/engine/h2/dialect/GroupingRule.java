@@ -12,6 +12,7 @@ import org.h2.expression.Expression;
 import org.h2.expression.ExpressionColumn;
 import org.h2.expression.Subquery;
 import org.h2.expression.aggregate.Aggregate;
+import org.h2.expression.analysis.DataAnalysisOperation;
 import org.h2.expression.condition.ConditionInQuery;
 import org.h2.expression.condition.ExistsPredicate;
 import org.h2.index.Index;
@@ -90,13 +91,24 @@ final class GroupingRule {
     }
   }
 
+  /** H2 looks for outer columns only in the arguments, and reuses the result if there are none. */
+  static void checkCorrelation(DataAnalysisOperation call, List<Operand> operands) {
+    Select owner = (Select) H2Internals.getFieldValue(call, "select");
+    if (operands.stream()
+        .filter(operand -> !operand.fieldName().equals("args"))
+        .flatMap(operand -> listColumns(operand.getExpression()).stream())
+        .anyMatch(column -> !isColumnOf(owner, column))) {
+      throw Refusals.create("an outer column in FILTER, OVER or the ORDER BY of an aggregate");
+    }
+  }
+
   private static boolean isColumnOf(Select select, ExpressionColumn reference) {
     return reference.getTableFilter() != null
         && select.equals(reference.getTableFilter().getSelect());
   }
 
   /** Returns the references in {@code node}, including those in its subqueries. */
-  private List<ExpressionColumn> listColumns(Object node) {
+  private static List<ExpressionColumn> listColumns(Object node) {
     List<ExpressionColumn> columns = new ArrayList<>();
     SyntaxTreeWalker.visitAll(
         node,
