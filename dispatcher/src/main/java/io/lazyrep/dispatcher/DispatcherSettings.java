@@ -69,7 +69,7 @@ public final class DispatcherSettings {
       Setting.ofMillis(
           "dispatcher.fence_idle_timeout_ms",
           2_000,
-          "How long an idle transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing.");
+          "How long an idle transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing, and how long such a statement waits before it aborts the transactions that block it.");
 
   public static final Setting<Integer> PACKING_MICROS =
       Setting.ofInt(

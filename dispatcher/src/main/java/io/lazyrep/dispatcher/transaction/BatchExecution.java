@@ -398,6 +398,13 @@ public final class BatchExecution
       return;
     }
     writesetMemory = source.takeOfferedMemory();
+    if (finished.writeset() != null
+        && finished.writeset().changes().length > 0
+        && transaction.lockHolderVersion > transaction.getSnapshotVersion()) {
+      // A deferred trigger may have read under the lock, in a batch that only seemed to lock.
+      fail(ClusterErrors.STALE_LOCK_HOLDER);
+      return;
+    }
     preconditions.awaitAdmission(
         () -> {
           certification =
