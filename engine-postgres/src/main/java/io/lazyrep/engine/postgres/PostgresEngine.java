@@ -9,12 +9,14 @@ import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.backup.PostgresImage;
+import io.lazyrep.engine.postgres.changes.ChangeDescriber;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.schema.CollationCheck;
 import io.lazyrep.engine.postgres.server.AttachedServer;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineCorruptionException;
@@ -179,6 +181,11 @@ public final class PostgresEngine implements Engine {
   @Override
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
     return getExecutor().apply(batch);
+  }
+
+  @Override
+  public void describeChanges(CommittedWriteset writeset, ChangeReport report) {
+    ChangeDescriber.describeChanges(writeset.changes(), report);
   }
 
   @Override

@@ -126,6 +126,19 @@ class ValueRoundTripTest {
   }
 
   @Test
+  void keepsDeclarationAndLeadingNewlinesOfXml() {
+    PAIR.commit("CREATE TABLE t (t int, unused int, v xml, vs xml[])", "ALTER TABLE t DROP unused");
+    String document = "<?xml version=\"1.0\"?>\n\n<a/>";
+    PAIR.commit(
+        "INSERT INTO t VALUES (1, '<a/>', NULL), (1, '%1$s', ARRAY[xml '%1$s'])"
+            .formatted(document));
+    PAIR.commit("UPDATE t SET t = 2", "DELETE FROM t WHERE vs IS NULL");
+    PAIR.commit("ALTER TABLE t ADD r float8 DEFAULT random()");
+    assertThat(PAIR.queryRows("SELECT t, v::text, vs[1]::text FROM t"))
+        .containsExactly("2|" + document + "|" + document);
+  }
+
+  @Test
   void distinguishesRowsThatPrintAlike() {
     PAIR.commit("CREATE TABLE t (v float8)", "INSERT INTO t VALUES ('NaN'), (-'NaN'::float8)");
     PAIR.commit("DELETE FROM t WHERE float8send(v) > '\\x80'");

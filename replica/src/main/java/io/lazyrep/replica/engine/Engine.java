@@ -52,9 +52,7 @@ public interface Engine extends AutoCloseable {
    * Adds the changes of {@code writeset}, for which {@link #apply} has just failed, to {@code
    * report}.
    */
-  default void describeChanges(CommittedWriteset writeset, ChangeReport report) {
-    report.addDetail(() -> "changes of " + writeset.tables());
-  }
+  void describeChanges(CommittedWriteset writeset, ChangeReport report);
 
   /** Opens a snapshot of the applied version. The agent applies nothing until it is open. */
   CompletableFuture<EngineSnapshot> openSnapshot();

@@ -47,7 +47,10 @@ public final class KeyDeriver {
     String fields = Objects.requireNonNull(table.keys().derivation());
     if (table.hasTextImages()) {
       fields +=
-          (fields.isEmpty() ? "" : ", ") + "lazyrep_internal.encode_text_image(" + alias + ".*)";
+          (fields.isEmpty() ? "" : ", ")
+              + "lazyrep_internal.encode_text_image("
+              + table.selectImageRow(alias)
+              + ")";
     }
     String statement =
         ImageArrays.prepareStatement(

@@ -48,12 +48,21 @@ public record Table(
 
   /** Returns SQL for the stored values of the row with the alias {@code row}. */
   public String selectStoredRow(String row) {
-    if (columns.stream().noneMatch(Column::isVirtual)) {
+    return selectColumns(row, columns.stream().filter(column -> !column.isVirtual()).toList());
+  }
+
+  /** Returns SQL for the fields of the image from which the row {@code row} was read. */
+  public String selectImageRow(String row) {
+    return selectColumns(row, columns);
+  }
+
+  private String selectColumns(String row, List<Column> selected) {
+    if (selected.size() == columns.size()
+        && selected.stream().allMatch(column -> column.imageCast().isEmpty())) {
       return row + ".*";
     }
-    return columns.stream()
-        .filter(column -> !column.isVirtual())
-        .map(column -> row + "." + SqlText.quoteIdentifier(column.name()))
+    return selected.stream()
+        .map(column -> row + "." + SqlText.quoteIdentifier(column.name()) + column.imageCast())
         .collect(Collectors.joining(", ", "ROW(", ")"));
   }
 
@@ -69,13 +78,15 @@ public record Table(
    * @param isGenerated whether each replica computes it
    * @param isVirtual whether it is computed when it is read, and is NULL in row images
    * @param hasObjectReferences whether it has a {@code reg*} or {@code aclitem} type or component
+   * @param imageCast as in {@code lazyrep_internal.get_image_expression}, or empty
    */
   public record Column(
       String name,
       boolean isGenerated,
       boolean isVirtual,
       boolean isArray,
-      boolean hasObjectReferences) {}
+      boolean hasObjectReferences,
+      String imageCast) {}
 
   /**
    * A column of the identifying index.

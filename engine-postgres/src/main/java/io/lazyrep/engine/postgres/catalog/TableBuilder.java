@@ -41,6 +41,9 @@ final class TableBuilder {
   /** The operand types anyarray and oidvector. {@code ARRAY[key]} would add a dimension. */
   private static final Set<Long> ARRAY_OPERAND_OIDS = Set.of(2277L, 30L);
 
+  /** For the types xml and xml[]. */
+  private static final Map<Long, String> IMAGE_CASTS = Map.of(142L, "::text", 143L, "::text[]");
+
   private final KeyTypes keyTypes;
   private final Relation relation;
   private final String rootName;
@@ -106,7 +109,8 @@ final class TableBuilder {
         attribute.isGenerated(),
         attribute.isVirtual(),
         BinaryValues.isArray((int) attribute.typeOid()),
-        keyTypes.hasObjectReferences(attribute.typeOid()));
+        keyTypes.hasObjectReferences(attribute.typeOid()),
+        IMAGE_CASTS.getOrDefault(attribute.typeOid(), ""));
   }
 
   /** A merge join could scan the whole of an index that starts with a later key column. */

@@ -17,7 +17,6 @@ public final class KnownValues {
   static final int INT2 = 21;
   static final int INT4 = 23;
   static final int TEXT = 25;
-  static final int JSON = 114;
   static final int FLOAT4 = 700;
   static final int FLOAT8 = 701;
   static final int BPCHAR = 1042;

@@ -81,6 +81,18 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.capture_text_row() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM lazyrep_internal.require_agent_session();
+    IF EXISTS (SELECT FROM pg_attribute
+        WHERE attrelid = TG_RELID AND atttypid IN ('xml'::regtype, 'xml[]'::regtype))
+    THEN
+        EXECUTE format(
+            'INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value) '
+                'VALUES (''t'', $1, (SELECT %1$s FROM (SELECT ($2).*) t WHERE $4 <> ''INSERT''), '
+                '(SELECT %1$s FROM (SELECT ($3).*) t WHERE $4 <> ''DELETE''))',
+            lazyrep_internal.get_image_expression(TG_RELID))
+        USING TG_RELID, CASE TG_OP WHEN 'INSERT' THEN NEW ELSE OLD END,
+            CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END, TG_OP;
+        RETURN NULL;
+    END IF;
     INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
     VALUES ('t', TG_RELID, lazyrep_internal.encode_text_image(OLD),
         lazyrep_internal.encode_text_image(NEW));
