@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param readsClientData whether it is {@code COPY ... FROM STDIN}
  * @param takesSnapshot false if its result depends on no row, as that of {@code SET}, {@code LOCK}
  *     or a mere call of an advisory lock function
- * @param usesObjectIds whether it may read or pass object ids, which differ between replicas
+ * @param usesObjectIds whether it may read or pass object ids or row addresses, which differ
+ *     between replicas
  * @param hasRelativeTime whether a literal may stand for the current date or time
  */
 public record ParsedStatement(
@@ -46,6 +47,8 @@ public record ParsedStatement(
 
   /** PostgreSQL's lowest object id that is not built in. */
   private static final int FIRST_USER_OBJECT_ID = 16_384;
+
+  private static final Set<String> PHYSICAL_COLUMNS = Set.of("oid", "tableoid", "ctid", "xmin");
 
   private static final Pattern LOCK_FUNCTION =
       Pattern.compile("pg_(try_)?advisory_(xact_|un)?lock(_shared|_all)?");
@@ -156,7 +159,7 @@ public record ParsedStatement(
               && token.value().startsWith("pg_")
               && !next.isSymbol("(")
               && !next.isSymbol(".");
-      if (namesCatalog || token.isWord("oid") || token.isWord("tableoid")) {
+      if (namesCatalog || (token.isIdentifier() && PHYSICAL_COLUMNS.contains(token.value()))) {
         return true;
       }
     }

@@ -122,6 +122,16 @@ class FreshnessTest {
   }
 
   @Test
+  void aSessionThatReadsRowAddressesKeepsItsReplica() {
+    client.query("SELECT seats WHERE ctid");
+    FakeReplica first = cluster.getLastReplica(client);
+    for (int index = 0; index < 5; index++) {
+      client.query("SELECT seats");
+      assertThat(cluster.getLastReplica(client)).isSameAs(first);
+    }
+  }
+
+  @Test
   void aStatementWithoutObjectIdsSoonLeavesTheStalledReplicaOfItsSession() {
     client.query("SELECT events JOIN pg_catalog.pg_type");
     cluster.getLastReplica(client).holdApply();
