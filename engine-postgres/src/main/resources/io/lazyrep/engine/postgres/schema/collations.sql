@@ -37,7 +37,8 @@ LANGUAGE plpgsql AS $$
 DECLARE
     differences text;
 BEGIN
-    SELECT string_agg(format('%s is %s here and %s in the cluster', key, actual.value, origin.value), '; ')
+    SELECT string_agg(format('%s is %s here and %s in the cluster', key,
+        coalesce(actual.value, 'unversioned'), coalesce(origin.value, 'unversioned')), '; ')
     INTO differences
     FROM jsonb_each_text(lazyrep_internal.describe_collations()) actual
     JOIN jsonb_each_text(expected) origin USING (key)
