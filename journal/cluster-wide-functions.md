@@ -36,6 +36,8 @@ value of each sequence. Two cases keep the native value, which constraints still
 cluster: an insert whose own expressions insert into the same table, and a repeated native value
 after the applier has raced two local draws.
 
+[sequence-positions.md](sequence-positions.md) describes what replaced the blocks and this `setval`.
+
 ## Wrong guess
 
 Duplicate attempts looked free, because nothing has an effect before certification. The first test

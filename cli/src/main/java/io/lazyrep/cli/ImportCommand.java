@@ -98,7 +98,7 @@ final class ImportCommand implements Callable<Integer> {
             new StagingEngine(
                 loop, locale.locale().applyTo(cluster), work.path().resolve("engine"))) {
           copySource(cluster, engine, source, work.path());
-          seeder.seedCluster(engine, Map.of());
+          seeder.seedCluster(engine, Map.of(), false);
         }
       }
     }

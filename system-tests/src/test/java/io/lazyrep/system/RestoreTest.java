@@ -41,7 +41,11 @@ class RestoreTest {
               engine == EngineKind.POSTGRES ? "old" : TestCluster.PASSWORD)) {
         Sql.execute(connection, "INSERT INTO fans (name) VALUES ('c')");
         versionBeforeMistake = Objects.requireNonNull(original.getStatus().committedVersion());
-        Sql.execute(connection, "DROP TABLE fans");
+        // The restored sequence must ignore a later setval.
+        Sql.execute(
+            connection,
+            (engine == EngineKind.POSTGRES ? "SELECT setval('fans_id_seq', 1); " : "")
+                + "DROP TABLE fans");
       }
       assertThat(original.runOnDirectory("backup", "--to=" + firstBackup).stdout())
           .contains("holds versions 1 to " + (versionBeforeMistake + 1));

@@ -107,6 +107,8 @@ public final class CertifierState {
       return counters.readPosition(read.sequence());
     } else if (command instanceof Command.ReturnValues values) {
       counters.returnValues(values);
+    } else if (command instanceof Command.ResumeCounters) {
+      counters.resumeCounters();
     } else if (command instanceof Command.DropCounters drop) {
       counters.dropCounters(drop.counterNames());
     } else if (command instanceof Command.Seed seed) {

@@ -34,6 +34,11 @@ final class CounterTable {
     /** The change number of the last {@link Command.SetValue}. */
     EPOCH("epoch:"),
     SET_TOKEN("token:"),
+    /** The range of the values that a {@link Command.SetValue} has replaced. */
+    LOWEST_REPLACED("lowest:"),
+    HIGHEST_REPLACED("highest:"),
+    /** Set from {@link Command.ResumeCounters} until the next change of the position. */
+    IS_RESUMED("resumed:"),
     HAS_CACHES("cached:"),
     DROP_NUMBER("dropped:");
 
@@ -59,8 +64,11 @@ final class CounterTable {
     return new LinkedHashMap<>(fields);
   }
 
+  /** A backup can end before the drop of a counter, so a restore keeps every counter. */
   void raiseField(String key, long value) {
-    fields.merge(key, value, Math::max);
+    if (!key.startsWith(Field.DROP_NUMBER.prefix)) {
+      fields.merge(key, value, Math::max);
+    }
   }
 
   long reserveBlock(Command.ReserveBlock block) {
@@ -72,7 +80,12 @@ final class CounterTable {
   CommandResult.Position readPosition(SequenceDefinition sequence) {
     String name = sequence.counterName();
     if (fields.containsKey(Field.VALUE.prefix + name)) {
-      return getStoredPosition(name);
+      CommandResult.Position stored = getStoredPosition(name);
+      long furthest =
+          getField(sequence.increment() > 0 ? Field.HIGHEST_REPLACED : Field.LOWEST_REPLACED, name);
+      return getField(Field.IS_RESUMED, name) != 0 && !sequence.isAfter(stored.value(), furthest)
+          ? new CommandResult.Position(furthest, true, stored.epoch(), stored.hasCaches())
+          : stored;
     }
     SequenceDefinition.Origin origin = sequence.origin();
     long reservedCount = getField(Field.RESERVED_COUNT, name);
@@ -138,12 +151,24 @@ final class CounterTable {
   }
 
   CommandResult.Position setValue(Command.SetValue command) {
-    String name = command.counterName();
+    String name = command.sequence().counterName();
     if (getField(Field.EPOCH, name) == 0 || getField(Field.SET_TOKEN, name) != command.token()) {
+      long replacedValue = readPosition(command.sequence()).value();
+      fields.merge(Field.LOWEST_REPLACED.prefix + name, replacedValue, Math::min);
+      fields.merge(Field.HIGHEST_REPLACED.prefix + name, replacedValue, Math::max);
       setField(Field.EPOCH, name, storePosition(name, command.value(), command.isCalled()));
       setField(Field.SET_TOKEN, name, command.token());
     }
     return getStoredPosition(name);
+  }
+
+  void resumeCounters() {
+    String prefix = Field.HIGHEST_REPLACED.prefix;
+    for (String key : List.copyOf(fields.keySet())) {
+      if (key.startsWith(prefix)) {
+        setField(Field.IS_RESUMED, key.substring(prefix.length()), 1);
+      }
+    }
   }
 
   void dropCounters(List<String> names) {
@@ -177,6 +202,7 @@ final class CounterTable {
 
   /** Returns the new change number. */
   private long storePosition(String name, long value, boolean isCalled) {
+    fields.replace(Field.IS_RESUMED.prefix + name, 0L);
     setField(Field.VALUE, name, value);
     setField(Field.IS_CALLED, name, isCalled ? 1 : 0);
     return fields.merge(Field.CHANGE_NUMBER.prefix + name, 1L, Long::sum);

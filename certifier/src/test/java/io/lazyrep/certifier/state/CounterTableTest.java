@@ -27,12 +27,23 @@ class CounterTableTest {
 
   @Test
   void appliesARepeatedSetvalOnceAlsoAfterASnapshot() {
-    Command.SetValue command = new Command.SetValue("s", 100, true, 7);
+    Command.SetValue command = new Command.SetValue(SERIAL, 100, true, 7);
     table.setValue(command);
     assertThat(draw(SERIAL, 1).firstValue()).isEqualTo(101);
     table = new CounterTable(table.exportImage());
     table.setValue(command);
     assertThat(draw(SERIAL, 1).firstValue()).isEqualTo(102);
+  }
+
+  @Test
+  void resumesAfterTheFurthestValueOnlyOnRequest() {
+    draw(SERIAL, 40);
+    table.setValue(new Command.SetValue(SERIAL, 5, true, 1));
+    assertThat(draw(SERIAL, 1).firstValue()).isEqualTo(6);
+    table.resumeCounters();
+    assertThat(draw(SERIAL, 1).firstValue()).isEqualTo(41);
+    table.setValue(new Command.SetValue(SERIAL, 5, true, 2));
+    assertThat(draw(SERIAL, 1).firstValue()).isEqualTo(6);
   }
 
   @Test
@@ -45,7 +56,7 @@ class CounterTableTest {
 
   @Test
   void grantsTheLastValuesSinglyAndThenNone() {
-    table.setValue(new Command.SetValue("s", Long.MAX_VALUE - 1, false, 1));
+    table.setValue(new Command.SetValue(SERIAL, Long.MAX_VALUE - 1, false, 1));
     assertThat(draw(SERIAL, 10).count()).isEqualTo(1);
     assertThat(draw(SERIAL, 10).firstValue()).isEqualTo(Long.MAX_VALUE);
     assertThat(draw(SERIAL, 10).count()).isZero();

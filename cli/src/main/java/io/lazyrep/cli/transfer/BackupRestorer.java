@@ -60,7 +60,7 @@ public final class BackupRestorer {
                   engine.applyWritesets(writesets.stream().map(skipped::filterWriteset).toList()));
         }
         Roles.resetOwnerPassword(engineDirectory, cluster);
-        seeder.seedCluster(engine, manifest.counters());
+        seeder.seedCluster(engine, manifest.counters(), version < manifest.end().version());
       }
     }
   }

@@ -26,6 +26,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -154,6 +155,9 @@ public final class BackupWriter {
     var counters =
         (CommandResult.Counters)
             BlockingReactor.waitForResult(loop.submitCommand(new Command.ReadCounters()));
+    // An earlier version of this backup can need a counter that has since been dropped.
+    Map<String, Long> allCounters = new LinkedHashMap<>(earlier.counters());
+    allCounters.putAll(counters.values());
     return new Manifest(
         earlier.clusterId(),
         earlier.engine(),
@@ -162,7 +166,7 @@ public final class BackupWriter {
         earlier.base(),
         copy.position,
         copy.fileNames,
-        counters.values());
+        allCounters);
   }
 
   /** Writes on the event loop, which bounds the memory by keeping the stream from running ahead. */

@@ -81,8 +81,14 @@ public final class ClusterSeeder {
     }
   }
 
-  /** {@code counters} are those from which the sequences in {@code engine} have drawn. */
-  public void seedCluster(StagingEngine engine, Map<String, Long> counters) throws IOException {
+  /**
+   * {@code counters} are those from which the sequences in {@code engine} have drawn.
+   *
+   * @param areCountersNewer whether they were read at a later version than that of {@code engine}
+   */
+  public void seedCluster(
+      StagingEngine engine, Map<String, Long> counters, boolean areCountersNewer)
+      throws IOException {
     Map<String, String> checksums;
     try (var ignored =
         new ProgressReporter("Computing the checksums of the copy", () -> "reading the tables")) {
@@ -97,6 +103,9 @@ public final class ClusterSeeder {
       manifest = uploadImage(engine.openImage(), position);
     }
     raiseCounters(counters);
+    if (areCountersNewer) {
+      BlockingReactor.waitForResult(loop.submitCommand(new Command.ResumeCounters()));
+    }
     BackupInfo backup = new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), 0);
     if (!BlockingReactor.waitForResult(loop.submitCommand(new Command.Seed(backup)))
         .equals(new CommandResult.Value(1))) {

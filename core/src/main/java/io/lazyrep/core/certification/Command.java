@@ -99,7 +99,7 @@ public sealed interface Command {
    * @param token identifies a repetition of the command, which has no effect
    */
   @Tag(0x5e03)
-  record SetValue(String counterName, long value, boolean isCalled, long token)
+  record SetValue(SequenceDefinition sequence, long value, boolean isCalled, long token)
       implements Command {}
 
   /** Returns the {@link CommandResult.Position} of a sequence. */
@@ -109,4 +109,11 @@ public sealed interface Command {
   /** Frees the counters of sequences whose drop or restart has committed. */
   @Tag(0x5e05)
   record DropCounters(List<String> counterNames) implements Command {}
+
+  /**
+   * Makes each counter continue after the furthest position that it has had. A restore to an
+   * earlier version needs that, because a later {@link SetValue} may have moved the counter back.
+   */
+  @Tag(0x5e06)
+  record ResumeCounters() implements Command {}
 }

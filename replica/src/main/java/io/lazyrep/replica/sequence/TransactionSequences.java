@@ -96,16 +96,15 @@ public final class TransactionSequences {
   }
 
   /** Implements {@code setval}, which no rollback undoes. The callback gets the new epoch. */
-  public void setValue(String counterName, long value, boolean isCalled, Consumer<Long> callback) {
-    Usage usage = usagesByCounter.remove(counterName);
+  public void setValue(
+      SequenceDefinition sequence, long value, boolean isCalled, Consumer<Long> callback) {
+    Usage usage = usagesByCounter.remove(sequence.counterName());
     if (usage != null && usage.lease != null) {
       allocator.release(usage.lease);
     }
     long token = ThreadLocalRandom.current().nextLong();
     runAfterClaim(
-        () ->
-            allocator.setValue(
-                new Command.SetValue(counterName, value, isCalled, token), callback));
+        () -> allocator.setValue(new Command.SetValue(sequence, value, isCalled, token), callback));
   }
 
   /** Ends the leases. The run may complete once the future has, so that no value is skipped. */

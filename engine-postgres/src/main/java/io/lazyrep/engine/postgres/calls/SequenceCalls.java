@@ -99,7 +99,7 @@ final class SequenceCalls {
     long value = Long.parseLong(fields[ARGUMENT_INDEX]);
     boolean isCalled = TransactionCalls.isTrue(fields[ARGUMENT_INDEX + 1]);
     leases.setValue(
-        sequence.definition().counterName(),
+        sequence.definition(),
         value,
         isCalled,
         epoch -> {
