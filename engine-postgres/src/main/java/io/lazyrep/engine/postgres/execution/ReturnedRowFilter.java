@@ -1,7 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
-import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
@@ -16,8 +15,7 @@ import java.util.function.Consumer;
 /**
  * Takes the result of a {@code ReturningClause} out of the replies, so that the client sees none.
  */
-record ReturnedRowFilter(ReplyHandler next, Consumer<byte[]> imageConsumer)
-    implements ReplyHandler {
+record ReturnedRowFilter(ReplyHandler next, Consumer<byte[]> imageConsumer) implements ReplyFilter {
   private static final byte[] NO_DATA = WireFormat.toBytes(BackendMessages::writeNoData);
   private static final int IMAGE_OFFSET = WireFormat.HEADER_BYTES + Short.BYTES + Integer.BYTES;
 
@@ -64,15 +62,5 @@ record ReturnedRowFilter(ReplyHandler next, Consumer<byte[]> imageConsumer)
     } else {
       next.onMessage(type, message);
     }
-  }
-
-  @Override
-  public void onError(PostgresException error) {
-    next.onError(error);
-  }
-
-  @Override
-  public void onSkipped(PostgresException cause) {
-    next.onSkipped(cause);
   }
 }

@@ -1,7 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.netty.buffer.ByteBuf;
 
@@ -9,7 +8,7 @@ import io.netty.buffer.ByteBuf;
  * Runs a client's Query message as such, because only then does the server return the rows that a
  * rule's action selects. It hides the ReadyForQuery from {@code next}.
  */
-record RuleQuery(ReplyHandler next) implements ReplyHandler {
+record RuleQuery(ReplyHandler next) implements ReplyFilter {
   /**
    * Must be inside a transaction block, and follow a Parse of {@code text}, which refuses a text
    * with two commands.
@@ -26,15 +25,5 @@ record RuleQuery(ReplyHandler next) implements ReplyHandler {
     if (type != 'Z') {
       next.onMessage(type, message);
     }
-  }
-
-  @Override
-  public void onError(PostgresException error) {
-    next.onError(error);
-  }
-
-  @Override
-  public void onSkipped(PostgresException cause) {
-    next.onSkipped(cause);
   }
 }

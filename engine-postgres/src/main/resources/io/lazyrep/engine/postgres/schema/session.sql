@@ -106,12 +106,13 @@ BEGIN ATOMIC
       'pg_catalog'::regnamespace, 'lazyrep_internal'::regnamespace, 'lazyrep_private'::regnamespace);
 END;
 
--- Identifies the temporary objects and their definitions. The locks tell the changes of tables.
+-- Returns the temporary schema, a dot and a hash of its definitions, or null if it is empty. The
+-- locks tell the changes of tables.
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_describe_temporary_objects() RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (
-    SELECT md5(string_agg(concat(objid, ARRAY(
+    SELECT pg_my_temp_schema()::regnamespace || '.' || md5(string_agg(concat(objid, ARRAY(
         SELECT xmin::text FROM pg_proc WHERE oid = objid
         UNION ALL SELECT xmin::text FROM pg_type WHERE oid = objid
         UNION ALL SELECT xmin::text FROM pg_operator WHERE oid = objid
