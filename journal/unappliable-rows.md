@@ -39,6 +39,19 @@ applications. Tables without a key compare binary images, because `NaN` and `-Na
 
 `extreme-values.txt` has values of every built-in type, and the test fails if a type is missing.
 
+## Failures that depend on storage
+
+A value that survives the round trip can still fail on a replica only:
+
+| cause | remedy |
+|---|---|
+| The client's `default_toast_compression = lz4` makes a key fit a B-tree, and `pglz` does not. | Rows with over 2,000 bytes in such columns are tried in a temporary copy of the table. |
+| The applier's `ANALYZE` overflows on `numrange(0, 1e400)`. | It only warns. |
+| A GiST penalty overflows, or an index on `json[]` must compare, once the index has other entries. | No proof on the origin can show that. The replica stores the row and invalidates the index. |
+
+The output function of `xml` omits the declaration, so a stable image could still differ from the
+stored text. Columns of `xml` and `xml[]` are cast to text. Inside a domain or a composite they are not.
+
 ## Values that replicas compute again
 
 `IMMUTABLE` is no proof: `byteaout` has it and depends on `bytea_output`. `is_repeatable` accepts only
