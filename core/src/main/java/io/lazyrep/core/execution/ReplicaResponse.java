@@ -27,16 +27,7 @@ public sealed interface ReplicaResponse {
       int queueLength,
       long idleDelayNanos,
       boolean isFull)
-      implements ReplicaResponse {
-    public Heartbeat(
-        boolean isServing,
-        long historyId,
-        long appliedVersion,
-        int queueLength,
-        long idleDelayNanos) {
-      this(isServing, historyId, appliedVersion, queueLength, idleDelayNanos, false);
-    }
-  }
+      implements ReplicaResponse {}
 
   /** The first parts of a large result, as whole backend messages. */
   record Output(long attemptId, byte[] messages) implements ReplicaResponse {}

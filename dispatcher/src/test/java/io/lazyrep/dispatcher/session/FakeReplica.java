@@ -25,6 +25,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   final List<String> executedStatements = new ArrayList<>();
   boolean isEngineStalled;
   boolean hasFullQueues;
+  boolean isFull;
   String verifier = SimulatedCluster.VERIFIER;
 
   FakeReplica(SimulatedReactor reactor, FakeCertifier certifier) {
@@ -108,7 +109,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   private void sendHeartbeat() {
     List.copyOf(attempts.values()).forEach(FakeAttempt::proceed);
     if (link != null) {
-      link.send(new ReplicaResponse.Heartbeat(true, 0, getAppliedVersion(), attempts.size(), 0));
+      link.send(
+          new ReplicaResponse.Heartbeat(true, 0, getAppliedVersion(), attempts.size(), 0, isFull));
     }
   }
 }
