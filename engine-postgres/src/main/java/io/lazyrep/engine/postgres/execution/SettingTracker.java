@@ -107,7 +107,8 @@ final class SettingTracker {
       backend.isSeeded |= profile.effects().seedsRandom();
     }
     // The probe of the routines' parameters takes the snapshot, which SET and LOCK must not.
-    if (currentRoutines != routines && profile.canRunCode()) {
+    if ((routines == null || routines.effects() != currentRoutines.effects())
+        && profile.canRunCode()) {
       routines = currentRoutines;
       watchNestedChanges(currentRoutines.effects());
       watchNestedChanges(backend.code.privateEffects);
