@@ -267,10 +267,10 @@ class PostgresCornerCasesTest {
         "WITH job AS (SELECT id FROM jobs ORDER BY id DESC LIMIT 1 FOR UPDATE) DELETE FROM jobs j USING job WHERE j.id = job.id");
     execute(first, "COMMIT");
     assertOnBothReplicas("SELECT count(*) FROM jobs WHERE state = 'new'", "13997");
-    // The further condition leaves a locked row unwritten.
+    // The aggregate reads, and so locks, a row that stays unwritten.
     execute(
         first,
-        "BEGIN; UPDATE jobs SET state = 'done' WHERE id IN (SELECT id FROM jobs WHERE id < 3 FOR UPDATE) AND id = 1");
+        "BEGIN; UPDATE jobs SET state = 'done' WHERE id = (SELECT min(id) FROM (SELECT id FROM jobs WHERE id < 3 FOR UPDATE) locked)");
     execute(second, "DELETE FROM jobs WHERE id = 2");
     assertFails(first, "COMMIT", "40001");
   }

@@ -217,6 +217,40 @@ class RowLockTest extends SharedReplica {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE shows SET sold = 1 WHERE id IN (SELECT id FROM shows WHERE id < 3 FOR UPDATE) AND id = 1",
+        "UPDATE shows SET sold = 1 WHERE id = (SELECT min(id) FROM (SELECT id FROM shows WHERE id < 3 FOR UPDATE) s)",
+        "SELECT EXISTS (SELECT lock_shows())",
+        "SELECT FROM shows a JOIN shows b ON b.id = a.id + 1 LIMIT 1 FOR SHARE OF b"
+      })
+  void conflictsOnTheRowsThatTheServerWithholdsFromOthers(String statement) {
+    TestSession.Transaction transaction = session.begin();
+    transaction.query(statement);
+    TestSession.Transaction other = otherSession.begin();
+    List<String> freeIds = other.query("SELECT id FROM shows FOR UPDATE SKIP LOCKED");
+    other.finishWithoutCommit();
+    List<Integer> lockedIds =
+        List.of(1, 2, 3).stream().filter(id -> !freeIds.contains(id.toString())).toList();
+
+    assertThat(listConflictingIds(transaction.finishWithoutCommit(), UPDATE_SHOW))
+        .isNotEmpty()
+        .isEqualTo(lockedIds);
+  }
+
+  @Test
+  void findsTheLocksOnBothSidesOfAPause() {
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("SELECT FROM shows WHERE id = 1 FOR UPDATE");
+    otherSession.query(
+        "SELECT pg_sleep(0.25) FROM shows WHERE id = 2 FOR UPDATE", "SELECT pg_sleep(0.25)");
+    transaction.query("SELECT FROM shows WHERE id = 3 FOR UPDATE");
+
+    assertThat(listConflictingIds(transaction.finishWithoutCommit(), UPDATE_SHOW))
+        .containsExactly(1, 3);
+  }
+
   @Test
   void findsTheLockOfAnAutocommitStatement() {
     Outcome outcome = session.run("SELECT FROM shows WHERE id = 3 FOR UPDATE").getOutcome();
