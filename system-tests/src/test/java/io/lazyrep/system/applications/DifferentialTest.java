@@ -70,11 +70,11 @@ class DifferentialTest {
   private SessionPair openSessions(
       String name, PlainPostgres reference, int dispatcherNumber, String queryMode)
       throws SQLException {
+    String parameters = "?preferQueryMode=" + queryMode;
     return new SessionPair(
         name,
-        reference.getJdbcUrl(),
-        CLUSTER.get().getJdbcUrl(dispatcherNumber),
-        queryMode,
+        reference.getJdbcUrl() + parameters,
+        CLUSTER.get().getJdbcUrl(dispatcherNumber) + parameters,
         history);
   }
 

@@ -2,66 +2,62 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.system.TestCluster;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /** A session on the reference server and one on the cluster, which run the same statements. */
 final class SessionPair implements AutoCloseable {
   private final String name;
-  private final Connection reference;
-  private final Connection cluster;
+  private final RecordingSession reference;
+  private final RecordingSession cluster;
   private final List<String> history;
 
   /**
-   * @param queryMode pgjdbc's {@code preferQueryMode}
+   * @param referenceUrl has at least one parameter, as has {@code clusterUrl}
    * @param history receives each statement and its outcome on the reference server
    */
-  SessionPair(
-      String name, String referenceUrl, String clusterUrl, String queryMode, List<String> history)
+  SessionPair(String name, String referenceUrl, String clusterUrl, List<String> history)
       throws SQLException {
     this.name = name;
     this.history = history;
-    String parameters = "?socketTimeout=120&preferQueryMode=" + queryMode;
-    reference =
-        DriverManager.getConnection(
-            referenceUrl + parameters, TestCluster.USER, TestCluster.PASSWORD);
-    cluster =
-        DriverManager.getConnection(
-            clusterUrl + parameters, TestCluster.USER, TestCluster.PASSWORD);
+    reference = new RecordingSession(referenceUrl);
+    cluster = new RecordingSession(clusterUrl);
   }
 
-  /** Asserts that the results or the SQLSTATE, and the transaction state, are equal. */
   void compareOutcomes(String sql) throws SQLException {
-    Outcome expected = execute(reference, sql);
-    Outcome actual = execute(cluster, sql);
-    history.add("/* %s */ %s; -- %s".formatted(name, sql, expected.sqlState()));
-    assertThat(actual)
-        .as("%s%n%s", sql, actual.message())
-        .usingRecursiveComparison()
-        .ignoringFields("message")
-        .isEqualTo(expected);
+    compareOutcomes(SqlCommand.of(sql));
+  }
+
+  /** Asserts that the results or the SQLSTATE, the notices and the transaction state are equal. */
+  void compareOutcomes(SqlCommand command) throws SQLException {
+    RecordingSession.Outcome expected = reference.execute(command);
+    RecordingSession.Outcome actual = cluster.execute(command);
+    history.add("/* %s */ %s; -- %s".formatted(name, command, expected.sqlState()));
+    assertThat(actual.withoutMessage())
+        .as("%s: %s%n%s%n%s", name, command, expected.message(), actual.message())
+        .isEqualTo(expected.withoutMessage());
+  }
+
+  /** Asserts that both sessions have received the same payloads before {@code lastPayload}. */
+  void compareNotifications(String lastPayload) throws SQLException {
+    assertThat(cluster.receivePayloads(lastPayload))
+        .as("notifications of %s", name)
+        .isEqualTo(reference.receivePayloads(lastPayload));
   }
 
   boolean hasFailedTransaction() throws SQLException {
-    return getState(reference) == TransactionState.FAILED;
+    return reference.getState() == TransactionState.FAILED;
   }
 
   /** Returns the generated tables that the reference session sees. */
   List<RandomSql.Table> readTables() throws SQLException {
     List<RandomSql.Table> tables = new ArrayList<>();
-    try (Statement statement = reference.createStatement();
+    try (Statement statement = reference.getConnection().createStatement();
         ResultSet rows =
             statement.executeQuery(
                 """
@@ -91,44 +87,5 @@ final class SessionPair implements AutoCloseable {
   public void close() throws SQLException {
     reference.close();
     cluster.close();
-  }
-
-  private record Outcome(
-      List<String> results, String sqlState, String message, TransactionState state) {}
-
-  private static Outcome execute(Connection connection, String sql) throws SQLException {
-    List<String> results = new ArrayList<>();
-    try (Statement statement = connection.createStatement()) {
-      for (boolean hasRows = statement.execute(sql);
-          hasRows || statement.getUpdateCount() >= 0;
-          hasRows = statement.getMoreResults()) {
-        results.add(
-            hasRows
-                ? formatRows(statement.getResultSet())
-                : "row count " + statement.getUpdateCount());
-      }
-      return new Outcome(results, "00000", "", getState(connection));
-    } catch (SQLException exception) {
-      return new Outcome(
-          List.of(), exception.getSQLState(), exception.getMessage(), getState(connection));
-    }
-  }
-
-  private static String formatRows(ResultSet rows) throws SQLException {
-    List<String> lines = new ArrayList<>();
-    while (rows.next()) {
-      Map<String, String> values = new LinkedHashMap<>();
-      for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
-        String value = rows.getString(column);
-        values.put(
-            rows.getMetaData().getColumnLabel(column), value == null ? null : "'" + value + "'");
-      }
-      lines.add(values.toString());
-    }
-    return lines.stream().sorted().collect(Collectors.joining("\n"));
-  }
-
-  private static TransactionState getState(Connection connection) throws SQLException {
-    return connection.unwrap(BaseConnection.class).getTransactionState();
   }
 }
