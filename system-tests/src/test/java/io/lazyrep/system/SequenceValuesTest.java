@@ -10,8 +10,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,44 @@ class SequenceValuesTest {
     }
     assertThat(queryValue(first, "SELECT count(*) FROM turns WHERE a = n AND b = n"))
         .isEqualTo(Integer.toString(rowCount));
+  }
+
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void givesConcurrentSessionsUniqueRisingValues(EngineKind engine) throws SQLException {
+    connect(engine);
+    execute(first, "CREATE SEQUENCE busy");
+    Queue<Long> allValues = new ConcurrentLinkedQueue<>();
+    runInSessions(
+        connection -> {
+          List<Long> values = new ArrayList<>();
+          for (int index = 0; index < 100; index++) {
+            values.add(Long.valueOf(queryValue(connection, "SELECT nextval('busy')")));
+          }
+          assertThat(values).isSorted();
+          allValues.addAll(values);
+        });
+    assertThat(allValues).hasSize(400).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void servesNoCachedValueAfterSetvalHasReturned() throws SQLException {
+    connect(EngineKind.POSTGRES);
+    execute(first, "CREATE SEQUENCE raised");
+    AtomicLong floor = new AtomicLong();
+    AtomicLong drawCount = new AtomicLong();
+    runInSessions(
+        connection -> {
+          for (int index = 0; index < 150; index++) {
+            long expectedFloor = floor.get();
+            assertThat(Long.valueOf(queryValue(connection, "SELECT nextval('raised')")))
+                .isGreaterThan(expectedFloor);
+            if (drawCount.incrementAndGet() == 200) {
+              execute(connection, "BEGIN; SELECT setval('raised', 1000000); ROLLBACK");
+              floor.set(1_000_000);
+            }
+          }
+        });
   }
 
   @Test
