@@ -16,14 +16,14 @@ final class CaptureMemory {
   /** The event, its entries in the maps that net changes out, and its conflict keys. */
   private static final int EVENT_OVERHEAD_BYTES = 200;
 
-  private static final SqlErrorException ENDED =
-      new SqlErrorException(SqlError.QUERY_CANCELED, "the transaction has ended");
+  private static final SqlError ENDED =
+      SqlError.of(SqlError.QUERY_CANCELED, "the transaction has ended");
 
   private final MemoryBudget budget;
   private final Reservation reservation;
   private long imageBytes;
   private long eventCount;
-  private @Nullable SqlErrorException refusal;
+  private @Nullable SqlError refusal;
 
   CaptureMemory(MemoryBudget budget) {
     this.budget = budget;
@@ -40,12 +40,11 @@ final class CaptureMemory {
     long neededBytes = COPY_COUNT * imageBytes + EVENT_OVERHEAD_BYTES * ++eventCount;
     // Another update has two images, of which the writeset keeps one.
     if (imageBytes > 2L * Writeset.MAX_BYTES) {
-      refusal = CaptureErrors.createSizeError();
+      refusal = CaptureErrors.createSizeError().getError();
     } else if (reservation.tryResize(neededBytes)) {
       return true;
     } else {
-      refusal =
-          new SqlErrorException(budget.createRefusal("the writeset on the replica", neededBytes));
+      refusal = budget.createRefusal("the writeset on the replica", neededBytes);
     }
     reservation.release();
     return false;
@@ -54,7 +53,7 @@ final class CaptureMemory {
   /** Throws the reason for which {@link #tryAdd} has returned false, if it has. */
   void checkAdmitted() {
     if (refusal != null) {
-      throw refusal;
+      throw new SqlErrorException(refusal);
     }
   }
 
