@@ -346,7 +346,7 @@ class PostgresCornerCasesTest {
   void abortsOnlyTheOlderReadersOfATruncatedTable() throws SQLException {
     execute(
         first, "CREATE TABLE emptied AS SELECT 1 AS id; CREATE TABLE untouched AS SELECT 1 AS id");
-    execute(first, "BEGIN; SAVEPOINT s");
+    execute(first, "BEGIN; SELECT 1");
     execute(second, "TRUNCATE emptied");
     try (Connection observer = connectTo("replica-1")) {
       assertThat(queryColumn(observer, "TABLE emptied")).isEmpty();
