@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.engine.h2.dialect.DdlRunner;
+import io.lazyrep.engine.h2.dialect.DmlPlan;
 import io.lazyrep.engine.h2.dialect.H2Internals;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.ObjectName;
@@ -18,6 +19,7 @@ import io.lazyrep.engine.h2.storage.FunctionContext;
 import io.lazyrep.engine.h2.storage.LocalRowLocks;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.engine.h2.storage.Workspace;
+import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.Token;
 import java.time.Duration;
@@ -28,10 +30,12 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -84,6 +88,11 @@ final class TransactionState implements FunctionContext {
 
   private final Map<String, Portal> portals = new HashMap<>();
   private long bindCount;
+
+  /** The keys of the variables that the current statement has read with currval and lastval. */
+  private final Set<String> readSequenceKeys = new HashSet<>(0);
+
+  private boolean isWriting;
   private boolean hasSnapshot;
   private @Nullable NameScope scope;
   private boolean isInline;
@@ -149,6 +158,8 @@ final class TransactionState implements FunctionContext {
 
   /** Runs the plan that {@link #findPlan} has just returned. A failure leaves no effect. */
   Plan.Result executePlan(Statement statement, Plan plan, List<Value> parameters) {
+    readSequenceKeys.clear();
+    isWriting = plan instanceof DmlPlan;
     String writeCommand = plan.getWriteCommand();
     if (writeCommand != null) {
       checkWritable(writeCommand);
@@ -371,6 +382,14 @@ final class TransactionState implements FunctionContext {
   public long drawSequenceValue(String sequenceName) {
     checkWritable("nextval()");
     SchemaDefinition.Sequence sequence = getScope().getSequence(ObjectName.parse(sequenceName));
+    // H2 evaluates a column default after the row's other expressions, and PostgreSQL in order.
+    if (isWriting
+        && (readSequenceKeys.contains(sequence.counter())
+            || readSequenceKeys.contains(LAST_VALUE_KEY))) {
+      throw Refusals.create(
+          "currval() or lastval() before a draw from the same sequence in one write",
+          "Call nextval() in a statement of its own.");
+    }
     SequenceDrawer drawer = Objects.requireNonNull(sequences);
     String lastValue = getVariables().get(sequence.counter());
     Long sessionValue = lastValue == null ? null : Long.valueOf(lastValue);
@@ -386,12 +405,12 @@ final class TransactionState implements FunctionContext {
 
   @Override
   public long getLastSequenceValue(@Nullable String sequenceName) {
-    String value =
-        getVariables()
-            .get(
-                sequenceName == null
-                    ? LAST_VALUE_KEY
-                    : getScope().getSequence(ObjectName.parse(sequenceName)).counter());
+    String key =
+        sequenceName == null
+            ? LAST_VALUE_KEY
+            : getScope().getSequence(ObjectName.parse(sequenceName)).counter();
+    readSequenceKeys.add(key);
+    String value = getVariables().get(key);
     if (value == null) {
       throw new SqlErrorException(
           "55000",

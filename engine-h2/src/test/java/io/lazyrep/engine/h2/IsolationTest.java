@@ -13,6 +13,17 @@ import org.junit.jupiter.api.Test;
 
 class IsolationTest extends EngineTest {
   @Test
+  void refusesTheCurrentValueOfARowsOwnSequence() {
+    database.executeSuccessfully(
+        "CREATE TABLE parents (id serial, n bigint); CREATE TABLE children (id serial, n bigint)");
+    database.executeSuccessfully("INSERT INTO parents (n) VALUES (0)");
+    database.executeSuccessfully("INSERT INTO children (n) VALUES (currval('parents_id_seq'))");
+    assertThat(database.execute("INSERT INTO parents (n) VALUES (currval('parents_id_seq'))"))
+        .isEqualTo("refused");
+    assertThat(database.execute("INSERT INTO parents (n) VALUES (lastval())")).isEqualTo("refused");
+  }
+
+  @Test
   void lockedRowsAreSkippedUntilTheirTransactionOrSavepointEnds() {
     String lockFirst = "SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
     String lockAll = "SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
