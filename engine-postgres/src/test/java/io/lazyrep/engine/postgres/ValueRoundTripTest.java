@@ -139,6 +139,54 @@ class ValueRoundTripTest {
   }
 
   @Test
+  void keepsOrRefusesDeclarationOfNestedXml() {
+    PAIR.commit(
+        "CREATE DOMAIN document AS xml",
+        "CREATE TYPE message AS (body document)",
+        "CREATE TABLE t (d document, m message)");
+    String document = "<?xml version=\"1.0\"?><a/>";
+    PAIR.commit("INSERT INTO t VALUES ('%s', ROW('<b/>'))".formatted(document));
+    assertThat(PAIR.getSqlState("UPDATE t SET m = ROW(d)")).isEqualTo("0A000");
+    PAIR.commit("UPDATE t SET m = NULL");
+    assertThat(PAIR.queryRows("SELECT d::text FROM t")).containsExactly(document);
+  }
+
+  /** Both values print alike, so replicas would find a duplicate key that the origin did not. */
+  @Test
+  void refusesTsqueryWhoseTextHasAnotherTree() {
+    PAIR.commit(
+        "CREATE DOMAIN query AS tsquery",
+        "CREATE TYPE query_range AS RANGE (SUBTYPE = query)",
+        "CREATE TYPE search AS (queries query[], bounds query_multirange)",
+        "CREATE TABLE t (q tsquery UNIQUE, searches search[])");
+    for (String template :
+        List.of(
+            "INSERT INTO t VALUES (%s)",
+            "INSERT INTO t (searches) VALUES (ARRAY[ROW(ARRAY[%s], NULL)::search])",
+            "INSERT INTO t (searches) VALUES"
+                + " (ARRAY[ROW(NULL, query_multirange(query_range(NULL, %s)))::search])")) {
+      assertThat(PAIR.getSqlState(template.formatted("tsquery 'a & (b & c)'")))
+          .as(template)
+          .isEqualTo("0A000");
+      PAIR.commit(template.formatted("tsquery '(a & b) & c'"));
+    }
+    assertThat(PAIR.getSqlState("INSERT INTO t VALUES (tsquery 'a' && 'b & c')"))
+        .isEqualTo("0A000");
+    assertThat(PAIR.queryRows("SELECT count(*) FROM t")).containsExactly("3");
+  }
+
+  @Test
+  void storesKeysThatContainDomainOverRange() {
+    PAIR.commit(
+        "CREATE DOMAIN span AS int4range",
+        "CREATE DOMAIN spans AS int4multirange",
+        "CREATE TYPE booking AS (seats spans)",
+        "CREATE TABLE t (a span[] UNIQUE, b booking UNIQUE, c span UNIQUE)");
+    PAIR.commit("INSERT INTO t VALUES ('{empty}', ROW('{}'), 'empty')");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("{empty}|({})|empty");
+  }
+
+  @Test
   void distinguishesRowsThatPrintAlike() {
     PAIR.commit("CREATE TABLE t (v float8)", "INSERT INTO t VALUES ('NaN'), (-'NaN'::float8)");
     PAIR.commit("DELETE FROM t WHERE float8send(v) > '\\x80'");

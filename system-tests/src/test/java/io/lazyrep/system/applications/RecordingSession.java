@@ -11,10 +11,12 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGNotification;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -116,12 +118,18 @@ final class RecordingSession implements AutoCloseable {
     return new Outcome(results, notices, "00000", "", getState());
   }
 
+  /** For a bytea value in binary format, pgjdbc's {@code getString} returns an object's address. */
+  private static @Nullable String formatValue(ResultSet rows, int column) throws SQLException {
+    String text = rows.getString(column);
+    return text != null && text.startsWith("[B@") ? Arrays.toString(rows.getBytes(column)) : text;
+  }
+
   private static String formatRows(ResultSet rows) throws SQLException {
     List<String> lines = new ArrayList<>();
     while (rows.next()) {
       List<String> values = new ArrayList<>();
       for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
-        String value = rows.getString(column);
+        String value = formatValue(rows, column);
         values.add(
             rows.getMetaData().getColumnLabel(column)
                 + (value == null ? "=null" : "='" + value + "'"));

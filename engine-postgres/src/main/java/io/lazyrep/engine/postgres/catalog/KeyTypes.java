@@ -115,7 +115,7 @@ final class KeyTypes {
     return new KeyForm(KeyEncoding.IGNORED, "nullif(num_nonnulls(", "), 0)", Set.of());
   }
 
-  private DataType getBaseType(long oid) {
+  DataType getBaseType(long oid) {
     DataType type = Objects.requireNonNull(types.get(oid));
     return type.kind().equals("d") ? getBaseType(type.components().get(0)) : type;
   }
@@ -141,7 +141,14 @@ final class KeyTypes {
   private boolean isHashable(DataType type) {
     return type.components().isEmpty()
         ? type.hasHashFunction()
-        : streamComponents(type).allMatch(this::isHashable);
+        : type.components().stream().allMatch(this::isHashableComponent);
+  }
+
+  /** The server finds no hash function for a domain over a range or a multirange. */
+  private boolean isHashableComponent(long typeOid) {
+    DataType baseType = getBaseType(typeOid);
+    boolean isRange = baseType.kind().equals("r") || baseType.kind().equals("m");
+    return isHashable(baseType) && (!isRange || baseType.oid() == typeOid);
   }
 
   private static Set<String> qualifyNames(String names) {

@@ -41,7 +41,7 @@ final class TableBuilder {
   /** The operand types anyarray and oidvector. {@code ARRAY[key]} would add a dimension. */
   private static final Set<Long> ARRAY_OPERAND_OIDS = Set.of(2277L, 30L);
 
-  /** For the types xml and xml[]. */
+  /** For the types xml and xml[], and their domains. */
   private static final Map<Long, String> IMAGE_CASTS = Map.of(142L, "::text", 143L, "::text[]");
 
   private final KeyTypes keyTypes;
@@ -110,7 +110,7 @@ final class TableBuilder {
         attribute.isVirtual(),
         BinaryValues.isArray((int) attribute.typeOid()),
         keyTypes.hasObjectReferences(attribute.typeOid()),
-        IMAGE_CASTS.getOrDefault(attribute.typeOid(), ""));
+        IMAGE_CASTS.getOrDefault(keyTypes.getBaseType(attribute.typeOid()).oid(), ""));
   }
 
   /** A merge join could scan the whole of an index that starts with a later key column. */

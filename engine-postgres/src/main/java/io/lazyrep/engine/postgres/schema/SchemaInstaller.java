@@ -23,6 +23,7 @@ public final class SchemaInstaller {
   private static final List<String> SCRIPTS =
       List.of(
           "base.sql",
+          "images.sql",
           "collations.sql",
           "capture.sql",
           "roles.sql",

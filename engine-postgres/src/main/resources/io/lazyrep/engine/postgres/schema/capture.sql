@@ -82,7 +82,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM lazyrep_internal.require_agent_session();
     IF EXISTS (SELECT FROM pg_attribute
-        WHERE attrelid = TG_RELID AND atttypid IN ('xml'::regtype, 'xml[]'::regtype))
+        WHERE attrelid = TG_RELID AND attnum > 0 AND lazyrep_internal.can_lose_information(atttypid))
     THEN
         EXECUTE format(
             'INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value) '
