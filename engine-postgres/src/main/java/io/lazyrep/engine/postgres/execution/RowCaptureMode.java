@@ -47,7 +47,7 @@ final class RowCaptureMode {
       return null;
     }
     boolean needsNoTriggers =
-        facts.mayWriteRows() || facts.returningClause() != null
+        (facts.mayWriteRows() || facts.returningClause() != null)
             ? facts.returningClause() != null
                 && state == State.RETURNING
                 && "UTF8".equals(connection.getReportedParameters().get("client_encoding"))
