@@ -62,7 +62,7 @@ class SessionLifetimeStateTest {
             "SELECT set_config('app.tenant', '7', true)")) {
       try (Connection connection = CLUSTER.get().connect()) {
         assertOnEveryReplica(connection, query, null);
-        for (String sql : script.split("\\|")) {
+        for (String sql : script.split("\\|", -1)) {
           Sql.execute(connection, sql);
         }
         assertOnEveryReplica(connection, query, "");
