@@ -188,6 +188,18 @@ class SequenceValuesTest {
   }
 
   @Test
+  void changesLastvalOnlyByASetvalOfTheLastDrawnSequence() throws SQLException {
+    connect(EngineKind.POSTGRES);
+    execute(first, "CREATE SEQUENCE drawn; CREATE SEQUENCE assigned");
+    execute(first, "SELECT setval('assigned', 10)");
+    assertFails(first, "SELECT lastval()", "55000");
+    execute(first, "SELECT nextval('drawn'), setval('assigned', 20)");
+    assertThat(queryValue(first, "SELECT lastval()")).isEqualTo("1");
+    execute(first, "SELECT setval('drawn', 30)");
+    assertThat(queryValue(first, "SELECT lastval()")).isEqualTo("30");
+  }
+
+  @Test
   void givesEachTransactionOneRisingId() throws SQLException {
     connect(EngineKind.POSTGRES);
     execute(first, "CREATE TABLE audit (id xid8 DEFAULT pg_current_xact_id())");

@@ -127,8 +127,11 @@ final class RandomIndirectReads extends StepGenerator {
               "CREATE RULE skip AS ON UPDATE TO @t WHERE @e % 2 = 0 DO INSTEAD NOTHING",
               "UPDATE @t SET amount = amount + 1"),
           new Path(
-              "CREATE RULE report AS ON DELETE TO @t DO INSTEAD SELECT @e AS amount",
-              "DELETE FROM @t WHERE id = 0"),
+              "CREATE RULE report AS ON INSERT TO @t DO INSTEAD SELECT @e AS amount",
+              "INSERT INTO @t VALUES (@n, 0)"),
+          new Path(
+              "CREATE RULE report AS ON UPDATE TO @t DO ALSO SELECT @e AS amount",
+              "UPDATE @t SET amount = amount + 1"),
           new Path(COPY_TRIGGER, UPDATE),
           new Path(COPY_TRIGGER, UPDATE_VIEW),
           new Path(COPY_TRIGGER, UPSERT),

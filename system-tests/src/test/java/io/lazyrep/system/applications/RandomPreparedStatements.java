@@ -30,7 +30,7 @@ final class RandomPreparedStatements extends StepGenerator {
 
   /** A string is sent without a type, so Parse infers one. The others are sent in binary. */
   private static final List<Object> AMOUNTS =
-      List.of(500, 3L, 2.5, new BigDecimal("1.50"), "41", "42", "4.5");
+      List.of(500, 3L, 2.5, new BigDecimal("1.50"), "41", "42");
 
   RandomPreparedStatements(Random random) {
     super(random);
@@ -75,6 +75,8 @@ final class RandomPreparedStatements extends StepGenerator {
             SqlCommand.prepare("SELECT * FROM totals"),
             SqlCommand.prepare("SELECT scale_amount(?)", "21"),
             SqlCommand.prepare("UPDATE items SET amount = ? WHERE id = ?", amount, id),
+            // With a result, a cluster would report its changed type before an invalid parameter.
+            SqlCommand.prepare("UPDATE items SET amount = ? WHERE id = 2", pickString("4", "4.5")),
             SqlCommand.prepare(
                 "UPDATE items SET amount = ? WHERE id = ? RETURNING amount", amount, id),
             SqlCommand.prepare("UPDATE items SET created = ? WHERE id = ?", "03/04/2030 05:06", id),

@@ -55,6 +55,7 @@ final class QueryTree {
           ":funcid :opfuncid :aggfnoid :winfnoid :tsmhandler :startInRangeFunc :endInRangeFunc");
   private static final Set<String> OPERATOR_FIELDS =
       splitNames(":opno :opnos :eqop :sortop :cycle_mark_neop");
+  private static final String ORIGINAL_SOURCE = "0";
   private static final Pattern TYPE_FIELD = Pattern.compile("(?i).*(type|types|typeid|typid)");
 
   /** The fields whose large numbers are no object ids, or name objects that have no code. */
@@ -91,6 +92,9 @@ final class QueryTree {
 
   /** Whether it has one of {@link #UNSTABLE_NODES} or a system column. */
   boolean hasUnstableNode;
+
+  /** Whether the last {@code commandType} field was that of a SELECT. */
+  private boolean isInSelect;
 
   /** Adds the references of {@code text}. */
   void scan(String text) {
@@ -133,13 +137,16 @@ final class QueryTree {
       case ":rtekind" -> rangeTableEntryCount += value.equals(GROUP_ENTRY_KIND) ? 0 : 1;
       case ":commandType" -> {
         queryCount++;
+        isInSelect = value.equals(SELECT_COMMAND);
         if (WRITE_COMMANDS.contains(value)) {
           writes = true;
           writingQueryCount++;
         } else {
-          hasUnknownPart |= !value.equals(SELECT_COMMAND);
+          hasUnknownPart |= !isInSelect;
         }
       }
+      // The client gets the rows that a rule selects only if the statement is opaque.
+      case ":querySource" -> hasUnknownPart |= isInSelect && !value.equals(ORIGINAL_SOURCE);
       default -> {}
     }
   }

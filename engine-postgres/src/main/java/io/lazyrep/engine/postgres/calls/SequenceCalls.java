@@ -20,7 +20,8 @@ final class SequenceCalls {
   /** The prefix of the session variables that hold {@code currval} and {@code lastval}. */
   static final String VARIABLE_PREFIX = "sequence:";
 
-  private static final String LAST_VALUE_VARIABLE = VARIABLE_PREFIX;
+  /** Holds the key of the sequence of the last draw, whose {@code currval} is {@code lastval}. */
+  private static final String LAST_SEQUENCE_VARIABLE = VARIABLE_PREFIX;
 
   /** The index of the first field after those of {@code describe_sequence}. */
   private static final int ARGUMENT_INDEX = 12;
@@ -77,7 +78,7 @@ final class SequenceCalls {
           } else if (isAwaited.getAsBoolean()) {
             leasesByOid.put(sequence.oid(), new SequenceAndLease(sequence, lease));
             long value = lease.takeValue().orElseThrow();
-            recordValue(sequence, lease.getEpoch(), value, true);
+            recordDraw(sequence, lease.getEpoch(), value);
             reply.accept(
                 value + " " + lease.getRemainingCount() + " " + sequence.definition().increment());
           }
@@ -90,7 +91,7 @@ final class SequenceCalls {
     if (entry == null || !entry.lease().takeValue().equals(OptionalLong.of(value))) {
       return false;
     }
-    recordValue(entry.sequence(), entry.lease().getEpoch(), value, true);
+    recordDraw(entry.sequence(), entry.lease().getEpoch(), value);
     return true;
   }
 
@@ -103,7 +104,7 @@ final class SequenceCalls {
         value,
         isCalled,
         epoch -> {
-          recordValue(sequence, epoch, value, isCalled);
+          recordPosition(sequence, epoch, value, isCalled);
           reply.accept("");
         });
   }
@@ -117,8 +118,13 @@ final class SequenceCalls {
   }
 
   void setCurrentValue(String sequenceKey, long value) {
+    setAssignedValue(sequenceKey, value);
+    newVariables.put(LAST_SEQUENCE_VARIABLE, sequenceKey);
+  }
+
+  /** Unlike a draw, {@code setval} does not select the sequence of {@code lastval}. */
+  void setAssignedValue(String sequenceKey, long value) {
     newVariables.put(VARIABLE_PREFIX + sequenceKey, Long.toString(value));
-    newVariables.put(LAST_VALUE_VARIABLE, Long.toString(value));
   }
 
   /** Returns {@code currval}, or an empty string if it is undefined. */
@@ -127,7 +133,7 @@ final class SequenceCalls {
   }
 
   String getLastValue() {
-    return getVariable(LAST_VALUE_VARIABLE);
+    return getCurrentValue(getVariable(LAST_SEQUENCE_VARIABLE));
   }
 
   Map<String, String> takeNewVariables() {
@@ -136,13 +142,15 @@ final class SequenceCalls {
     return taken;
   }
 
-  private void recordValue(Sequence sequence, long epoch, long value, boolean isCalled) {
+  private void recordDraw(Sequence sequence, long epoch, long value) {
+    recordPosition(sequence, epoch, value, true);
+    setCurrentValue(sequence.key(), value);
+  }
+
+  private void recordPosition(Sequence sequence, long epoch, long value, boolean isCalled) {
     effects.setSequenceBound(
         sequence.name(),
         new Step.SequencePosition(sequence.definition().counterName(), epoch, value, isCalled));
-    if (isCalled) {
-      setCurrentValue(sequence.key(), value);
-    }
   }
 
   private String getVariable(String name) {

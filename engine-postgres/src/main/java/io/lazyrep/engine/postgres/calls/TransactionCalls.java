@@ -104,6 +104,7 @@ public final class TransactionCalls {
       case "setval" -> sequences.setValue(fields, reply);
       case "position" -> sequences.readPosition(fields, reply);
       case "current" -> sequences.setCurrentValue(fields[1], Long.parseLong(fields[2]));
+      case "assigned" -> sequences.setAssignedValue(fields[1], Long.parseLong(fields[2]));
       case "currval" -> reply.accept(sequences.getCurrentValue(fields[1]));
       case "lastval" -> reply.accept(sequences.getLastValue());
       case "transaction_id" -> replyWithTransactionId(reply);

@@ -128,6 +128,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.run_sequence_call() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   description text;
+  call_name text := CASE WHEN NEW.value IS NULL THEN 'current' ELSE 'assigned' END;
 BEGIN
   IF NOT has_sequence_privilege(NEW.caller, NEW.sequence,
                                 CASE WHEN NEW.value IS NULL THEN 'USAGE, UPDATE' ELSE 'UPDATE' END) THEN
@@ -157,7 +158,7 @@ BEGIN
   PERFORM lazyrep_internal.skip_native_value(NEW.sequence);
   IF NEW.is_called THEN
     PERFORM lazyrep_internal.send_to_agent(
-      concat_ws(' ', 'current', lazyrep_internal.get_sequence_key(NEW.sequence), NEW.value));
+      concat_ws(' ', call_name, lazyrep_internal.get_sequence_key(NEW.sequence), NEW.value));
   END IF;
   RETURN NEW;
 END $$;

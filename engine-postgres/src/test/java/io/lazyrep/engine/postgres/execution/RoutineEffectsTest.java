@@ -67,6 +67,8 @@ class RoutineEffectsTest extends SharedReplica {
     for (int id = 1; id <= 3; id++) {
       assertThat(session.query("INSERT INTO echoed VALUES (" + id + ")", "SELECT 0"))
           .containsExactly(Integer.toString(2 * id), "0");
+      // The later executions find the statement's analysis in the cache.
+      session.analyze("INSERT INTO echoed VALUES (" + (id + 1) + ")");
     }
     TestSession.Transaction transaction = session.begin();
     assertThat(
