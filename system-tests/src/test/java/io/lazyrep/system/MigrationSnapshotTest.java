@@ -100,6 +100,55 @@ class MigrationSnapshotTest {
     assertThat(queryColumn(writer, "SELECT id FROM prices")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void aQueryInARolledBackSavepointCounts(EngineKind engine) throws SQLException {
+    createTables(engine);
+    execute(migration, "BEGIN; SAVEPOINT s; SELECT id FROM prices; ROLLBACK TO s");
+    insertPrice(2);
+    assertFails(migration, "TRUNCATE prices; COMMIT", "40001");
+    assertThat(queryColumn(writer, "SELECT id FROM prices")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DO $$ DECLARE ids int[]; BEGIN %s; INSERT INTO venues SELECT unnest(ids); END $$",
+        "INSERT INTO venues SELECT unnest(list_prices())",
+        "ALTER TABLE prices ADD cents int; INSERT INTO venues SELECT unnest(list_prices())"
+      })
+  void aQueryInABlockThatCatchesAnErrorCounts(String copy) throws SQLException {
+    String block =
+        "BEGIN ids := ARRAY(SELECT id FROM prices); RAISE 'undo';"
+            + " EXCEPTION WHEN raise_exception THEN NULL; END";
+    createTables(EngineKind.POSTGRES);
+    if (copy.contains("list_prices")) {
+      execute(
+          writer,
+          "CREATE FUNCTION list_prices() RETURNS int[] LANGUAGE plpgsql"
+              + " AS $$ DECLARE ids int[]; BEGIN %s; RETURN ids; END $$".formatted(block));
+    }
+    try {
+      execute(migration, "BEGIN; SELECT now()");
+      insertPrice(2);
+      execute(migration, copy.formatted(block));
+      assertFails(migration, "TRUNCATE prices; COMMIT", "40001");
+      assertThat(queryColumn(writer, "SELECT id FROM prices")).hasSize(2);
+    } finally {
+      execute(writer, "DROP FUNCTION IF EXISTS list_prices");
+    }
+  }
+
+  @Test
+  void aReplayKeepsTheTimeThatALockCallHasReturned() throws SQLException {
+    createTables(EngineKind.POSTGRES);
+    execute(migration, "BEGIN");
+    String time = queryValue(migration, "SELECT current_timestamp, pg_advisory_xact_lock(9)");
+    insertPrice(2);
+    assertThat(queryValue(migration, "SELECT current_timestamp")).isEqualTo(time);
+    execute(migration, "COMMIT");
+  }
+
   @Test
   void withoutAReplayOnlyDdlCanCommit() throws SQLException {
     for (boolean backfills : List.of(false, true)) {

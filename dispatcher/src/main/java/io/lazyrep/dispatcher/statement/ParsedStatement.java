@@ -55,6 +55,10 @@ public record ParsedStatement(
 
   private static final Set<String> KEY_FUNCTIONS = Set.of("hashtext", "hashtextextended", "cast");
 
+  /** A replay would change their values. */
+  private static final Set<String> TRANSACTION_TIME_WORDS =
+      Set.of("current_date", "current_time", "current_timestamp", "localtime", "localtimestamp");
+
   /** The first words after {@code SET} of the settings that change what a name means. */
   private static final Set<String> RESOLUTION_WORDS =
       Set.of(
@@ -141,13 +145,14 @@ public record ParsedStatement(
       if (isCall && LOCK_FUNCTION.matcher(token.value()).matches()) {
         lockCallCount++;
       } else if ((isCall && !KEY_FUNCTIONS.contains(token.value()))
+          || TRANSACTION_TIME_WORDS.stream().anyMatch(token::isWord)
           || token.isWord("from")
           || token.isWord("table")
           || token.isWord("into")) {
         return false;
       }
     }
-    return lockCallCount > 0;
+    return lockCallCount > 0 && !RelativeTime.occursIn(tokens);
   }
 
   private static boolean usesObjectIds(Statement statement, List<Token> tokens) {

@@ -33,6 +33,7 @@ public final class SessionEffects {
     HAS_DYNAMIC_SQL,
     HAS_RELATIVE_TIME,
     HAS_RULE,
+    HAS_EXCEPTION_HANDLER,
     NAMES_MESSAGE_LEVEL,
     COMPUTES_SETTING_NAME
   }
@@ -98,6 +99,11 @@ public final class SessionEffects {
   /** Whether a routine body can run a command whose effect its text does not tell. */
   public boolean hasDynamicSql() {
     return flags.contains(Flag.HAS_DYNAMIC_SQL);
+  }
+
+  /** Whether a routine body can roll back a subtransaction and continue. */
+  public boolean mayCatchErrors() {
+    return flags.contains(Flag.HAS_EXCEPTION_HANDLER) || hasDynamicSql();
   }
 
   /** Whether a routine body has a literal such as {@code 'now'}, whose value its plan keeps. */
@@ -174,6 +180,7 @@ public final class SessionEffects {
       }
     } else if (depth > 0) {
       addFlag(Flag.AFFECTS_PARSING, DEFINITION_WORDS.contains(word));
+      addFlag(Flag.HAS_EXCEPTION_HANDLER, word.equals("when") && previous.equals("exception"));
       addFlag(Flag.MAY_PREPARE, word.equals("prepare"));
       addFlag(Flag.HAS_DYNAMIC_SQL, word.equals("execute") && !isStaticExecute(tokens, index));
     } else if (word.equals("into")) {

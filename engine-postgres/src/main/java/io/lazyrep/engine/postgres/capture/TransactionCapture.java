@@ -57,8 +57,10 @@ public final class TransactionCapture {
    * @param text the statement as the backend gets it, one char for each byte
    * @param isPlainDml whether it can reach no client code and locks only the rows that it writes or
    *     returns
+   * @param lockVersion the version after which its table locks conflict, unless the snapshot is
+   *     newer
    */
-  public void onStatement(String text, boolean isPlainDml, long appliedVersion) {
+  public void onStatement(String text, boolean isPlainDml, long lockVersion) {
     unrecordedDdl = null;
     if (isPlainDml) {
       return;
@@ -69,7 +71,7 @@ public final class TransactionCapture {
     if (kind == StatementKind.DDL
         || kind == StatementKind.TRUNCATE
         || kind == StatementKind.PROCEDURAL) {
-      statementVersions.putIfAbsent(computeMd5(text), appliedVersion);
+      statementVersions.putIfAbsent(computeMd5(text), lockVersion);
     }
     if (kind == StatementKind.DDL && tokens.get(0).isWord("reassign")) {
       unrecordedDdl = text;
@@ -94,9 +96,8 @@ public final class TransactionCapture {
     }
   }
 
-  /** Must follow each {@code ROLLBACK TO}. */
-  public void onSavepointRollback() {
-    // The released locks no longer show which tables the transaction has queried.
+  /** Certifies the table locks of the statements so far as of the snapshot. */
+  public void clearStatementVersions() {
     statementVersions.clear();
   }
 

@@ -369,8 +369,8 @@ final class OperationWriter {
     }
     if (profile.settingChange() != null) {
       effects.getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
-    } else if (profile.kind() == StatementKind.ROLLBACK_TO && capture != null) {
-      capture.onSavepointRollback();
+    } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      effects.onSubtransactionRollback();
     } else if (profile.kind() == StatementKind.DECLARE) {
       BinaryCursors.recordDeclaration(profile.statement().text(), variables, index);
     } else if (profile.kind() == StatementKind.NOTIFY) {

@@ -30,6 +30,9 @@ final class TransactionEffects {
   private boolean isParsingAltered;
   private boolean sharesPlans;
 
+  /** Whether its table locks may no longer show every table that it has queried. */
+  private boolean mayHaveReleasedLocks;
+
   TransactionEffects(
       TransactionExecutor executor,
       TransactionStart start,
@@ -63,8 +66,13 @@ final class TransactionEffects {
       capture = executor.getDatabase().createCapture();
     }
     boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());
+    if (facts.isOpaque() && mayCatchErrors(profile)) {
+      onSubtransactionRollback();
+    }
     capture.onStatement(
-        executedText, !facts.isOpaque() && !hasUnreportedLocks, executor.getAppliedVersion());
+        executedText,
+        !facts.isOpaque() && !hasUnreportedLocks,
+        mayHaveReleasedLocks ? 0 : executor.getAppliedVersion());
     // SET and LOCK lock no row, and a query before them would take the snapshot.
     if (hasUnreportedLocks
         && captureMode != null
@@ -75,6 +83,25 @@ final class TransactionEffects {
     // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
       trackSessionEffects(profile, executor.getSchemaFacts().routines());
+    }
+  }
+
+  /** The catalog lacks the temporary routines of a pinned session. */
+  private boolean mayCatchErrors(StatementProfile profile) {
+    return profile.canRunCode()
+        && (profile.effects().mayCatchErrors()
+            || executor.getSchemaFacts().routines().effects().mayCatchErrors()
+            || start.isPinned());
+  }
+
+  /**
+   * A rollback releases the locks of a query whose result the client or a routine keeps. All tables
+   * that the transaction locks, earlier or later, must then be unchanged since its snapshot.
+   */
+  void onSubtransactionRollback() {
+    mayHaveReleasedLocks = true;
+    if (capture != null) {
+      capture.clearStatementVersions();
     }
   }
 
