@@ -82,16 +82,17 @@ final class RandomRoutines extends StepGenerator {
         calls.add("CALL " + name + "()");
       }
       case 3 -> {
+        String timing = pickString("deferred", "immediate");
         definition =
             """
             CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql%2$s
               AS $body$ BEGIN %3$s RETURN NULL; END $body$;
-            CREATE TABLE %1$s_calls (id int);
-            CREATE CONSTRAINT TRIGGER run AFTER INSERT ON %1$s_calls INITIALLY %4$s
+            CREATE TABLE %1$s_%4$s (id int);
+            CREATE CONSTRAINT TRIGGER run AFTER INSERT ON %1$s_%4$s INITIALLY %4$s
               FOR EACH ROW EXECUTE FUNCTION %1$s()
             """
-                .formatted(name, options, generateBlock(0), pickString("DEFERRED", "IMMEDIATE"));
-        calls.add("INSERT INTO " + name + "_calls VALUES (1)");
+                .formatted(name, options, generateBlock(0), timing);
+        calls.add("INSERT INTO " + name + "_" + timing + " VALUES (1)");
       }
       default -> {
         definition =
@@ -132,10 +133,13 @@ final class RandomRoutines extends StepGenerator {
     };
   }
 
-  /** The body of a DO block cannot be nested in another body with the same quotes. */
+  /**
+   * The body of a DO block cannot be nested in another body with the same quotes. A cluster fires a
+   * deferred trigger at once if another deferred trigger causes it.
+   */
   private String pickNestedCall() {
     String call = pickElement(calls);
-    return call.startsWith("DO") ? "SELECT 1" : call;
+    return call.startsWith("DO") || call.contains("_deferred") ? "SELECT 1" : call;
   }
 
   /** A cluster refuses NOTIFY in dynamic SQL. */

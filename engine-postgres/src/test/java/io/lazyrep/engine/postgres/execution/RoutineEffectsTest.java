@@ -60,6 +60,15 @@ class RoutineEffectsTest extends SharedReplica {
   }
 
   @Test
+  void returnsTheRowsOfARuleThatReplacesAWriteByAQuery() {
+    session.query(
+        "CREATE TABLE replaced (id int)",
+        "CREATE RULE echo AS ON INSERT TO replaced DO INSTEAD SELECT NEW.id * 2");
+    session.analyze("INSERT INTO replaced VALUES (4)");
+    assertThat(session.query("INSERT INTO replaced VALUES (4)")).containsExactly("8");
+  }
+
+  @Test
   void returnsTheRowsThatARuleSelects() {
     session.query(
         "CREATE TABLE echoed (id int PRIMARY KEY)",
@@ -67,8 +76,6 @@ class RoutineEffectsTest extends SharedReplica {
     for (int id = 1; id <= 3; id++) {
       assertThat(session.query("INSERT INTO echoed VALUES (" + id + ")", "SELECT 0"))
           .containsExactly(Integer.toString(2 * id), "0");
-      // The later executions find the statement's analysis in the cache.
-      session.analyze("INSERT INTO echoed VALUES (" + (id + 1) + ")");
     }
     TestSession.Transaction transaction = session.begin();
     assertThat(
