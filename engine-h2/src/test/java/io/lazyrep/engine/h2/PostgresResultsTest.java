@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresResultsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"postgres-results.txt", "postgres-analysis.txt"})
+  @ValueSource(
+      strings = {"postgres-results.txt", "postgres-analysis.txt", "postgres-migrations.txt"})
   void givesPostgresResultsOrRefuses(String fileName, @TempDir Path directory) throws IOException {
     List<String> lines =
         Files.readAllLines(Path.of("src/test/resources", fileName)).stream()

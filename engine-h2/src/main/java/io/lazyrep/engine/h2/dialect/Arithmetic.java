@@ -89,9 +89,12 @@ final class Arithmetic extends Operation2 {
     Expression operation = new BinaryOperation(operator, left, right);
     Expression result = operation.optimize(session);
     type = Objects.requireNonNullElse(operation.getType(), result.getType());
-    return Conversions.isFloat(type.getValueType())
-        ? new CheckedValue(result, Arithmetic::checkFinite).optimize(session)
-        : result;
+    if (!Conversions.isFloat(type.getValueType())) {
+      return result;
+    } else if (operator == OpType.MULTIPLY || operator == OpType.DIVIDE) {
+      result = new FloatProduct(operator, left, right, type);
+    }
+    return new CheckedValue(result, Arithmetic::checkFinite).optimize(session);
   }
 
   /** PostgreSQL fails on an overflow, which H2 does not distinguish from an infinite operand. */

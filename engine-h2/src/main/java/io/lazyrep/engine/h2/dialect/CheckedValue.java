@@ -15,6 +15,7 @@ final class CheckedValue extends Operation1 {
   CheckedValue(Expression operand, BiConsumer<Value, SessionLocal> check) {
     super(operand);
     this.check = check;
+    type = operand.getType();
   }
 
   @Override

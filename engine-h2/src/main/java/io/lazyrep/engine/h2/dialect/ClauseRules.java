@@ -3,6 +3,7 @@ package io.lazyrep.engine.h2.dialect;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.types.Conversions;
+import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import org.h2.expression.ValueExpression;
 import org.h2.table.Column;
 import org.h2.table.TableFilter;
 import org.h2.value.TypeInfo;
+import org.h2.value.Value;
 
 /** The types that the clauses of a statement accept. The rules run after H2 has optimized it. */
 final class ClauseRules {
@@ -126,7 +128,10 @@ final class ClauseRules {
     for (Column column : update.getTable().getColumns()) {
       Object action = actions[column.getColumnId()];
       String kind = action == null ? "" : action.getClass().getSimpleName();
-      if (kind.equals("SetSimple")) {
+      if (StoredTable.isAlwaysIdentity(column)
+          && (kind.equals("SetSimple") || kind.equals("SetMultiple"))) {
+        throw StoredTable.createIdentityError(column);
+      } else if (kind.equals("SetSimple")) {
         checks.add(() -> types.requireUpdatable(readExpression(action), column));
       } else if (kind.equals("SetMultiple")) {
         // Optimization can fold the row into one constant.
@@ -189,6 +194,9 @@ final class ClauseRules {
       }
       resolveColumns(
           List.of(Operand.listColumns(union.getLeft()), Operand.listColumns(union.getRight())));
+      if (union.getUnionType() == SelectUnion.UnionType.INTERSECT) {
+        checkIntersectionScales(union);
+      }
     } else if (query instanceof TableValueConstructor) {
       resolveColumns(
           ((List<?>) H2Internals.getFieldValue(query, "rows"))
@@ -203,6 +211,20 @@ final class ClauseRules {
     }
     if (query.getForUpdate() != null) {
       checkLockedTables(query);
+    }
+  }
+
+  /** Of two equal numbers, PostgreSQL returns the left one, and H2 the right one. */
+  private static void checkIntersectionScales(SelectUnion union) {
+    for (int index = 0; index < union.getColumnCount(); index++) {
+      TypeInfo left = Operand.listColumns(union.getLeft()).get(index).getType();
+      TypeInfo right = Operand.listColumns(union.getRight()).get(index).getType();
+      if ((left.getValueType() == Value.NUMERIC || right.getValueType() == Value.NUMERIC)
+          && (left.getScale() != right.getScale() || left.getScale() >= PgType.UNLIMITED_SCALE)) {
+        throw Refusals.create(
+            "INTERSECT of numeric values whose scales can differ",
+            "Cast both to one type numeric(precision, scale).");
+      }
     }
   }
 

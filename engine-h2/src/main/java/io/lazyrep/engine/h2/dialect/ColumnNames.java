@@ -33,7 +33,35 @@ final class ColumnNames {
   private static final Set<String> JOIN_KEYWORDS =
       Set.of("join", "inner", "left", "right", "full", "cross", "natural", "on", "using");
 
+  private static final String[] SESSION_NAMES = {
+    "current_user", "session_user", "user", "current_role", "current_catalog", "current_schema"
+  };
+
   private ColumnNames() {}
+
+  /** Whether the column with {@code index} is {@code current_user} or the like, of type name. */
+  static boolean isSessionName(List<Token> query, int index, int columnCount) {
+    List<List<Token>> items = findSelectItems(query);
+    int itemIndex =
+        items.stream().limit(index + 1L).anyMatch(ColumnNames::isAsterisk)
+            ? items.size() - (columnCount - index)
+            : index;
+    if (itemIndex < 0
+        || itemIndex >= items.size()
+        || (itemIndex != index
+            && items.stream().skip(itemIndex).anyMatch(ColumnNames::isAsterisk))) {
+      return false;
+    }
+    TokenCursor cursor = new TokenCursor(items.get(itemIndex));
+    cursor.accept("pg_catalog", ".");
+    if (!cursor.accept("current_database", "(", ")") && !cursor.acceptAny(SESSION_NAMES)) {
+      return false;
+    }
+    cursor.accept("(", ")");
+    return cursor.isAtEnd()
+        || cursor.isAt("as")
+        || (cursor.readUntil().size() == 1 && hasAlias(items.get(itemIndex)));
+  }
 
   static boolean isClauseKeyword(Token token) {
     return token.type() == Token.Type.WORD
@@ -194,9 +222,10 @@ final class ColumnNames {
     if (!token.isIdentifier()
         || Stream.of("null", "true", "false", "not").anyMatch(token::isWord)) {
       return Name.NONE;
-    } else if (cursor.accept("with", "time", "zone")
-        || cursor.peek(0).type() == Token.Type.STRING) {
-      boolean hasZone = cursor.peek(-1).isWord("zone");
+    }
+    cursor.accept("without", "time", "zone");
+    if (cursor.accept("with", "time", "zone") || cursor.peek(0).type() == Token.Type.STRING) {
+      boolean hasZone = cursor.peek(-1).isWord("zone") && cursor.peek(-3).isWord("with");
       cursor.next();
       return new Name(hasZone ? "timestamptz" : token.value(), true);
     }

@@ -336,14 +336,17 @@ public final class DdlRunner {
       String kind = cursor.accept("constraint") ? "CONSTRAINT " : "COLUMN ";
       cursor.accept("column");
       String condition = cursor.accept("if", "exists") ? "IF EXISTS " : "";
-      String name = SqlText.quoteIdentifier(cursor.readIdentifier());
+      String name = cursor.readIdentifier();
       boolean cascades = cursor.accept("cascade");
       cursor.accept("restrict");
+      if (kind.equals("COLUMN ") && scope.getTable(table).doesColumnExist(name)) {
+        SchemaRules.checkDroppable(scope.getTable(table).getColumn(name), cascades);
+      }
       alter.accept(
           "DROP "
               + kind
               + condition
-              + name
+              + SqlText.quoteIdentifier(name)
               + (kind.equals("COLUMN ") ? "" : cascades ? " CASCADE" : " RESTRICT"));
     } else if (cursor.accept("rename", "to")) {
       ObjectName newName =
@@ -387,16 +390,21 @@ public final class DdlRunner {
             "changing a column to type " + type.type().getSqlName() + " from another category",
             "Add a column and update it.");
       }
+      SchemaRules.checkTypeChange(column, type.type());
       return "SET DATA TYPE " + type.h2Name();
     } else if (cursor.accept("set", "default")) {
+      SchemaRules.checkAttributeChange(column, "set default");
       return "SET DEFAULT "
           + elements.translateValue(
               column.getName(), PgType.of(column.getType()), cursor.readUntil());
     }
-    return Stream.of("set not null", "drop not null", "drop default")
-        .filter(change -> cursor.accept(change.split(" ", -1)))
-        .findFirst()
-        .orElseThrow(cursor::createRefusal);
+    String action =
+        Stream.of("set not null", "drop not null", "drop default")
+            .filter(change -> cursor.accept(change.split(" ", -1)))
+            .findFirst()
+            .orElseThrow(cursor::createRefusal);
+    SchemaRules.checkAttributeChange(column, action);
+    return action;
   }
 
   private static UnaryOperator<String> createRename(String newName, String oldName) {

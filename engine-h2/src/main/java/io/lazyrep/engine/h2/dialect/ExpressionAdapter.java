@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpressionAdapter {
   private final SessionLocal session;
-  private final List<Parameter> nestedPatterns = new ArrayList<>();
+  private final List<Runnable> parameterChecks = new ArrayList<>();
   private final Set<Table> checkedTables = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private boolean hasNestedQuery;
@@ -82,9 +82,7 @@ final class ExpressionAdapter {
 
   /** Must follow the binding of the parameters. */
   void checkParameterValues() {
-    for (Parameter pattern : nestedPatterns) {
-      OperatorRules.checkNestedPattern(pattern.getParamValue());
-    }
+    parameterChecks.forEach(Runnable::run);
   }
 
   /** Returns the {@code WITH} queries that the text of {@code table} can refer to. */
@@ -133,7 +131,7 @@ final class ExpressionAdapter {
       this.sql = sql;
       this.outermost = outermost;
       types = new TypeResolver(session, isReplaceable, isStored);
-      operators = new OperatorRules(types, isReplaceable, nestedPatterns::add);
+      operators = new OperatorRules(types, isReplaceable, parameterChecks::add);
     }
 
     void adaptStatement() {

@@ -359,7 +359,9 @@ final class ExpressionGrammar {
         cursor.next();
       }
     } else if (isWordIn(token, LITERAL_TYPES)
-        && (cursor.peek(1).type() == Token.Type.STRING || cursor.peek(1).isWord("with"))) {
+        && (cursor.peek(1).type() == Token.Type.STRING
+            || cursor.peek(1).isWord("with")
+            || cursor.peek(1).isWord("without"))) {
       PgType type = TypeName.read(cursor).type();
       if (cursor.next().type() != Token.Type.STRING) {
         throw Refusals.create("the type " + type.getSqlName() + " without a string literal");

@@ -43,9 +43,9 @@ public final class ExpressionTranslator {
           """
           count sum avg min max bool_and bool_or every string_agg row_number rank dense_rank
           percent_rank cume_dist lag lead first_value last_value nth_value coalesce nullif greatest
-          least abs mod floor ceil round replace concat concat_ws trim char_length character_length
-          substr random gen_random_uuid generate_series setval transaction_timestamp version
-          current_database current_schema"""
+          least abs mod floor ceil ceiling round replace concat concat_ws trim char_length
+          character_length substr random gen_random_uuid generate_series setval
+          transaction_timestamp version current_database current_schema"""
               .split("\\s+", -1));
 
   private static final Set<String> VOLATILE_FUNCTIONS =
@@ -310,7 +310,8 @@ public final class ExpressionTranslator {
         TypeName type = TypeName.read(cursor);
         return formatLiteral(cursor.next().value(), type);
       }
-    } else if (cursor.isAt("timestamp", "with") || cursor.isAt("time", "with")) {
+    } else if ((word.equals("timestamp") || word.equals("time"))
+        && Stream.of("with", "without").anyMatch(cursor.peek(1)::isWord)) {
       TypeName type = TypeName.read(cursor);
       return formatLiteral(cursor.next().value(), type);
     }

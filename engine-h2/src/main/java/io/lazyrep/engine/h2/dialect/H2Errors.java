@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.h2.api.ErrorCode;
@@ -37,7 +38,10 @@ public final class H2Errors {
           case ErrorCode.COLUMN_NOT_FOUND_1 -> "42703";
           case ErrorCode.AMBIGUOUS_COLUMN_NAME_1 -> "42702";
           case ErrorCode.DUPLICATE_COLUMN_NAME_1 -> "42701";
-          case ErrorCode.INDEX_NOT_FOUND_1, ErrorCode.CONSTRAINT_NOT_FOUND_1 -> "42704";
+          case ErrorCode.INDEX_NOT_FOUND_1 -> "42704";
+          // PostgreSQL also lets a foreign key reference a unique index.
+          case ErrorCode.CONSTRAINT_NOT_FOUND_1 ->
+              getMessage(exception).contains("PRIMARY KEY | UNIQUE") ? null : "42704";
           case ErrorCode.SCHEMA_NOT_FOUND_1 -> "3F000";
           case ErrorCode.SCHEMA_ALREADY_EXISTS_1 -> "42P06";
           case ErrorCode.SECOND_PRIMARY_KEY -> "42P16";
@@ -73,6 +77,17 @@ public final class H2Errors {
           "whole-row references, or outer columns in FROM (" + getMessage(exception) + ")");
     }
     return exception;
+  }
+
+  /**
+   * Returns a refusal if H2 has failed to sort the duplicates of a limited subquery for a lookup in
+   * an index of several columns. Only the outermost query's plan can be changed to avoid that.
+   */
+  static RuntimeException refineIndexError(ArrayIndexOutOfBoundsException exception) {
+    return Arrays.stream(exception.getStackTrace())
+            .anyMatch(frame -> frame.getMethodName().equals("convertToInPredicateValueList"))
+        ? TypeResolver.createNestedRefusal("IN with a limited subquery that returns duplicates")
+        : exception;
   }
 
   private static boolean namesTable(String message, List<Token> tokens) {

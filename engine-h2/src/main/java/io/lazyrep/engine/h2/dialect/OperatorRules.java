@@ -2,8 +2,11 @@ package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.types.Conversions;
+import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.types.TextInput;
 import io.lazyrep.engine.h2.types.TypeCategory;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -12,6 +15,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.DoubleUnaryOperator;
 import org.h2.command.query.Query;
 import org.h2.expression.BinaryOperation;
 import org.h2.expression.ConcatenationOperation;
@@ -59,14 +63,14 @@ final class OperatorRules {
   private final TypeResolver types;
   private final boolean isReplaceable;
   private final List<Aggregate> floatSums = new ArrayList<>();
-  private final Consumer<Parameter> nestedPatternListener;
+  private final Consumer<Runnable> parameterCheckListener;
 
-  /** {@code nestedPatternListener} gets the parameters that need {@link #checkNestedPattern}. */
+  /** {@code parameterCheckListener} gets the checks that must follow each binding of parameters. */
   OperatorRules(
-      TypeResolver types, boolean isReplaceable, Consumer<Parameter> nestedPatternListener) {
+      TypeResolver types, boolean isReplaceable, Consumer<Runnable> parameterCheckListener) {
     this.types = types;
     this.isReplaceable = isReplaceable;
-    this.nestedPatternListener = nestedPatternListener;
+    this.parameterCheckListener = parameterCheckListener;
   }
 
   /**
@@ -110,6 +114,7 @@ final class OperatorRules {
       resolveArithmetic(arithmetic.getOperator(), operands.get(0), operands.get(1));
     } else if (node instanceof UnaryOperation) {
       requireNumber(operands.get(0), "the operator -");
+      refuseNegativeZero(operands.get(0), number -> -number);
     } else if (node instanceof Cast) {
       checkCast(operands.get(0), node.getType());
     } else if (node instanceof ConcatenationOperation) {
@@ -276,6 +281,25 @@ final class OperatorRules {
     }
   }
 
+  /** Refuses the floating-point values of {@code operand} for which {@code operation} gives -0. */
+  private void refuseNegativeZero(Operand operand, DoubleUnaryOperator operation) {
+    if (!Conversions.isFloat(operand.getValueType())) {
+      return;
+    }
+    Expression expression = operand.getExpression();
+    Consumer<Value> check =
+        value -> FloatProduct.checkNotNegativeZero(operation.applyAsDouble(value.getDouble()));
+    if (expression instanceof ValueExpression) {
+      if (!expression.isNullConstant()) {
+        check.accept(expression.getValue(null));
+      }
+    } else if (isReplaceable) {
+      operand.setExpression(new CheckedValue(expression, (value, session) -> check.accept(value)));
+    } else {
+      throw TypeResolver.createNestedRefusal("floating-point arithmetic");
+    }
+  }
+
   private void requireNumber(Operand operand, String context) {
     TypeCategory category = types.getCategory(operand);
     if (category == TypeCategory.UNKNOWN
@@ -317,7 +341,26 @@ final class OperatorRules {
         && !Conversions.isSameInH2(operand.getType(), target)
         && !isUnchangedByCast(operand.getExpression(), target)) {
       throw TypeResolver.createNestedRefusal("a cast from " + description);
+    } else if (!isReplaceable
+        && target.getValueType() == Value.UUID
+        && TypeCategory.of(operand.getType()) == TypeCategory.STRING) {
+      checkNestedUuid(operand.getExpression());
     }
+  }
+
+  /** H2 accepts more text as a uuid than PostgreSQL does, and only a parameter can be checked. */
+  private void checkNestedUuid(Expression text) {
+    Expression source = text instanceof CastSpecification ? text.getSubexpression(0) : text;
+    if (!(source instanceof Parameter parameter)) {
+      throw TypeResolver.createNestedRefusal("a cast from text to uuid");
+    }
+    parameterCheckListener.accept(
+        () -> {
+          String value = parameter.getParamValue().getString();
+          if (value != null) {
+            TextInput.parseValue(value, PgType.UUID, () -> ZoneOffset.UTC);
+          }
+        });
   }
 
   /** The translator writes a typed literal as such a cast. */
@@ -389,7 +432,7 @@ final class OperatorRules {
   /** The matched text cannot be checked here, so the pattern must have no underscore wildcard. */
   private void checkNestedLike(Expression pattern) {
     if (pattern instanceof Parameter parameter) {
-      nestedPatternListener.accept(parameter);
+      parameterCheckListener.accept(() -> checkNestedPattern(parameter.getParamValue()));
     } else if (pattern instanceof ValueExpression) {
       checkNestedPattern(pattern.getValue(null));
     } else {
@@ -397,7 +440,7 @@ final class OperatorRules {
     }
   }
 
-  static void checkNestedPattern(Value pattern) {
+  private static void checkNestedPattern(Value pattern) {
     if (hasUnderscore(pattern)) {
       throw TypeResolver.createNestedRefusal("a LIKE pattern with _");
     }
@@ -415,6 +458,9 @@ final class OperatorRules {
     }
     requireNumber(first, name);
     operands.stream().skip(1).forEach(scale -> requireInteger(scale, name));
+    if (name.startsWith("ceil")) {
+      refuseNegativeZero(first, Math::ceil);
+    }
     // PostgreSQL rounds a float's ties to even, and converts an integer to another type.
     if ((name.equals("round()") && Conversions.isFloat(first.getValueType()))
         || (!name.equals("abs()") && Conversions.isInteger(first.getValueType()))) {

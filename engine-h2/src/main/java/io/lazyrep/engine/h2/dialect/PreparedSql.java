@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.h2.command.Prepared;
 import org.h2.command.query.Query;
+import org.h2.command.query.Select;
 import org.h2.engine.SessionLocal;
 import org.h2.expression.Expression;
 import org.h2.expression.ExpressionColumn;
@@ -73,7 +74,10 @@ final class PreparedSql {
                 .toList());
     List<Plan.ResultColumn> columns = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
-      columns.add(describeColumn(names.get(i), query, i));
+      columns.add(
+          query instanceof Select && ColumnNames.isSessionName(tokens, i, names.size())
+              ? new Plan.ResultColumn(names.get(i), PgType.NAME, -1)
+              : describeColumn(names.get(i), query, i));
     }
     return columns;
   }
@@ -113,12 +117,18 @@ final class PreparedSql {
         rows.add(result.currentRow());
       }
       return rows;
+    } catch (ArrayIndexOutOfBoundsException exception) {
+      throw H2Errors.refineIndexError(exception);
     }
   }
 
   void executeUpdate(List<Value> parameterValues) {
     bindParameters(parameterValues);
-    statement.update();
+    try {
+      statement.update();
+    } catch (ArrayIndexOutOfBoundsException exception) {
+      throw H2Errors.refineIndexError(exception);
+    }
   }
 
   private void bindParameters(List<Value> values) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.h2.engine.SessionLocal;
 import org.h2.schema.Schema;
+import org.h2.table.Column;
 import org.h2.table.Table;
 import org.h2.table.TableView;
 import org.h2.util.HasSQL;
@@ -61,6 +62,15 @@ final class SchemaEdit {
     }
   }
 
+  /** Returns the column as this edit has left it. {@code table} must be qualified. */
+  Column getColumn(ObjectName table, String name) {
+    return session
+        .getDatabase()
+        .getSchema(table.schema())
+        .getTableOrView(session, table.name())
+        .getColumn(name);
+  }
+
   List<SchemaDefinition.Sequence> getSequences() {
     return sequences;
   }
@@ -81,6 +91,7 @@ final class SchemaEdit {
     if (definition.equals(scope.catalog().getDefinition())) {
       return scope;
     }
+    SchemaRules.checkForeignKeyTypes(scope.session().getDatabase(), session.getDatabase());
     // Every applier builds its catalog from the same definition, so it cannot fail there.
     Catalog catalog = new Catalog(definition);
     SessionLocal newSession = catalog.createSession();

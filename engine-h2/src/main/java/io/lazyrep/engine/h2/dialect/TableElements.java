@@ -154,7 +154,7 @@ final class TableElements {
         attributes =
             cursor.peek(-3).isWord("always")
                 ? " COMMENT '" + StoredTable.ALWAYS_IDENTITY_COMMENT + "'"
-                : "";
+                : " COMMENT '" + StoredTable.DEFAULT_IDENTITY_COMMENT + "'";
         value =
             defineSequence(name, type.type(), cursor.isAt("(") ? cursor.readGroup() : List.of());
         isNotNull = true;
@@ -165,6 +165,7 @@ final class TableElements {
         }
         value = " GENERATED ALWAYS AS " + translateValue(name, type.type(), expression);
         cursor.expect("stored");
+        constraintSteps.add(() -> SchemaRules.checkGeneration(edit.getColumn(table, name)));
       } else if (!cursor.accept("null")) {
         readConstraint(cursor, constraintName, name);
       }

@@ -15,6 +15,7 @@ import org.h2.constraint.ConstraintCheck;
 import org.h2.engine.SessionLocal;
 import org.h2.result.Row;
 import org.h2.table.Column;
+import org.h2.value.TypeInfo;
 import org.h2.value.Value;
 import org.h2.value.ValueNull;
 
@@ -120,7 +121,10 @@ public final class SchemaMigration {
     ForeignKeyEnforcer enforcer = new ForeignKeyEnforcer(workspace, writer, session);
     for (ForeignKey key : table.getOutgoingKeys()) {
       if (oldTable.getOutgoingKeys().stream()
-          .noneMatch(oldKey -> oldKey.name().equals(key.name()))) {
+          .noneMatch(
+              oldKey ->
+                  oldKey.name().equals(key.name())
+                      && listParentTypes(oldKey).equals(listParentTypes(key)))) {
         workspace.lockTable(key.parent());
         checks.add(
             row -> {
@@ -148,6 +152,13 @@ public final class SchemaMigration {
                 checks.forEach(check -> check.accept(row));
               });
     }
+  }
+
+  /** A change of these types can round the parents' values. */
+  private static List<TypeInfo> listParentTypes(ForeignKey key) {
+    return Arrays.stream(key.parentColumns())
+        .mapToObj(columnId -> key.parent().getColumn(columnId).getType())
+        .toList();
   }
 
   private static void checkNotNull(Column column, Value[] row) {

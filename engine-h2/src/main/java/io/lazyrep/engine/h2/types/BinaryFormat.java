@@ -41,7 +41,7 @@ public final class BinaryFormat {
       case INT2 -> output.writeShort(value.getShort());
       case INT4 -> output.writeInt(value.getInt());
       case INT8 -> output.writeLong(value.getLong());
-      case TEXT, VARCHAR, BPCHAR -> ByteBufUtil.writeUtf8(output, value.getString());
+      case NAME, TEXT, VARCHAR, BPCHAR -> ByteBufUtil.writeUtf8(output, value.getString());
       case FLOAT4 -> output.writeFloat(value.getFloat());
       case FLOAT8 -> output.writeDouble(value.getDouble());
       case NUMERIC -> writeNumeric(output, value.getBigDecimal());
@@ -71,7 +71,7 @@ public final class BinaryFormat {
       case INT2 -> ValueSmallint.get(input.getShort());
       case INT4 -> ValueInteger.get(input.getInt());
       case INT8 -> ValueBigint.get(input.getLong());
-      case TEXT, VARCHAR, BPCHAR ->
+      case NAME, TEXT, VARCHAR, BPCHAR ->
           TextInput.parseValue(decodeText(bytes), type, () -> ZoneOffset.UTC);
       case FLOAT4 -> TextInput.createFloat(input.getFloat(), type);
       case FLOAT8 -> TextInput.createFloat(input.getDouble(), type);

@@ -8,6 +8,7 @@ import org.h2.value.Value;
 public enum PgType {
   BOOL(16, 1, "boolean", "BOOLEAN"),
   BYTEA(17, -1, "bytea", "VARBINARY"),
+  NAME(19, 64, "name", "VARCHAR"),
   INT8(20, 8, "bigint", "BIGINT"),
   INT2(21, 2, "smallint", "SMALLINT"),
   INT4(23, 4, "integer", "INTEGER"),
@@ -45,7 +46,7 @@ public enum PgType {
 
   public static PgType ofOid(int oid) {
     for (PgType type : ALL) {
-      if (type.oid == oid) {
+      if (type.oid == oid && type != NAME) {
         return type;
       }
     }

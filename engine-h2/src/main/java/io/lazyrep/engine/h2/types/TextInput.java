@@ -48,7 +48,7 @@ public final class TextInput {
   public static Value parseValue(String text, PgType type, Supplier<ZoneId> zone) {
     try {
       return switch (type) {
-        case TEXT, VARCHAR -> ValueVarchar.get(text);
+        case NAME, TEXT, VARCHAR -> ValueVarchar.get(text);
         case BPCHAR -> ValueVarchar.get(stripTrailingSpaces(text));
         case BOOL -> parseBoolean(text);
         case BYTEA -> ValueVarbinary.getNoCopy(parseBytes(text));

@@ -22,7 +22,7 @@ public final class TextOutput {
     return switch (type) {
       case BOOL -> value.getBoolean() ? "t" : "f";
       case BYTEA -> "\\x" + HexFormat.of().formatHex(value.getBytesNoCopy());
-      case INT2, INT4, INT8, TEXT, VARCHAR, BPCHAR, UUID -> value.getString();
+      case INT2, INT4, INT8, NAME, TEXT, VARCHAR, BPCHAR, UUID -> value.getString();
       case NUMERIC -> value.getBigDecimal().toPlainString();
       case FLOAT4 -> formatFloat(value.getFloat(), true);
       case FLOAT8 -> formatFloat(value.getDouble(), false);

@@ -32,7 +32,7 @@ public enum TypeCategory {
     return switch (type) {
       case BOOL -> BOOLEAN;
       case INT2, INT4, INT8, NUMERIC, FLOAT4, FLOAT8 -> NUMBER;
-      case TEXT, VARCHAR, BPCHAR -> STRING;
+      case NAME, TEXT, VARCHAR, BPCHAR -> STRING;
       case BYTEA -> BYTES;
       case DATE, TIMESTAMP, TIMESTAMPTZ -> TIMESTAMP;
       case TIME -> TIME;
