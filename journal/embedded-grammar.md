@@ -47,7 +47,7 @@ The generators and some 400 statements written by a model found these in H2:
 - A local time in a skipped hour was converted with another offset, and views converted constants in the
   time zone of their definition.
 - `IN (SELECT ... LIMIT n)` with duplicates throws on an index of several columns. The lookup is removed;
-  inside a derived table it can still fail with XX000.
+  inside a derived table, whose plan H2 builds later, the exception becomes a refusal.
 
 ## Wrong guesses
 
@@ -56,7 +56,16 @@ The generators and some 400 statements written by a model found these in H2:
 - The shortest digits that parse back looked like PostgreSQL's. It excludes a decimal that is exactly
   halfway to a neighbor.
 
-## Still different
+## A second comparison
 
-H2 has no negative zero, and reports no underflow in a product. A few invalid definitions are accepted:
-a generated column that depends on the time zone, and a `numeric` foreign key to an integer.
+About 450 further model-written statements ran on PostgreSQL 15, this build and the released one.
+
+- Referential actions, savepoints, `COPY` and `ON CONFLICT` matched. The faults were in `ALTER TABLE`: rounding a
+  parent key from `numeric(5,2)` to `numeric(5,1)` orphaned its children, because only new foreign keys were
+  validated, and `DROP COLUMN` dropped referencing keys without `CASCADE`.
+- `SchemaRules` judges only what a statement changes. A rule in `Catalog` would be simpler, but a stored schema
+  with a `numeric` key to an integer would no longer open.
+- H2 has no negative zero, so that result is refused. Refusing `current_user` was rejected, because drivers
+  read it. It gets the type `name` in the row description instead.
+- The grammar had lost `ceiling()` and `timestamp without time zone '...'`, which are back. It still refuses
+  `BETWEEN SYMMETRIC` and a plus sign before a column, which the released build ran.
