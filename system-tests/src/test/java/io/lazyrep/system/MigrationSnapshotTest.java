@@ -150,6 +150,44 @@ class MigrationSnapshotTest {
   }
 
   @Test
+  void aReplayDoesNotRepeatSetval() throws SQLException {
+    createTables(EngineKind.POSTGRES);
+    execute(writer, "DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers");
+    execute(migration, "BEGIN; SELECT setval('numbers', 100)");
+    assertThat(queryValue(writer, "SELECT nextval('numbers')")).isEqualTo("101");
+    insertPrice(2);
+    execute(migration, "LOCK prices");
+    execute(migration, "ROLLBACK");
+    assertThat(queryValue(writer, "SELECT nextval('numbers')")).isEqualTo("102");
+  }
+
+  @Test
+  void aRetryDoesNotRepeatSetval() throws Exception {
+    createTables(EngineKind.POSTGRES);
+    execute(writer, "DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers");
+    execute(writer, "SELECT pg_advisory_lock(10)");
+    FutureTask<Void> reset =
+        new FutureTask<>(
+            () -> {
+              assertFails(
+                  migration,
+                  "SELECT setval('numbers', 1000000), pg_advisory_xact_lock(10)",
+                  "40001");
+              return null;
+            });
+    new Thread(reset).start();
+    long lastValue;
+    do {
+      lastValue = Long.parseLong(queryValue(writer, "SELECT nextval('numbers')"));
+    } while (lastValue < 1_000_000 && !reset.isDone());
+    insertPrice(2);
+    execute(writer, "SELECT pg_advisory_unlock(10)");
+    reset.get(1, TimeUnit.MINUTES);
+    assertThat(Long.parseLong(queryValue(writer, "SELECT nextval('numbers')")))
+        .isGreaterThan(lastValue);
+  }
+
+  @Test
   void withoutAReplayOnlyDdlCanCommit() throws SQLException {
     for (boolean backfills : List.of(false, true)) {
       createTables(EngineKind.POSTGRES);

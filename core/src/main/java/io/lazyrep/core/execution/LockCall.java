@@ -18,6 +18,9 @@ public sealed interface LockCall {
   /**
    * Takes no lock. It makes this attempt the only one, before it draws sequence values that a
    * duplicate would waste.
+   *
+   * @param isIrreversible whether {@code setval} follows. No other attempt may then run the
+   *     statement again, because the sequence would repeat the values drawn in between.
    */
-  record Claim() implements LockCall {}
+  record Claim(boolean isIrreversible) implements LockCall {}
 }

@@ -493,6 +493,7 @@ public final class BatchExecution
   public boolean canRenewSnapshot() {
     return !output.isStreaming()
         && !session.hasUnrepeatableState()
+        && transaction.history.isRepeatable()
         && (isFirstBatch || SnapshotRenewal.canReplay(session, transaction));
   }
 

@@ -82,7 +82,11 @@ final class LockCallHandler implements Cancellable {
       tryAcquire(attempt, acquire);
       return;
     }
-    if (call instanceof LockCall.Claim) {
+    if (call instanceof LockCall.Claim claim) {
+      if (claim.isIrreversible()) {
+        caller.forbidRetry();
+        transaction.history.discard();
+      }
       attempt.answerLockCall(true);
       return;
     }

@@ -171,7 +171,7 @@ final class SnapshotRenewal implements Attempt.Listener {
 
   @Override
   public void onLockCall(Attempt source, LockCall call) {
-    if (call instanceof LockCall.Claim) {
+    if (call instanceof LockCall.Claim claim && !claim.isIrreversible()) {
       source.answerLockCall(true);
     } else if (!lockResults.isEmpty() && lockResults.element().call().equals(call)) {
       source.answerLockCall(lockResults.remove().result());

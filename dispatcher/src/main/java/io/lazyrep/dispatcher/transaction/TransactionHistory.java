@@ -63,7 +63,7 @@ final class TransactionHistory {
     state = batch.takesSnapshot() ? State.REPEATABLE : state;
   }
 
-  /** The client has seen a result that is not recorded. */
+  /** Follows a result that is not recorded, or an effect that must not be repeated. */
   void discard() {
     state = State.UNREPEATABLE;
     entries.clear();

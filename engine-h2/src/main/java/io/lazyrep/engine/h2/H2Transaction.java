@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2;
 
-import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
@@ -35,7 +34,7 @@ final class H2Transaction implements EngineTransaction {
             new TransactionSequences(
                 services.sequences(),
                 start.session(),
-                next -> listener.onLockCall(new LockCall.Claim(), result -> next.run())));
+                (claim, next) -> listener.onLockCall(claim, result -> next.run())));
     state = new TransactionState(services, start.state(), start.isReadOnly(), sequences);
     retainsLocks = start.mode() == TransactionStart.Mode.RETAIN_LOCKS;
     runner = new OperationRunner(state);

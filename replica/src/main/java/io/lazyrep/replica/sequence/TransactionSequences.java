@@ -3,10 +3,12 @@ package io.lazyrep.replica.sequence;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.SequenceDefinition;
 import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.execution.LockCall;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +36,16 @@ public final class TransactionSequences {
 
   private final SequenceAllocator allocator;
   private final SessionId session;
-  private final Consumer<Runnable> claimAttempt;
+  private final BiConsumer<LockCall.Claim, Runnable> claimAttempt;
   private final Map<String, Usage> usagesByCounter = new HashMap<>();
   private boolean isClaimed;
   private boolean isClosed;
 
-  /** {@code claimAttempt} makes the call {@code LockCall.Claim}, and then runs its argument. */
+  /** {@code claimAttempt} makes the call in its first argument, and then runs the second. */
   public TransactionSequences(
-      SequenceAllocator allocator, SessionId session, Consumer<Runnable> claimAttempt) {
+      SequenceAllocator allocator,
+      SessionId session,
+      BiConsumer<LockCall.Claim, Runnable> claimAttempt) {
     this.allocator = allocator;
     this.session = session;
     this.claimAttempt = claimAttempt;
@@ -85,7 +89,7 @@ public final class TransactionSequences {
     if (isBusy) {
       allocator.lease(request);
     } else {
-      runAfterClaim(() -> allocator.lease(request));
+      runAfterClaim(false, () -> allocator.lease(request));
     }
   }
 
@@ -104,6 +108,7 @@ public final class TransactionSequences {
     }
     long token = ThreadLocalRandom.current().nextLong();
     runAfterClaim(
+        true,
         () -> allocator.setValue(new Command.SetValue(sequence, value, isCalled, token), callback));
   }
 
@@ -136,18 +141,19 @@ public final class TransactionSequences {
     return Math.min(count, MAX_LEASE_COUNT);
   }
 
-  private void runAfterClaim(Runnable action) {
+  private void runAfterClaim(boolean isIrreversible, Runnable action) {
     if (isClosed) {
       return;
     }
-    if (isClaimed) {
+    if (isClaimed && !isIrreversible) {
       action.run();
       return;
     }
     claimAttempt.accept(
+        new LockCall.Claim(isIrreversible),
         () -> {
           isClaimed = true;
-          runAfterClaim(action);
+          runAfterClaim(false, action);
         });
   }
 }

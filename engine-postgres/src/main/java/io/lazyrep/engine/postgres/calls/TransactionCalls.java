@@ -72,7 +72,7 @@ public final class TransactionCalls {
         new TransactionSequences(
             shared.getSequences(),
             session,
-            next -> listener.onLockCall(new LockCall.Claim(), result -> next.run()));
+            (claim, next) -> listener.onLockCall(claim, result -> next.run()));
     sequences = new SequenceCalls(shared.getSequences(), leases, effects, sessionVariables);
   }
 
