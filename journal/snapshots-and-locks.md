@@ -25,8 +25,26 @@ holds in a mode that queries take must be unchanged since the snapshot. A foreig
 such a lock too, which the replay makes harmless. A first version always gave up the old attempt, and so
 failed `SELECT` of a changing value followed by plain DDL. A history of only queries now keeps it.
 
-One gap is known. A routine that reads a table inside a block which then raises and catches an error
-releases that lock, and can keep the rows in a variable.
+## Locks that a rollback releases
+
+A routine can read a table in a block that raises and catches an error, and keep the rows in a variable.
+`pg_locks` then lacks the query. `ROLLBACK TO` had the same gap for DDL that followed it. In both
+reproducers a `TRUNCATE` committed and removed a row that the transaction had never seen.
+
+| option | outcome |
+|---|---|
+| The scan counters of the statistics, which no rollback resets | Not built. They include the scans of the DDL itself and of the backend's earlier transactions, so a busy table would nearly always count. |
+| Certify all DDL as of the snapshot | Not built. Plain DDL after `SELECT now()` would never commit on a busy table. |
+| Do so after `ROLLBACK TO`, or code that may catch an error | Chosen. That is any routine with `EXCEPTION WHEN`, dynamic SQL or another language. Where a replay is possible, it costs nothing more. |
+
+## What a replay must not repeat
+
+A replay ran `setval` again, and another session drew 101 twice. A retry of a whole transaction could do the
+same. The replica now announces each `setval`, and the dispatcher forbids both. Skipping the call in the replay
+was rejected: a `nextval` after it would not return the value that follows.
+
+`SELECT pg_advisory_xact_lock(1), current_timestamp` counted as a mere lock call, whose result a replay
+does not compare, so the transaction's time changed. It now counts as a query.
 
 ## The previous holder
 
