@@ -6,6 +6,7 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.ChecksumSnapshot;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
+import io.lazyrep.engine.postgres.capture.IndexKeyVerifier;
 import io.lazyrep.engine.postgres.capture.KeyDeriver;
 import io.lazyrep.engine.postgres.capture.RoundTripVerifier;
 import io.lazyrep.engine.postgres.capture.RowSizeVerifier;
@@ -86,6 +87,7 @@ public final class ReplicatedDatabase {
                                     new KeyDeriver(keyConnection),
                                     new RoundTripVerifier(keyConnection),
                                     new RowSizeVerifier(keyConnection),
+                                    new IndexKeyVerifier(keyConnection),
                                     walTracker,
                                     eventLoop,
                                     secret),

@@ -203,8 +203,9 @@ class ValueRoundTripTest {
     PAIR.commit(
         "INSERT INTO keyless VALUES ('dropped_20300101')",
         "INSERT INTO keyed VALUES (1, 'dropped_20300101')");
-    PAIR.commit("DROP TABLE dropped_20300101");
-    assertThat(PAIR.getSqlState("DELETE FROM keyless")).isEqualTo("0A000");
+    assertThat(PAIR.getSqlState("DROP TABLE dropped_20300101")).isEqualTo("0A000");
+    assertThat(PAIR.getSqlState("DROP TABLE dropped_20300101", "DELETE FROM keyed"))
+        .isEqualTo("0A000");
     assertThat(PAIR.getSqlState("CREATE TEMP TABLE x ()", "INSERT INTO keyed VALUES (2, 'x')"))
         .isEqualTo("0A000");
     PAIR.commit("DELETE FROM keyed", "TRUNCATE keyless");
@@ -250,7 +251,10 @@ class ValueRoundTripTest {
   @Test
   void appliesRowThatAnIndexAcceptedOnlyWhileItWasEmpty() {
     PAIR.commit("CREATE TABLE t (span numrange)", "CREATE INDEX ON t USING gist (span)");
-    Writeset extreme = PAIR.second.capture("INSERT INTO t VALUES (numrange(0, 1e400))");
+    // Only the keys of a transaction that changes the schema are not limited.
+    Writeset extreme =
+        PAIR.second.capture(
+            "INSERT INTO t VALUES (numrange(0, 1e400))", "COMMENT ON TABLE t IS 'extreme'");
     PAIR.commit("INSERT INTO t SELECT numrange(i, i + 1) FROM generate_series(1, 900) i");
     PAIR.apply(PAIR.first, List.of(extreme));
     PAIR.apply(PAIR.second, List.of(extreme));

@@ -177,7 +177,7 @@ public final class Applier {
               }
               return connection
                   .query("BEGIN")
-                  .thenCompose(begun -> runSteps(steps, byteCount))
+                  .thenCompose(begun -> runSteps(steps, byteCount, true))
                   .thenCompose(done -> CatalogLoader.reload(connection, getCatalog()))
                   .thenAccept(changedCatalog::complete)
                   .thenCompose(
@@ -275,7 +275,7 @@ public final class Applier {
       List<Step> steps, long byteCount, boolean changesSchema, LogPosition target) {
     return connection
         .query("BEGIN")
-        .thenCompose(begun -> runSteps(steps, byteCount))
+        .thenCompose(begun -> runSteps(steps, byteCount, false))
         .thenCompose(
             done ->
                 changesSchema ? finishSchemaChange() : CompletableFuture.completedFuture(planner))
@@ -309,7 +309,7 @@ public final class Applier {
   }
 
   /** Runs the steps inside the open transaction. Row steps after DDL need the new catalog. */
-  private CompletableFuture<Void> runSteps(List<Step> steps, long byteCount) {
+  private CompletableFuture<Void> runSteps(List<Step> steps, long byteCount, boolean isTrial) {
     CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
     int index = 0;
     while (index < steps.size()) {
@@ -320,9 +320,10 @@ public final class Applier {
             previous.thenCompose(
                 done ->
                     connection.query(
-                        "SELECT lazyrep_internal.apply_ddl($1::jsonb, $2::text)",
+                        "SELECT lazyrep_internal.apply_ddl($1::jsonb, $2::text, $3::boolean)",
                         ddl.settings(),
-                        ddl.sql()));
+                        ddl.sql(),
+                        isTrial));
       } else if (step instanceof Step.AlignOids alignment) {
         previous =
             previous.thenCompose(

@@ -13,6 +13,7 @@ public record CaptureContext(
     KeyDeriver keyDeriver,
     RoundTripVerifier roundTripVerifier,
     RowSizeVerifier rowSizeVerifier,
+    IndexKeyVerifier indexKeyVerifier,
     WalTracker walTracker,
     Executor eventLoop,
     byte[] secret) {}

@@ -39,7 +39,10 @@ record CaptureEvent(
   /** The hash of the client statement whose DDL locked a table, or nothing if it was another. */
   static final char DDL_LOCK = 'L';
 
-  /** The settings and whether it is nested; then the statement or its context. */
+  /**
+   * The settings, whether it is nested and whether it is in a trigger; then the statement or its
+   * context.
+   */
   static final char DDL_START = '[';
 
   /** The action and the replacement for {@code DdlResolver}. */

@@ -32,7 +32,8 @@ public final class CapturedChanges {
       ConflictKeyBuilder keys,
       Map<Long, List<byte[]>> imagesToDerive,
       Map<RoundTripVerifier.Source, List<byte[]>> unknownValues,
-      List<RowSizeVerifier.LargeRows> largeRows) {}
+      List<RowSizeVerifier.LargeRows> largeRows,
+      List<IndexKeyVerifier.NewRows> indexedRows) {}
 
   private final CaptureContext context;
   private final Map<String, Long> statementVersions;
@@ -106,10 +107,13 @@ public final class CapturedChanges {
                     .thenCompose(
                         verified ->
                             context.rowSizeVerifier().verifyRows(catalog, draft.largeRows()))
+                    .thenCompose(
+                        verified ->
+                            context.indexKeyVerifier().verifyKeys(catalog, draft.indexedRows()))
                     .thenCompose(verified -> finishDraft(catalog, draft, snapshotVersion)))
         .whenComplete(
             (writeset, failure) -> {
-              if (failure != null && isCatalogNewer) {
+              if (failure != null && context.applier().getSchemaVersion() > snapshotVersion) {
                 // The row images may be those of an older definition of their table.
                 result.completeExceptionally(CaptureErrors.createSchemaConflict());
               } else if (failure != null) {
@@ -155,7 +159,8 @@ public final class CapturedChanges {
         keys.listImagesToDerive(),
         RoundTripVerifier.listUnknownValues(allSteps),
         // A schema change has a trial of its own.
-        changesSchema ? List.of() : RowSizeVerifier.listLargeRows(catalog, allSteps));
+        changesSchema ? List.of() : RowSizeVerifier.listLargeRows(catalog, allSteps),
+        changesSchema ? List.of() : IndexKeyVerifier.listCandidateRows(catalog, allSteps));
   }
 
   private boolean hasOnlySelfContainedTables(Catalog catalog) {

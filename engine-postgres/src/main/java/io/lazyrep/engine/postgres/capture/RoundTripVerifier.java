@@ -44,6 +44,9 @@ public final class RoundTripVerifier {
       if (step instanceof Step.Rows rows) {
         BinaryValues.Visitor visitor =
             (typeOid, image, offset, length) -> {
+              if (KnownValues.overflowsWhenRounded(typeOid, image, offset)) {
+                throw CaptureErrors.createValueError(rows.table(), "an interval is out of range");
+              }
               if (!KnownValues.survivesRoundTrip(typeOid, image, offset, length)) {
                 values
                     .computeIfAbsent(new Source(rows.table(), typeOid), key -> new ArrayList<>())

@@ -36,6 +36,7 @@ final class StepBuilder {
   private final Map<CaptureEvent, Step> ddlSteps = new HashMap<>();
 
   private final List<CaptureEvent> events;
+  private final TriggerOrderCheck orderCheck = new TriggerOrderCheck();
 
   /** The {@code events} are in command order. */
   StepBuilder(Catalog catalog, List<CaptureEvent> events) {
@@ -87,7 +88,8 @@ final class StepBuilder {
             names.put(oid, new TableName(event.getText(0), event.getText(1)));
         case CaptureEvent.DDL_START, CaptureEvent.DDL_END, CaptureEvent.AGENT_STATEMENT -> {
           if (changesSchema) {
-            flushPendingSteps();
+            flushPendingSteps(
+                event.kind() == CaptureEvent.DDL_START && Boolean.parseBoolean(event.getText(2)));
             Optional.ofNullable(ddlSteps.get(event)).ifPresent(steps::add);
           }
         }
@@ -95,20 +97,29 @@ final class StepBuilder {
         default -> {}
       }
     }
-    flushPendingSteps();
+    flushPendingSteps(false);
     return new Changes(steps);
   }
 
-  private void flushPendingSteps() {
+  private void flushPendingSteps(boolean precedesTriggerDdl) {
     if (!pendingTruncations.isEmpty()) {
       steps.add(new Step.Truncate(pendingTruncations.stream().map(this::getName).toList()));
       pendingTruncations.clear();
     }
-    pendingRows.forEach(this::addRowStep);
+    pendingRows.forEach(
+        (oid, rowEvents) -> {
+          Step.Rows rows = buildRowStep(oid, rowEvents);
+          if (changesSchema) {
+            orderCheck.checkStep(oid, rows, precedesTriggerDdl);
+          }
+          // An empty step remains, so that the certifier still checks the schema version of SET v =
+          // v.
+          steps.add(rows);
+        });
     pendingRows.clear();
   }
 
-  private void addRowStep(long oid, List<CaptureEvent> rowEvents) {
+  private Step.Rows buildRowStep(long oid, List<CaptureEvent> rowEvents) {
     Step.Rows rows =
         new Step.Rows(getName(oid), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     if (rowEvents.stream().allMatch(event -> event.first() == null)) {
@@ -141,8 +152,7 @@ final class StepBuilder {
         pairUpdates(table, rows);
       }
     }
-    // An empty step remains, so that the certifier still checks the schema version of SET v = v.
-    steps.add(rows);
+    return rows;
   }
 
   /** Replaces a deletion and an insertion with the same fixed fields by an update. */

@@ -67,6 +67,15 @@ public final class KnownValues {
     };
   }
 
+  /**
+   * Whether the value is an interval that its column's precision can have produced, and that
+   * overflows when a replica rounds it again. Only the extremes of {@code interval(4)} do.
+   */
+  public static boolean overflowsWhenRounded(int typeOid, byte[] bytes, int offset) {
+    return typeOid == INTERVAL
+        && Math.abs(ByteBuffer.wrap(bytes).getLong(offset)) == Long.MAX_VALUE / 100 * 100;
+  }
+
   private static boolean isWithin(long value, long limit) {
     return value >= -limit && value <= limit;
   }

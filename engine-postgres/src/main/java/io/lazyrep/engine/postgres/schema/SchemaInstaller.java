@@ -31,6 +31,8 @@ public final class SchemaInstaller {
           "bulk-copy.sql",
           "side-effects.sql",
           "repeatability.sql",
+          "value-checks.sql",
+          "ddl-replay.sql",
           "ddl-capture.sql",
           "row-locks.sql",
           "extract.sql",

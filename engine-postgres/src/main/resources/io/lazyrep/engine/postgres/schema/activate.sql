@@ -2,6 +2,7 @@
 
 REVOKE ALL ON FUNCTION
     lazyrep_internal.capture_binary_row, lazyrep_internal.capture_text_row,
+    lazyrep_internal.capture_plain_text_row,
     lazyrep_internal.capture_truncate, lazyrep_internal.on_ddl_start, lazyrep_internal.on_drop,
     lazyrep_internal.on_table_rewrite, lazyrep_internal.on_ddl_end,
     lazyrep_internal.refuse_ddl_in_row_expression

@@ -211,8 +211,8 @@ END $$;
 
 -- Repeats a client's DDL. New tables without a fillfactor get one that leaves room for HOT
 -- updates, which make apply cheaper and keep reads of busy rows fast.
-CREATE OR REPLACE FUNCTION lazyrep_internal.apply_ddl(settings jsonb, statement text) RETURNS void
-LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION lazyrep_internal.apply_ddl(settings jsonb, statement text, is_trial boolean)
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     first_id oid := lazyrep_internal.take_oid();
     last_id oid;
@@ -220,8 +220,7 @@ DECLARE
     table_id regclass;
 BEGIN
     LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS EXCLUSIVE MODE;
-    PERFORM lazyrep_internal.run_as(quote_ident(settings ->> 'role')::regrole,
-        settings || '{"enable_seqscan": "on"}', statement, 0, false);
+    PERFORM lazyrep_internal.run_ddl(settings || '{"enable_seqscan": "on"}', statement, is_trial);
     last_id := lazyrep_internal.take_oid();
     FOR table_id IN
         SELECT oid FROM pg_class WHERE oid BETWEEN first_id AND last_id AND relkind = 'r'
@@ -272,7 +271,7 @@ BEGIN
     IF FOUND AND EXISTS (
         SELECT FROM pg_index WHERE indrelid = table_id AND lazyrep_internal.is_own_row(xmin))
     THEN
-        EXECUTE format('REINDEX TABLE %s', table_id);
+        PERFORM lazyrep_internal.rebuild_own_indexes(table_id);
     END IF;
 END $$;
 

@@ -81,6 +81,9 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.capture_text_row() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM lazyrep_internal.require_agent_session();
+    IF TG_OP <> 'DELETE' THEN
+        PERFORM lazyrep_internal.check_object_references(TG_RELID, NEW);
+    END IF;
     IF EXISTS (SELECT FROM pg_attribute
         WHERE attrelid = TG_RELID AND attnum > 0 AND lazyrep_internal.can_lose_information(atttypid))
     THEN
@@ -99,12 +102,33 @@ BEGIN
     RETURN NULL;
 END $$;
 
+-- Takes the place of capture_text_row for a table that has_plain_text, and reads no catalog.
+CREATE OR REPLACE FUNCTION lazyrep_internal.capture_plain_text_row() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM lazyrep_internal.require_agent_session();
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
+    VALUES ('t', TG_RELID, lazyrep_internal.encode_text_image(OLD),
+        lazyrep_internal.encode_text_image(NEW));
+    RETURN NULL;
+END $$;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.capture_truncate() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM lazyrep_internal.require_agent_session();
     INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
     VALUES ('T', TG_RELID, lazyrep_internal.encode_fields(md5(current_query())));
+    -- The event supersedes the earlier ones of the table, which include the writes of the client's
+    -- AFTER TRUNCATE triggers that have already fired.
+    IF pg_relation_size(TG_RELID) > 0 THEN
+        EXECUTE format(
+            'INSERT INTO lazyrep_internal.events (kind, relation_id, second_value) '
+                'SELECT %L, $1, %s FROM ONLY %s t',
+            CASE WHEN lazyrep_internal.has_binary_images(TG_RELID) THEN 'b' ELSE 't' END,
+            lazyrep_internal.get_image_expression(TG_RELID), TG_RELID::regclass)
+        USING TG_RELID;
+    END IF;
     RETURN NULL;
 END $$;
 
@@ -126,7 +150,9 @@ BEGIN
         RETURN;
     END IF;
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgisinternal
-        AND tgname <> trigger_name AND tgfoid = trigger_function
+        AND tgname <> trigger_name AND (tgfoid = trigger_function
+            -- A table of an earlier version can have another function for the same rows.
+            OR (trigger_name = 'lazyrep_capture_row' AND tgfoid = 'lazyrep_internal.capture_text_row'::regproc))
         AND (tgtype & 1 = 1) = (level = 'ROW'))
     THEN
         PERFORM lazyrep_internal.refuse(format('trigger %I cannot be renamed', trigger_name),
@@ -160,6 +186,8 @@ BEGIN
             'AFTER INSERT OR UPDATE OR DELETE', 'ROW',
             CASE WHEN lazyrep_internal.has_binary_images(relation.oid)
                 THEN 'lazyrep_internal.capture_binary_row'::regproc
+                WHEN lazyrep_internal.has_plain_text(relation.oid)
+                THEN 'lazyrep_internal.capture_plain_text_row'::regproc
                 ELSE 'lazyrep_internal.capture_text_row'::regproc END);
     END LOOP;
 END $$;

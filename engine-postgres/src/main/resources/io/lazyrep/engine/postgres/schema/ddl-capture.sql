@@ -43,6 +43,7 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.record_all_rows(table_id oid) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM lazyrep_internal.check_object_references(table_id, NULL::integer);
     EXECUTE format(
         'INSERT INTO lazyrep_internal.events (kind, relation_id, second_value) '
             'SELECT %L, %s, %s FROM ONLY %s t',
@@ -89,7 +90,7 @@ BEGIN
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks('');
     INSERT INTO lazyrep_internal.events (kind, first_value, second_value)
-    VALUES ('[', lazyrep_internal.encode_fields(settings, is_nested::text),
+    VALUES ('[', lazyrep_internal.encode_fields(settings, is_nested::text, (pg_trigger_depth() > 0)::text),
         convert_to(source, 'UTF8'));
     IF source ~* '\malter\M.*\mtype\M' THEN
         PERFORM lazyrep_internal.record_object_references();
@@ -246,6 +247,7 @@ BEGIN
         PERFORM lazyrep_internal.record_agent_statement(
             format('SELECT lazyrep_internal.begin_table_copy(%L)', table_id::regclass));
     END LOOP;
+    PERFORM lazyrep_internal.record_fallible_ddl(TG_TAG, start_id, source, relation_ids);
     INSERT INTO lazyrep_internal.events (kind, first_value)
     VALUES (']', lazyrep_internal.encode_fields(VARIADIC ARRAY[
         CASE WHEN replacement IS NOT NULL THEN 'replace'

@@ -44,6 +44,7 @@ BEGIN
         END IF;
         PERFORM lazyrep_internal.check_final_definitions();
         IF NOT current_setting('transaction_read_only')::boolean THEN
+            PERFORM lazyrep_internal.check_dropped_references();
             PERFORM lazyrep_internal.record_table_names();
         END IF;
     END IF;

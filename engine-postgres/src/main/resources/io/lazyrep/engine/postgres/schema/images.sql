@@ -13,30 +13,41 @@ END $$;
 
 -- Returns an SQL condition that holds if the text of the expression "value" loses information, or
 -- NULL if no value of the type can. It casts to no type of a client, and so runs no user code.
-CREATE OR REPLACE FUNCTION lazyrep_internal.build_loss_condition(type_id oid, value text)
+-- With checks_references, it holds instead if the value refers to an object that does not exist.
+CREATE OR REPLACE FUNCTION lazyrep_internal.build_loss_condition(
+    type_id oid, value text, checks_references boolean)
 RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
     type_row record;
     subtype_id oid;
 BEGIN
-    IF type_id = 'xml'::regtype THEN
+    SELECT typname, typtype, typlen, typelem, typbasetype, typrelid INTO type_row
+    FROM pg_type WHERE oid = type_id;
+    IF checks_references THEN
+        IF type_id = 'aclitem'::regtype THEN
+            RETURN format('concat(%s) ~ %L', value, '^[0-9]+=|/[0-9]+$');
+        ELSIF type_id < 10000 AND type_row.typname ~ '^reg' THEN
+            RETURN format('concat(%s) ~ %L', value, '^[1-9][0-9]*$');
+        END IF;
+    ELSIF type_id = 'xml'::regtype THEN
         RETURN format('(%1$s)::text <> textin(xml_out(%1$s))', value);
     ELSIF type_id = 'tsquery'::regtype THEN
         RETURN format('CASE WHEN numnode(%1$s) > 0 THEN '
             'tsquerysend(%1$s) <> tsquerysend(tsqueryin(tsqueryout(%1$s))) END', value);
     END IF;
-    SELECT typtype, typlen, typelem, typbasetype, typrelid INTO type_row FROM pg_type WHERE oid = type_id;
     IF type_row.typtype = 'd' THEN
-        RETURN lazyrep_internal.build_loss_condition(type_row.typbasetype, value);
+        RETURN lazyrep_internal.build_loss_condition(type_row.typbasetype, value, checks_references);
     ELSIF type_row.typtype = 'c' THEN
         RETURN (
             SELECT string_agg(lazyrep_internal.build_loss_condition(
-                atttypid, format('(%s).%I', value, attname)), ' OR ')
+                atttypid, format('(%s).%I', value, attname), checks_references), ' OR ')
             FROM pg_attribute WHERE attrelid = type_row.typrelid AND attnum > 0 AND NOT attisdropped);
     ELSIF type_row.typtype = 'r' THEN
         subtype_id := (SELECT rngsubtype FROM pg_range WHERE rngtypid = type_id);
-        RETURN lazyrep_internal.build_loss_condition(subtype_id, format('lower(%s)', value)) || ' OR '
-            || lazyrep_internal.build_loss_condition(subtype_id, format('upper(%s)', value));
+        RETURN (
+            SELECT string_agg(lazyrep_internal.build_loss_condition(
+                subtype_id, format('%s(%s)', bound, value), checks_references), ' OR ')
+            FROM unnest('{lower,upper}'::text[]) bound);
     ELSIF type_row.typtype = 'm' THEN
         subtype_id := (SELECT rngtypid FROM pg_range WHERE rngmultitypid = type_id);
     ELSIF type_row.typlen = -1 AND type_row.typelem <> 0 THEN
@@ -45,14 +56,14 @@ BEGIN
         RETURN NULL;
     END IF;
     RETURN format('EXISTS (SELECT FROM (SELECT unnest(%s) AS value) elements WHERE ', value)
-        || lazyrep_internal.build_loss_condition(subtype_id, 'elements.value') || ')';
+        || lazyrep_internal.build_loss_condition(subtype_id, 'elements.value', checks_references) || ')';
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.can_lose_information(type_id oid) RETURNS boolean
 LANGUAGE sql STABLE
 RETURN CASE WHEN type_id < 10000
     THEN type_id IN ('xml'::regtype, 'xml[]'::regtype, 'tsquery'::regtype, 'tsquery[]'::regtype)
-    ELSE lazyrep_internal.build_loss_condition(type_id, 'value') IS NOT NULL END;
+    ELSE lazyrep_internal.build_loss_condition(type_id, 'value', false) IS NOT NULL END;
 
 -- Returns "value", whose type can_lose_information, or refuses it.
 CREATE OR REPLACE FUNCTION lazyrep_internal.require_lossless_text(value anyelement, column_name text)
@@ -60,7 +71,7 @@ RETURNS anyelement LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     is_lossy boolean;
 BEGIN
-    EXECUTE 'SELECT ' || lazyrep_internal.build_loss_condition(pg_typeof(value), '$1')
+    EXECUTE 'SELECT ' || lazyrep_internal.build_loss_condition(pg_typeof(value), '$1', false)
     INTO is_lossy USING value;
     IF is_lossy THEN
         PERFORM lazyrep_internal.refuse(

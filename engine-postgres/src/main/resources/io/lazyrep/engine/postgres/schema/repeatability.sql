@@ -66,18 +66,24 @@ BEGIN
                 OR typname ~ '^(numrange|json|jsonpath|xml|[xc]id|aclitem|refcursor|\w+_snapshot)$'));
 END $$;
 
--- Precedes a command that can change column types, after which the old types are unknown. It
--- records the tables whose values include object ids, which differ between replicas.
-CREATE OR REPLACE FUNCTION lazyrep_internal.record_object_references() RETURNS void
+-- The relations whose values include object ids, which differ between replicas.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_referencing_relations() RETURNS SETOF oid
 LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO lazyrep_internal.events (kind, relation_id)
-    SELECT DISTINCT 'R'::"char", unnest(table_ids)
+    RETURN QUERY SELECT DISTINCT unnest(table_ids)
     FROM (
         SELECT atttypid, array_agg(attrelid) AS table_ids FROM pg_attribute
         WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped GROUP BY atttypid OFFSET 0) types
     WHERE EXISTS (SELECT FROM lazyrep_internal.expand_type(atttypid)
         WHERE oid < 10000 AND typname ~ '^(reg|aclitem)');
+END $$;
+
+-- Precedes a command that can change column types, after which the old types are unknown.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_object_references() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO lazyrep_internal.events (kind, relation_id)
+    SELECT 'o', lazyrep_internal.list_referencing_relations();
 END $$;
 
 -- Whether an explicit cast to the named type is repeatable. That excludes dates and times, whose
@@ -134,7 +140,10 @@ RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     RETURN lazyrep_internal.has_only_column_casts(table_id, source)
         AND NOT EXISTS (SELECT FROM lazyrep_internal.own_events
-            WHERE kind = 'R' AND relation_id = table_id AND command_id > start_id)
+            WHERE kind = 'o' AND relation_id = table_id AND command_id > start_id)
+        -- A replica cannot skip the checks of a rewrite.
+        AND NOT EXISTS (SELECT FROM pg_constraint
+            WHERE conrelid = table_id AND NOT lazyrep_internal.is_repeatable(conbin))
         AND NOT EXISTS (
             SELECT FROM pg_cast c JOIN pg_proc p ON p.oid = castfunc JOIN pg_language l ON l.oid = prolang
             WHERE c.oid >= 16384 AND (provolatile <> 'i' OR lanname NOT IN ('c', 'internal')))
@@ -169,6 +178,19 @@ BEGIN
                     AND lazyrep_internal.is_own_row(c.xmin) AND c.cmin::text::bigint > start_id)));
 END $$;
 
+-- Whether the command can have cast between a number and a reg* type, which needs no rewrite.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_relabeled_references(table_id oid, start_id bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (lazyrep_internal.build_dangling_condition(table_id) IS NOT NULL
+            OR EXISTS (SELECT FROM lazyrep_internal.own_events
+                WHERE kind = 'o' AND relation_id = table_id AND command_id > start_id))
+        AND EXISTS (
+            SELECT FROM lazyrep_internal.list_changed_columns(table_id, start_id),
+                lazyrep_internal.expand_type(type_id) part
+            WHERE part.oid < 10000 AND typname ~ '^(reg|oid$|int4$)');
+END $$;
+
 -- The tables for which the command after start_id has computed values that the log must carry.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_copied_tables(
     start_id bigint, source text, relation_ids oid[])
@@ -180,11 +202,13 @@ BEGIN
     RETURN ARRAY(
         SELECT oid FROM (
             SELECT oid FROM lazyrep_internal.user_relations
-            WHERE oid = ANY (rewritten_ids || CASE WHEN source ~* '\madd\M' THEN relation_ids END)
+            WHERE oid = ANY (rewritten_ids || CASE WHEN source ~* '\m(add|type)\M' THEN relation_ids END)
                 AND relkind = 'r' OFFSET 0) tables
         WHERE CASE WHEN oid = ANY (rewritten_ids)
             THEN NOT lazyrep_internal.is_repeatable_rewrite(oid, start_id, source)
-            ELSE lazyrep_internal.has_checked_default(oid, start_id, source) END);
+            ELSE (source ~* '\madd\M' AND lazyrep_internal.has_checked_default(oid, start_id, source))
+                OR (source ~* '\malter\M.*\mtype\M'
+                    AND lazyrep_internal.has_relabeled_references(oid, start_id)) END);
 END $$;
 
 -- ADD COLUMN stores the value of a stable default, such as now(), once for all existing rows.

@@ -1,0 +1,47 @@
+package io.lazyrep.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The writes of a client's trigger can be captured before the change that fired it. */
+class TriggerOrderTest {
+  @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
+
+  private static final String FUNCTION =
+      "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NULL; END'";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a AFTER", "z AFTER"})
+  void keepsRowsThatTruncateTriggerInserts(String trigger) {
+    PAIR.commit(
+        "CREATE DOMAIN text_image AS int",
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "CREATE TABLE other (id text_image) PARTITION BY LIST (id)",
+        "CREATE TABLE other_default PARTITION OF other DEFAULT",
+        FUNCTION.formatted("INSERT INTO t VALUES (1); INSERT INTO other VALUES (2)"),
+        "CREATE TRIGGER " + trigger + " TRUNCATE ON t EXECUTE FUNCTION fire()",
+        "INSERT INTO t VALUES (1), (5)",
+        "INSERT INTO other VALUES (5)");
+    PAIR.commit("TRUNCATE t, other", "UPDATE other SET id = id + 1");
+    assertThat(PAIR.queryRows("TABLE t UNION ALL TABLE other")).containsExactly("1", "3");
+  }
+
+  @Test
+  void refusesDdlBetweenReorderedChangesOfOneRow() {
+    String trigger =
+        "CREATE TRIGGER a AFTER UPDATE ON t FOR EACH ROW WHEN (NEW.v = 7) EXECUTE FUNCTION fire()";
+    String update = "UPDATE t SET v = 8";
+    String ddl = "CREATE TABLE archive ()";
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 6)");
+    assertThat(
+            PAIR.getSqlState(
+                FUNCTION.formatted(update + "; " + ddl), trigger, "UPDATE t SET v = 7"))
+        .isEqualTo("0A000");
+    PAIR.commit(FUNCTION.formatted(ddl + "; " + update), trigger, "UPDATE t SET v = 7");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1|8");
+  }
+}
