@@ -7,6 +7,7 @@ import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.HeldLock;
 import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.SequenceCaches;
 import io.lazyrep.core.certification.Verdict;
 import io.lazyrep.core.certification.Verdict.Aborted;
 import io.lazyrep.core.certification.Verdict.Cause;
@@ -102,7 +103,11 @@ public final class CertifierState {
     } else if (command instanceof Command.DrawValues draw) {
       return counters.drawValues(draw, position.version());
     } else if (command instanceof Command.SetValue set) {
-      return counters.setValue(set);
+      CommandResult.Position newPosition = counters.setValue(set);
+      if (newPosition.hasCaches()) {
+        commitWriteset(SequenceCaches.createInvalidation(position.version()));
+      }
+      return newPosition;
     } else if (command instanceof Command.ReadPosition read) {
       return counters.readPosition(read.sequence());
     } else if (command instanceof Command.ReturnValues values) {

@@ -150,6 +150,7 @@ final class CounterTable {
     }
   }
 
+  /** The caller must invalidate the caches that the result reports. */
   CommandResult.Position setValue(Command.SetValue command) {
     String name = command.sequence().counterName();
     if (getField(Field.EPOCH, name) == 0 || getField(Field.SET_TOKEN, name) != command.token()) {
@@ -159,7 +160,9 @@ final class CounterTable {
       setField(Field.EPOCH, name, storePosition(name, command.value(), command.isCalled()));
       setField(Field.SET_TOKEN, name, command.token());
     }
-    return getStoredPosition(name);
+    CommandResult.Position position = getStoredPosition(name);
+    fields.remove(Field.HAS_CACHES.prefix + name);
+    return position;
   }
 
   void resumeCounters() {

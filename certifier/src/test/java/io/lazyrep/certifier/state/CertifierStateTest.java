@@ -6,6 +6,8 @@ import io.lazyrep.core.certification.Barrier;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.SequenceCaches;
+import io.lazyrep.core.certification.SequenceDefinition;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.certification.Verdict;
 import io.lazyrep.core.certification.Verdict.Cause;
@@ -37,6 +39,17 @@ class CertifierStateTest {
   @BeforeEach
   void beginTerm() {
     apply(new Command.BeginTerm(GENERATION_KEYS, 8, 3));
+  }
+
+  @Test
+  void setvalInvalidatesCachedValuesWithAVersionThatAbortsNobody() {
+    var definition =
+        new SequenceDefinition("s", new SequenceDefinition.Origin(1, false, 1), 1, 1, 999, false);
+    apply(new Command.DrawValues(definition, 10, true, SESSION));
+    apply(new Command.SetValue(definition, 100, true, 1));
+    apply(new Command.SetValue(definition, 200, true, 2));
+    assertThat(state.createBarrier(0).tableVersions()).isEqualTo(Map.of(SequenceCaches.TABLE, 1L));
+    assertThat(certify(0, writeKeys("s.t", 1))).isEqualTo(new Verdict.Committed(2));
   }
 
   @Test

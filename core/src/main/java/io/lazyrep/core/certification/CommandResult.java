@@ -38,7 +38,8 @@ public sealed interface CommandResult {
    * The state of a sequence counter.
    *
    * @param epoch rises with every {@code setval}
-   * @param hasCaches whether a replica has ever cached its values
+   * @param hasCaches whether a replica has cached values since the last {@link SequenceCaches}
+   *     invalidation for this counter
    */
   record Position(long value, boolean isCalled, long epoch, boolean hasCaches)
       implements CommandResult {}

@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.SequenceCaches;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.dispatcher.cluster.Attempt;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
@@ -81,7 +82,8 @@ final class Freshness {
     if (!isWholeTransaction && declaredTables == null) {
       return barrierVersion;
     }
-    long required = versions.getSchemaVersion();
+    // Like that of every table, this version is at least that of the schema.
+    long required = versions.getTableVersion(SequenceCaches.TABLE);
     for (ParsedStatement statement : batch.getStatements()) {
       Analysis analysis = findAnalysis(statement);
       if (analysis == null || analysis.tables() == null) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
 import io.lazyrep.core.certification.HeldLock;
 import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.SequenceCaches;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.certification.SkippedVersions;
 import io.lazyrep.core.certification.Verdict;
@@ -60,6 +61,10 @@ final class FakeCertifier implements CertifierClient {
     if (!isFenced(table, null)) {
       tableVersions.put("public." + table, ++committedVersion);
     }
+  }
+
+  void invalidateSequenceCaches() {
+    tableVersions.put(SequenceCaches.TABLE, ++committedVersion);
   }
 
   void commitForeignSchemaChange() {

@@ -45,6 +45,14 @@ class FreshnessTest {
   }
 
   @Test
+  void everyStatementWaitsForAnInvalidationOfSequenceCaches() {
+    holdAllReplicasBeforeWriteOfSeats();
+    assertThat(client.query("SELECT events")).isEqualTo("D:0 Z:I");
+    cluster.certifier.invalidateSequenceCaches();
+    assertThat(client.query("SELECT events")).isEqualTo("E:57P03 Z:I");
+  }
+
+  @Test
   void aStatementAfterAChangeOfTheSearchPathWaitsForAllTables() {
     holdAllReplicasBeforeWriteOfSeats();
     assertThat(client.query("SET search_path = other; SELECT events")).isEqualTo("E:57P03 Z:I");

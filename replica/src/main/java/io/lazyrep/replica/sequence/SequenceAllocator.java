@@ -4,10 +4,12 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.certification.Command;
 import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.SequenceCaches;
 import io.lazyrep.core.certification.SequenceDefinition;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * values that it took from its previous cache.
  */
 public final class SequenceAllocator {
-  /** Counts from the request, so that {@link #setValue} can outwait every replica's cache. */
+  /** Limits how far a cached value can lag behind those of other replicas. */
   static final Duration CACHE_LIFETIME = Duration.ofMillis(100);
 
   /** A return of values only avoids a gap, so a transaction does not wait longer for it. */
@@ -59,6 +61,9 @@ public final class SequenceAllocator {
     @Nullable SequenceLease cache;
     long cacheExpiryNanos;
 
+    /** The {@code invalidationCount} when the cache was requested. */
+    long cacheGeneration;
+
     /** The values that were requested since the last cache was. */
     long demandCount;
 
@@ -74,6 +79,7 @@ public final class SequenceAllocator {
   private final Cache<String, Counter> counters =
       Caffeine.newBuilder().maximumSize(MAX_COUNTER_COUNT).executor(Runnable::run).build();
   private Set<String> liveCounterNames = Set.of();
+  private long invalidationCount;
 
   public SequenceAllocator(Scheduler scheduler, CommandSink certifier) {
     this.scheduler = scheduler;
@@ -96,6 +102,15 @@ public final class SequenceAllocator {
     counters.invalidateAll();
   }
 
+  /** Must precede the application of {@code batch}. See {@link SequenceCaches}. */
+  public void invalidateCaches(List<CommittedWriteset> batch) {
+    for (CommittedWriteset writeset : batch) {
+      if (writeset.tables().contains(SequenceCaches.TABLE)) {
+        invalidationCount++;
+      }
+    }
+  }
+
   public void readPosition(SequenceDefinition sequence, Consumer<CommandResult.Position> callback) {
     certifier.submit(
         new Command.ReadPosition(sequence),
@@ -115,6 +130,7 @@ public final class SequenceAllocator {
     if (counter == null
         || counter.cache == null
         || counter.cache.getRemainingCount() == 0
+        || counter.cacheGeneration != invalidationCount
         || scheduler.getNanoTime() - counter.cacheExpiryNanos >= 0
         || !counter.cache.getSequence().equals(sequence)
         || (sessionValue != null
@@ -185,17 +201,19 @@ public final class SequenceAllocator {
     return completion;
   }
 
-  /** The callback gets the new epoch, once no replica can serve an older value from its cache. */
+  /**
+   * The callback gets the new epoch. {@link SequenceCaches} protects the transactions that start
+   * afterwards. Those already open on other replicas pass no further barrier, so as a best effort
+   * the callback waits until the caches have expired.
+   */
   void setValue(Command.SetValue command, Consumer<Long> callback) {
     certifier.submit(
         command,
         result -> {
           CommandResult.Position position = (CommandResult.Position) result;
+          invalidationCount++;
           if (position.hasCaches()) {
-            // The margin covers the drift between the clocks of two replicas.
-            scheduler.schedule(
-                CACHE_LIFETIME.plus(CACHE_LIFETIME.dividedBy(4)),
-                () -> callback.accept(position.epoch()));
+            scheduler.schedule(CACHE_LIFETIME, () -> callback.accept(position.epoch()));
           } else {
             callback.accept(position.epoch());
           }
@@ -218,6 +236,7 @@ public final class SequenceAllocator {
     long cachedCount = Math.min(Math.max(1, 2 * counter.demandCount), MAX_CACHED_COUNT);
     counter.demandCount = 0;
     counter.unclaimedCount = cachedCount;
+    long generation = invalidationCount;
     long expiryNanos = scheduler.getNanoTime() + CACHE_LIFETIME.toNanos();
     certifier.submit(
         new Command.DrawValues(
@@ -230,6 +249,7 @@ public final class SequenceAllocator {
           counter.waiters = null;
           counter.cache = cache;
           counter.cacheExpiryNanos = expiryNanos;
+          counter.cacheGeneration = generation;
           request.callback().accept(grant.count() == 0 ? null : lease);
           serveWaiters(counter, waiters);
         });

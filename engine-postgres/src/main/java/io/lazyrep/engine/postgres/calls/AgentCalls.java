@@ -1,7 +1,9 @@
 package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.SequenceDefinition;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.replica.sequence.SequenceAllocator;
 import java.io.IOException;
@@ -12,8 +14,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class AgentCalls {
   private static final Logger LOG = LoggerFactory.getLogger(AgentCalls.class);
 
-  private static final String COUNTER_NAMES =
-      "SELECT counter_name FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id";
-
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
+  private @Nullable SequenceRefresher refresher;
 
   public AgentCalls(Scheduler scheduler, CertifierClient certifier, Path socketDirectory) {
     this.socketDirectory = socketDirectory;
@@ -33,15 +36,25 @@ public final class AgentCalls {
   }
 
   /** Must follow the start and each schema change. {@code connection} is a superuser's. */
-  public CompletableFuture<Void> dropUnusedCounters(BackendConnection connection) {
-    return connection
-        .query(COUNTER_NAMES)
+  public CompletableFuture<Void> reloadSequences(BackendConnection connection) {
+    return SequenceRefresher.load(connection, sequences)
         .thenAccept(
-            result ->
-                sequences.retainCounters(
-                    result.rows().stream()
-                        .map(row -> row.getString(0))
-                        .collect(Collectors.toSet())));
+            loaded -> {
+              refresher = loaded;
+              sequences.retainCounters(
+                  loaded.listSequences().stream()
+                      .map(SequenceDefinition::counterName)
+                      .collect(Collectors.toSet()));
+            });
+  }
+
+  /** As {@link SequenceAllocator#invalidateCaches}. */
+  public void invalidateSequenceCaches(List<CommittedWriteset> batch) {
+    sequences.invalidateCaches(batch);
+  }
+
+  public SequenceRefresher getSequenceRefresher() {
+    return Objects.requireNonNull(refresher);
   }
 
   SequenceAllocator getSequences() {

@@ -114,7 +114,7 @@ final class SequenceCalls {
     leases.releaseLeases();
     allocator.readPosition(
         Sequence.parse(fields).definition(),
-        position -> reply.accept(Long.toString(position.value())));
+        position -> reply.accept(position.value() + " " + position.isCalled()));
   }
 
   void setCurrentValue(String sequenceKey, long value) {

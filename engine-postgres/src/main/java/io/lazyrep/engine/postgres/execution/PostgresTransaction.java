@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.SequenceDefinition;
 import io.lazyrep.core.certification.SessionId;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
@@ -9,6 +10,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.calls.SequenceRefresher;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -18,6 +20,7 @@ import io.lazyrep.replica.engine.TransactionListener;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,7 +37,7 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
   private enum State {
     /** Waits for the next run. */
     IDLE,
-    /** Waits for a backend and its settings. */
+    /** Waits for a backend and its settings, or for the positions of sequences. */
     ACQUIRING,
     RUNNING,
     /** Has run its last statement, and builds its outcome. */
@@ -103,6 +106,17 @@ final class PostgresTransaction implements EngineTransaction, Borrower, ReplyCol
     operations = runOperations;
     entries = runEntries;
     finishes = finish;
+    SequenceRefresher refresher = executor.getAgentCalls().getSequenceRefresher();
+    Set<SequenceDefinition> readSequences = ProfileCache.findReadSequences(entries, refresher);
+    if (readSequences.isEmpty()) {
+      startRun();
+    } else {
+      state = State.ACQUIRING;
+      continueAfter(refresher.refresh(readSequences), refreshed -> startRun());
+    }
+  }
+
+  private void startRun() {
     if (writer != null) {
       sendOperations();
     } else {

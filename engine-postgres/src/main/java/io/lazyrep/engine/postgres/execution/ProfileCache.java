@@ -2,12 +2,17 @@ package io.lazyrep.engine.postgres.execution;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.core.certification.SequenceDefinition;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.calls.SequenceRefresher;
 import io.lazyrep.sql.StatementShape;
+import java.lang.ref.WeakReference;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The profiles of recent statements, which tells the repeated ones from those that run once. */
@@ -23,6 +28,11 @@ final class ProfileCache {
     private @Nullable ReturningClause returningClause;
     private String returningText = "";
 
+    /** The source of {@code readSequences}. A schema change replaces it. */
+    private WeakReference<SequenceRefresher> refresher = new WeakReference<>(null);
+
+    private List<SequenceDefinition> readSequences = List.of();
+
     private Entry(StatementProfile profile, ShapeSpeed speed) {
       this.profile = profile;
       this.speed = speed;
@@ -35,6 +45,14 @@ final class ProfileCache {
         returningText = clause.appendTo(profile.statement().text());
       }
       return returningText;
+    }
+
+    private List<SequenceDefinition> findReadSequences(SequenceRefresher currentRefresher) {
+      if (profile.shape() != null && !refresher.refersTo(currentRefresher)) {
+        refresher = new WeakReference<>(currentRefresher);
+        readSequences = currentRefresher.findReadSequences(profile.statement().text());
+      }
+      return readSequences;
     }
 
     /** Whether backends should keep it as a prepared statement. */
@@ -94,6 +112,19 @@ final class ProfileCache {
       command = entry.profile.statement();
     }
     return command != null;
+  }
+
+  /** Returns the sequences whose storage the statements of {@code entries} can read. */
+  static Set<SequenceDefinition> findReadSequences(
+      @Nullable Entry[] entries, SequenceRefresher refresher) {
+    Set<SequenceDefinition> sequences = Set.of();
+    for (Entry entry : entries) {
+      if (entry != null && !entry.findReadSequences(refresher).isEmpty()) {
+        sequences = new HashSet<>(sequences);
+        sequences.addAll(entry.readSequences);
+      }
+    }
+    return sequences;
   }
 
   static void recordRun(@Nullable Entry[] entries, long durationNanos, boolean isOutputLarge) {

@@ -125,7 +125,7 @@ public final class TransactionExecutor {
             executor ->
                 executor
                     .reloadTypesAndDefaults()
-                    .thenCompose(ignored -> executor.agentCalls.dropUnusedCounters(catalog.join()))
+                    .thenCompose(ignored -> executor.agentCalls.reloadSequences(catalog.join()))
                     .thenApply(
                         ignored -> {
                           executor.pool.updateLogins(executor.roleDefaults);
@@ -183,6 +183,7 @@ public final class TransactionExecutor {
    * Applies {@code batch}, and keeps the cached analyses and statements in step with the schema.
    */
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    agentCalls.invalidateSequenceCaches(batch);
     if (!batch.get(0).changesSchema()) {
       return applyCoordinator.apply(batch);
     }
@@ -194,7 +195,7 @@ public final class TransactionExecutor {
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
         .thenCompose(ignored -> schemaChanges.apply(batch))
-        .thenCompose(ignored -> agentCalls.dropUnusedCounters(catalogConnection))
+        .thenCompose(ignored -> agentCalls.reloadSequences(catalogConnection))
         .thenCompose(ignored -> reloadTypesAndDefaults())
         .thenCompose(ignored -> schemaFacts.reload(catalogConnection))
         .thenAccept(

@@ -170,6 +170,20 @@ BEGIN
   RETURN value;
 END $$;
 
+-- Makes the native values equal to the shared ones, so that fit_partition skips none unless other
+-- sessions draw meanwhile. setval also discards the backend's native cache.
+CREATE OR REPLACE FUNCTION lazyrep_internal.align_hash_key(table_id oid, column_name name, sequence regclass)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (
+    SELECT FROM pg_partitioned_table
+    JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs) AND attname = column_name
+    WHERE partstrat = 'h' AND table_id IN (SELECT pg_partition_ancestors(partrelid)))
+  THEN
+    PERFORM lazyrep_internal.align_storage(sequence);
+  END IF;
+END $$;
+
 -- A statement inherits the pending draws of its callers.
 CREATE OR REPLACE FUNCTION lazyrep_internal.begin_identity_statement(sequence regclass, depth int)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -262,6 +276,9 @@ BEGIN
   depth := cardinality(string_to_array(context, 'SQL function ')) - 1;
   FOR target IN SELECT * FROM lazyrep_internal.list_identity_columns(TG_RELID) LOOP
     IF TG_LEVEL = 'STATEMENT' THEN
+      IF pg_partition_root(TG_RELID) IS NOT NULL THEN
+        PERFORM lazyrep_internal.align_hash_key(TG_RELID, target.column_name, target.sequence);
+      END IF;
       PERFORM lazyrep_internal.begin_identity_statement(target.sequence, depth);
       CONTINUE;
     END IF;
@@ -308,5 +325,5 @@ REVOKE ALL ON FUNCTION
   lazyrep_internal.store_identity_state, lazyrep_internal.exchange_value,
   lazyrep_internal.assign_pending_identities, lazyrep_internal.skip_native_value,
   lazyrep_internal.begin_identity_statement(regclass, int), lazyrep_internal.resolve_identity,
-  lazyrep_internal.replace_identity
+  lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key
 FROM PUBLIC;

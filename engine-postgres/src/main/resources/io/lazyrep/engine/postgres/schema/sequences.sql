@@ -1,5 +1,5 @@
 -- A shared sequence takes its values from a counter in the certifier log, which setval moves too. Its
--- own storage only follows the committed values, for pg_dump and last_value.
+-- own storage follows the committed values, and is refreshed from the counter before a query reads it.
 --
 -- CREATE and RESTART give a sequence new storage, which only their transaction sees. Until that
 -- commits, the sequence is private and works natively, as temporary ones always do. The commit
@@ -219,6 +219,26 @@ RETURN lazyrep_internal.get_current_value(
 CREATE OR REPLACE FUNCTION pg_catalog.lastval() RETURNS bigint LANGUAGE sql SECURITY DEFINER
 RETURN lazyrep_internal.get_current_value('lastval', 'lastval is not yet defined in this session');
 
+-- Moves the storage of a shared sequence to the position of its counter.
+CREATE OR REPLACE FUNCTION lazyrep_internal.align_storage(sequence regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  description text := lazyrep_internal.describe_sequence(sequence);
+  reply text;
+BEGIN
+  IF description IS NULL THEN
+    RETURN;
+  END IF;
+  IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
+    PERFORM lazyrep_internal.assign_pending_identities();
+  END IF;
+  reply := lazyrep_internal.call_agent('position ' || description);
+  -- The call has ended the statement's leases, and the new ticket invalidates their copies.
+  PERFORM lazyrep_nextval('lazyrep_internal.draw_tickets'),
+    lazyrep_setval(sequence, split_part(reply, ' ', 1)::bigint, split_part(reply, ' ', 2)::boolean);
+  PERFORM lazyrep_internal.skip_native_value(sequence);
+END $$;
+
 -- ALTER ------------------------------------------------------------------------------------------
 
 -- The sequences whose storage this transaction can have replaced.
@@ -227,8 +247,33 @@ SELECT r.oid::regclass AS sequence, nspname, relname
 FROM lazyrep_internal.own_locks JOIN lazyrep_internal.user_relations r ON r.oid = relation_id
 WHERE blocks_writers AND relkind = 'S';
 
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_words(source text) RETURNS name[] LANGUAGE sql IMMUTABLE
+RETURN array_remove(regexp_split_to_array(lower(source COLLATE "C"), '[^\w$\u0080-\U0010FFFF]+'), '')::name[];
+
+-- A superset of the shared sequences that a command can restart. command is null if it is unknown.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_restart_candidates(command text) RETURNS SETOF oid
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  words name[] := lazyrep_internal.list_words(command);
+BEGIN
+  IF command !~* 'restart' THEN
+    RETURN;
+  END IF;
+  RETURN QUERY
+  SELECT sequence_id FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id
+  WHERE command IS NULL OR command ~* 'u&"' OR EXISTS (
+    SELECT FROM pg_class
+    WHERE oid = ANY (sequence_id || ARRAY(
+        SELECT refobjid FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND objid = sequence_id AND deptype = 'i'))
+      AND lazyrep_internal.list_words(relname) <@ words);
+END $$;
+
 -- Makes a sequence shared again after ALTER has copied its storage. Before the command, it records
 -- the sequences that are private already.
+--
+-- A restart leaves the storage uncalled, and any other ALTER copies it. So the storage that a command
+-- can restart is aligned first. If it is uncalled afterwards, it has the next value in both cases.
 CREATE OR REPLACE FUNCTION lazyrep_internal.follow_altered_sequences() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_messages = 'C' AS $$
 DECLARE
@@ -238,23 +283,29 @@ DECLARE
     WHERE filenode <> pg_relation_filenode(sequence));
   sequence regclass;
   context text;
+  candidate_ids oid[];
   current_value text;
 BEGIN
   IF TG_EVENT = 'ddl_command_start' THEN
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    candidate_ids := ARRAY(SELECT lazyrep_internal.list_restart_candidates(CASE
+      WHEN strpos(context, E'\n') = 0 THEN current_query()
+      WHEN starts_with(split_part(context, E'\n', 2), 'SQL statement "') THEN context END));
+    PERFORM lazyrep_internal.align_storage(id) FROM unnest(candidate_ids) id
+    WHERE pg_sequence_last_value(id) IS NULL;
+    PERFORM lazyrep_set_config('lazyrep_internal.restart_candidates', candidate_ids::text, true);
     PERFORM lazyrep_set_config('lazyrep_internal.private_sequences', private_ids::text, true);
     RETURN;
   END IF;
-  GET DIAGNOSTICS context = PG_CONTEXT;
   FOR sequence IN
     SELECT unnest(private_ids)
     EXCEPT SELECT unnest(current_setting('lazyrep_internal.private_sequences')::oid[])
   LOOP
-    -- A restart leaves the storage uncalled. Only the text tells that from a sequence which has no
-    -- committed value, or whose last setval left it uncalled.
     CONTINUE WHEN pg_sequence_last_value(sequence) IS NULL
-      AND CASE WHEN strpos(context, E'\n') > 0 THEN context ELSE current_query() END ~* '\mrestart\M';
+      AND sequence::oid = ANY (current_setting('lazyrep_internal.restart_candidates')::oid[]);
     PERFORM lazyrep_internal.relink_sequence(sequence);
-    current_value := lazyrep_internal.call_agent('position ' || lazyrep_internal.describe_sequence(sequence));
+    current_value := split_part(
+      lazyrep_internal.call_agent('position ' || lazyrep_internal.describe_sequence(sequence)), ' ', 1);
     IF EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence
                AND current_value::bigint NOT BETWEEN seqmin AND seqmax) THEN
       RAISE invalid_parameter_value USING MESSAGE = format(
@@ -350,11 +401,36 @@ BEGIN
   PERFORM lazyrep_setval(target.sequence_id, target.value, is_called);
 END $$;
 
+-- As store_position, for SequenceRefresher.java. It leaves the epoch to the applier. It omits a
+-- sequence that a local transaction has altered, because that can be the reader.
+CREATE OR REPLACE FUNCTION lazyrep_internal.refresh_storage(
+  counter text, new_epoch bigint, value bigint, is_called boolean)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS $$
+DECLARE
+  target record;
+BEGIN
+  FOR target IN
+    SELECT sequence_id, epoch < new_epoch OR seqcycle AS can_move_back, seqincrement > 0 AS ascends
+    FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id
+    WHERE counter_name = counter AND epoch <= new_epoch AND value BETWEEN seqmin AND seqmax
+  LOOP
+    IF target.can_move_back OR (is_called AND coalesce(
+      sign(value::numeric - pg_sequence_last_value(target.sequence_id))
+        = CASE WHEN target.ascends THEN 1 ELSE -1 END, true))
+    THEN
+      PERFORM lazyrep_setval(target.sequence_id, value, is_called);
+    END IF;
+  END LOOP;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN;
+END $$;
+
 CREATE INDEX IF NOT EXISTS sequences_counter_name_idx ON lazyrep_internal.sequences (counter_name);
 
 REVOKE ALL ON FUNCTION
   lazyrep_internal.draw_value, lazyrep_internal.replace_storage, lazyrep_internal.get_current_value,
   lazyrep_internal.register_sequence, lazyrep_internal.store_position,
   lazyrep_internal.run_sequence_call, lazyrep_internal.relink_sequence,
-  lazyrep_internal.follow_altered_sequences
+  lazyrep_internal.follow_altered_sequences, lazyrep_internal.align_storage,
+  lazyrep_internal.refresh_storage
 FROM PUBLIC;

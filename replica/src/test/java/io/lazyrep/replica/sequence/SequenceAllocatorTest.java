@@ -1,0 +1,70 @@
+package io.lazyrep.replica.sequence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.certification.CommandResult;
+import io.lazyrep.core.certification.SequenceCaches;
+import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The clock stands still in these tests, so no cache expires. */
+class SequenceAllocatorTest {
+  private static final SessionId SESSION = new SessionId(1, 1);
+  private static final SequenceDefinition SEQUENCE =
+      new SequenceDefinition("s", new SequenceDefinition.Origin(1, false, 1), 1, 1, 999, false);
+  private static final List<CommittedWriteset> INVALIDATION =
+      List.of(CommittedWriteset.append(LogPosition.START, SequenceCaches.createInvalidation(0)));
+
+  private final Queue<Consumer<CommandResult>> pendingCallbacks = new ArrayDeque<>();
+  private final SequenceAllocator allocator =
+      new SequenceAllocator(
+          new SimulatedNetwork(1).startNode("replica"),
+          (command, callback) -> {
+            pendingCallbacks.add(callback);
+            return () -> {};
+          });
+
+  @BeforeEach
+  void requestCache() {
+    while (!allocator.isBusy(SEQUENCE)) {
+      requestValue();
+      grantValues(1);
+    }
+    requestValue();
+  }
+
+  @Test
+  void discardsACacheAtAnInvalidation() {
+    grantValues(10);
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNotNull();
+    allocator.invalidateCaches(INVALIDATION);
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNull();
+    requestValue();
+    grantValues(10);
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNotNull();
+  }
+
+  @Test
+  void discardsACacheWhoseGrantArrivesAfterAnInvalidation() {
+    allocator.invalidateCaches(INVALIDATION);
+    grantValues(10);
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNull();
+  }
+
+  private void requestValue() {
+    allocator.lease(new SequenceAllocator.Request(SEQUENCE, SESSION, 1, null, lease -> {}));
+  }
+
+  private void grantValues(long count) {
+    pendingCallbacks.remove().accept(new CommandResult.Grant(1, count, 1, 0, true, true));
+  }
+}
