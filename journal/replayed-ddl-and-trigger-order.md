@@ -32,8 +32,8 @@ failures still stop the replica. A rewrite needs its file, and therefore copies 
 A `reg*` value of a dropped object is each replica's own OID. Storing the origin's number instead could
 name another object there, so the drop is refused while a row refers to the object. The check of each
 written row, together with that for `xml`, doubled the time to insert 10,000 rows with two domain
-columns (0.70 s to 1.39 s, single runs on a loaded machine, on PostgreSQL 18 and 15). Tables that cannot
-hold such values therefore have a trigger without checks.
+columns (1.19 to 1.44 s against 0.54 to 0.57 s, three alternating runs on a loaded machine). Tables that
+cannot hold such values therefore get a trigger without checks, when they are created or altered.
 
 A GiST overflow depends on the other entries, so keys are limited to magnitudes at which no area can
 overflow. A transaction that also changes the schema is not checked, and can still invalidate an index.
