@@ -1,6 +1,9 @@
 package io.lazyrep.sql;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The date and time inputs that PostgreSQL evaluates with the clock when it reads them. */
@@ -9,7 +12,27 @@ public final class RelativeTime {
       Pattern.compile(
           "(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])", Pattern.CASE_INSENSITIVE);
 
+  /** A longer string is taken for prose. */
+  private static final int MAX_LITERAL_LENGTH = 256;
+
   private RelativeTime() {}
+
+  /** Returns the first {@code maxCount} such words in the string literals of {@code statement}. */
+  public static List<MatchResult> findInLiterals(String statement, int maxCount) {
+    List<MatchResult> words = new ArrayList<>(0);
+    SqlLexer lexer = new SqlLexer(statement);
+    Matcher matcher = WORDS.matcher(statement);
+    Token token;
+    while (words.size() < maxCount && (token = lexer.readToken()) != null) {
+      if (token.type() == Token.Type.STRING && token.value().length() <= MAX_LITERAL_LENGTH) {
+        matcher.region(token.start(), token.end());
+        while (words.size() < maxCount && matcher.find()) {
+          words.add(matcher.toMatchResult());
+        }
+      }
+    }
+    return words;
+  }
 
   public static boolean occursIn(String text) {
     return WORDS.matcher(text).find();

@@ -43,6 +43,7 @@ class ImportTest {
       CREATE FUNCTION sales.double_cents() RETURNS trigger LANGUAGE plpgsql
         AS $$ BEGIN NEW.cents := 2 * NEW.cents; RETURN NEW; END $$;
       CREATE TRIGGER double_cents BEFORE INSERT ON sales.orders FOR EACH ROW EXECUTE FUNCTION sales.double_cents();
+      CREATE PROCEDURE sales.announce() LANGUAGE plpgsql AS 'BEGIN NOTIFY orders; END';
       RESET ROLE;
       CREATE UNLOGGED TABLE scratch (id int);
       CREATE RULE announce AS ON INSERT TO scratch DO NOTIFY changes;
@@ -93,6 +94,11 @@ class ImportTest {
               "equal to the copy");
 
       checkImportedDatabase(cluster);
+      try (Connection connection = cluster.connect()) {
+        assertThat(
+                Sql.queryValue(connection, "SELECT prosrc FROM pg_proc WHERE proname = 'announce'"))
+            .contains("pg_notify('orders', '')");
+      }
       assertThat(cluster.runOnDirectory("import", from).stderr())
           .contains("expected a new cluster");
       assertThat(

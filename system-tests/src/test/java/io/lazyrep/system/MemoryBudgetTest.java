@@ -114,6 +114,23 @@ class MemoryBudgetTest {
         .isSubsetOf(SUCCESS, "57P03");
   }
 
+  @Test
+  void refusesCodeWhoseTokensExceedTheBudget() throws Exception {
+    String block = "DO $$BEGIN PERFORM length('[" + "1,".repeat(5_000_000) + "1]'); END$$";
+    assertThat(runConcurrently(1, block)).containsExactly("53200");
+  }
+
+  @Test
+  void boundsTheSettingsOfSessions() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      String assignment = "SELECT length(set_config('app.context', repeat('x', %d), false))";
+      Sql.assertFails(connection, assignment.formatted(8_000_000), "54000");
+      Sql.execute(connection, assignment.formatted(900_000));
+      assertThat(Sql.queryValue(connection, "SELECT length(current_setting('app.context'))"))
+          .isEqualTo("900000");
+    }
+  }
+
   private List<String> runConcurrently(int clientCount, String sql) throws Exception {
     Callable<String> client =
         () -> {

@@ -58,4 +58,13 @@ public record SessionState(
     }
     return names;
   }
+
+  /** Returns the total length of the names and values of {@code entries}. */
+  public static long countBytes(Map<String, String> entries) {
+    long byteCount = 0;
+    for (Map.Entry<String, String> entry : entries.entrySet()) {
+      byteCount += entry.getKey().length() + entry.getValue().length();
+    }
+    return byteCount;
+  }
 }

@@ -92,6 +92,7 @@ final class ExtendedProtocol {
 
   private void bindPortal(String name, PreparedStatement prepared, byte[] arguments) {
     ParsedStatement statement = prepared.getStatement(cache);
+    prepared.recordBind();
     Portal portal = new Portal(statement, prepared.mayChangeContext());
     if (portal.isCommand()) {
       bindCommand(portal, BindArguments.decode(arguments));

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.session;
 
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.ParseResult;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
@@ -13,6 +14,8 @@ final class PreparedStatement {
   private final boolean mayChangeContext;
   private ParsedStatement statement;
   private boolean isAnswered;
+  private boolean isReusable = true;
+  private boolean isBound;
 
   /** Decoded on first use, because most unnamed statements are not used after their batch. */
   private byte @Nullable [] encodedResult;
@@ -36,12 +39,20 @@ final class PreparedStatement {
 
   ParsedStatement getStatement(StatementCache cache) {
     if (encodedResult != null) {
-      statement =
-          cache.parse(
-              ParseResult.decodeBody(encodedResult).createStatement(statement.statement().text()));
+      ParseResult result = ParseResult.decodeBody(encodedResult);
+      statement = cache.parse(result.createStatement(statement.statement().text()));
+      isReusable = result.isReusable();
       encodedResult = null;
     }
     return statement;
+  }
+
+  /** Follows {@link #getStatement}. Throws 0A000 if its literals would change their values. */
+  void recordBind() {
+    if (isBound && !isReusable) {
+      throw new SqlErrorException(ParseResult.NOT_REUSABLE);
+    }
+    isBound = true;
   }
 
   /** Whether it may change the schema or the settings under which statements are parsed. */

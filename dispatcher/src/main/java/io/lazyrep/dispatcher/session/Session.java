@@ -4,6 +4,8 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.memory.MemoryBudget;
+import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.lock.LockMonitor;
 import io.lazyrep.dispatcher.transaction.SessionContext;
@@ -34,6 +36,7 @@ final class Session implements Pipeline.Owner {
   private final SessionContext context;
   private final Pipeline pipeline;
   private final PreparedStatements statements = new PreparedStatements();
+  private final Reservation stateMemory = MemoryBudget.getNodeBudget().createReservation();
   private final PortalTable portals = new PortalTable();
   private final NotificationQueue notifications;
   private final StatementRunner runner;
@@ -136,6 +139,7 @@ final class Session implements Pipeline.Owner {
     pipeline.close();
     notifications.release();
     statements.release();
+    stateMemory.release();
   }
 
   @Override
@@ -316,6 +320,10 @@ final class Session implements Pipeline.Owner {
     needsFlush |= isIdle || transaction.hasStarted() || transaction.isFailed();
     if (context.getFatalError() != null) {
       connection.close(context.getFatalError());
+    } else if (!stateMemory.tryResizeAllocated(context.estimateStateBytes())) {
+      connection.close(
+          MemoryBudget.getNodeBudget()
+              .createRefusal("the session's state", context.estimateStateBytes()));
     }
   }
 }

@@ -135,6 +135,7 @@ final class StatementRunner {
    */
   void runAtEngine(Operation operation, ParsedStatement statement, boolean isFirstUse) {
     control.checkBlockRule(statement.blockRule());
+    pipeline.getTransaction().addRowAddressUse(statement.rowAddressUse());
     pipeline.forward(operation, isFirstUse ? statement : null);
     if (statement.readsClientData()) {
       pipeline.runBatch();

@@ -38,7 +38,8 @@ public record ParsedStatement(
     FenceRequest fences,
     BlockRule blockRule,
     ScopeFilter scopeFilter,
-    boolean hasRelativeTime) {
+    boolean hasRelativeTime,
+    RowAddressUse rowAddressUse) {
 
   /** A longer statement is not analyzed, and so waits for all tables. */
   private static final int MAX_TOKENS = 10_000;
@@ -95,7 +96,8 @@ public record ParsedStatement(
         FenceRequest.parse(kind, tokens),
         BlockRule.find(kind, tokens),
         isAnalyzed ? ScopeFilter.parse(statement, tokens) : ScopeFilter.NONE,
-        RelativeTime.occursIn(tokens));
+        RelativeTime.occursIn(tokens),
+        RowAddressUse.find(statement, kind));
   }
 
   /** Throws 42P02 for a parameter symbol, which a Query message cannot bind. */

@@ -25,6 +25,8 @@ public final class SessionContext {
   private static final List<String> RESOLUTION_SETTINGS =
       List.of("search_path", "role", "session_authorization", "row_security", "client_encoding");
 
+  private static final int STATE_COPY_COUNT = 3;
+
   private final ClusterAccess cluster;
   private final ContentionControl contention;
   private final SessionId id;
@@ -40,6 +42,7 @@ public final class SessionContext {
   private String lastReplicaId = "";
   private boolean usesObjectIds;
   private long lastUpdateNanos;
+  private long stateBytes;
 
   /** Its latest write that found a full queue. */
   ContentionControl.@Nullable ShedWrite shedWrite;
@@ -111,6 +114,11 @@ public final class SessionContext {
   /** A client that may cache object ids must keep to the replica that they came from. */
   public void onStatement(ParsedStatement statement) {
     usesObjectIds |= statement.usesObjectIds();
+  }
+
+  /** Estimates the memory of the settings and variables, with their copies in a request. */
+  public long estimateStateBytes() {
+    return stateBytes;
   }
 
   /** The reason why the session cannot continue after its current statement, if there is one. */
@@ -227,6 +235,8 @@ public final class SessionContext {
     state =
         new SessionState(
             state.user(), state.startupParameters(), settings, variables, state.defaults());
+    stateBytes =
+        STATE_COPY_COUNT * (SessionState.countBytes(settings) + SessionState.countBytes(variables));
     resolutionContext = createResolutionContext(state);
   }
 

@@ -9,6 +9,7 @@ import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
 import io.lazyrep.dispatcher.cluster.Permit;
 import io.lazyrep.dispatcher.cluster.TransactionIds;
 import io.lazyrep.dispatcher.statement.Identifiers;
+import io.lazyrep.dispatcher.statement.RowAddressUse;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public final class Transaction {
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private boolean isExplicit;
+  private boolean hasReadRowAddress;
   private @Nullable Boolean isReadOnly;
   private DispatcherMetrics.@Nullable TransactionOutcome failure;
   private @Nullable TransactionId revealedId;
@@ -78,6 +80,12 @@ public final class Transaction {
 
   public boolean isExplicit() {
     return isExplicit;
+  }
+
+  /** Throws 0A000 if a statement with {@code use} can take a ctid from another transaction. */
+  public void addRowAddressUse(RowAddressUse use) {
+    use.checkAllowed(hasReadRowAddress && hasStarted());
+    hasReadRowAddress |= use == RowAddressUse.READS_ADDRESS;
   }
 
   public void makeExplicit() {

@@ -10,11 +10,16 @@ import java.util.Set;
  * Replaces {@code NOTIFY} in the body of a routine or DO block with a call of {@code pg_notify},
  * which the capture sees. {@link RoutineRefusals} refuses the commands that remain.
  */
-final class NotifyRewriter {
+public final class NotifyRewriter {
   private static final int MAX_CHANNEL_LENGTH = 63;
   private static final Set<String> WORDS_BEFORE_RULE_ACTION = Set.of("do", "also", "instead");
 
   private NotifyRewriter() {}
+
+  /** Returns {@code text} if there is nothing to replace. */
+  public static String rewriteDefinition(String text) {
+    return rewriteDefinition(text, SqlLexer.tokenize(text));
+  }
 
   /** Returns {@code text}, whose tokens are {@code tokens}, if there is nothing to replace. */
   static String rewriteDefinition(String text, List<Token> tokens) {

@@ -35,15 +35,27 @@ public record RoutineFacts(
    * Returns the object id, the source, the names of the SET clauses, whether it leaves only plans,
    * and whether the planner can fold a result that depends on the session. A trusted extension's
    * functions belong to the superuser. The caches of domains and relations keep the result of a
-   * call with constant arguments.
+   * call with constant arguments. That is possible unless its first argument is a column, and in
+   * the body of a SQL function that they inline.
    */
   private static final String ROUTINES =
       """
-      WITH folded_calls AS (
-        SELECT (regexp_matches(tree, ':funcid (\\d+) [^{}]*:args (<>|\\(\\{CONST )', 'g'))[1]::oid
+      WITH cached_calls (routine_id, has_variable) AS (
+        SELECT parts[1]::oid, substr(tree, start) ~
+          '^[^{}]*:args \\((\\{(RELABELTYPE|COERCEVIAIO|FIELDSELECT|FUNCEXPR|OPEXPR) [^{}]*)*\\{(VAR|COERCETODOMAINVALUE) '
         FROM (SELECT conbin::text FROM pg_constraint WHERE contypid >= 16384
           UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indexrelid >= 16384
-          UNION ALL SELECT partexprs::text FROM pg_partitioned_table) AS cached_expressions (tree))
+          UNION ALL SELECT partexprs::text FROM pg_partitioned_table) AS cached_expressions (tree),
+          generate_series(1, regexp_count(tree, ':(op)?funcid ')) AS occurrence,
+          regexp_instr(tree, ':(op)?funcid ', 1, occurrence) AS start,
+          regexp_match(substr(tree, start, 24), '\\d+') AS parts),
+      folded_calls AS (
+        SELECT routine_id FROM cached_calls WHERE NOT has_variable
+        UNION SELECT callee.oid
+        FROM pg_proc caller JOIN pg_language l ON l.oid = caller.prolang AND lanname = 'sql'
+        JOIN pg_proc callee ON callee.oid >= 16384 AND callee.oid <> caller.oid AND callee.provolatile = 'i'
+          AND strpos(lower(coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc)), lower(callee.proname)) > 0
+        WHERE caller.oid >= 16384 AND caller.oid IN (SELECT routine_id FROM cached_calls))
       SELECT p.oid::int8,
         CASE WHEN lanname IN ('c', 'internal') THEN ''
           WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc)

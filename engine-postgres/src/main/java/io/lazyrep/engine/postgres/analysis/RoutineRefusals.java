@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoutineRefusals {
   public static final SqlError NOTIFY =
       SqlError.ofUnsupported(
-          "NOTIFY in a rule, in dynamic SQL or in an imported routine cannot be replicated",
+          "NOTIFY in a rule or in dynamic SQL cannot be replicated",
           "Call pg_notify(channel, payload).");
   private static final SqlError LISTEN =
       SqlError.ofUnsupported(
@@ -26,6 +26,11 @@ public final class RoutineRefusals {
       SqlError.ofUnsupported(
           "this SET or RESET inside a routine or DO block cannot reach the session",
           "Call set_config(name, value, false).");
+
+  private static final SqlError DISCARD =
+      SqlError.ofUnsupported(
+          "DEALLOCATE ALL and DISCARD SEQUENCES inside a routine or DO block cannot reach the session",
+          "Send them as statements of their own.");
 
   private static final int MAX_NESTING_DEPTH = 8;
   private static final SqlError TOO_DEEP =
@@ -116,6 +121,11 @@ public final class RoutineRefusals {
       return isChannelCommand(tokens, index) ? NOTIFY : null;
     } else if (isWord(tokens, index, "listen") || isWord(tokens, index, "unlisten")) {
       return isChannelCommand(tokens, index) ? LISTEN : null;
+    } else if ((isWord(tokens, index, "discard") && isWord(tokens, index + 1, "sequences"))
+        || (isWord(tokens, index, "deallocate")
+            && isWord(
+                tokens, isWord(tokens, index + 1, "prepare") ? index + 2 : index + 1, "all"))) {
+      return isStatementStart(tokens, index) ? DISCARD : null;
     }
     return isWord(tokens, index, "set")
             && isWord(tokens, index + 1, "session")

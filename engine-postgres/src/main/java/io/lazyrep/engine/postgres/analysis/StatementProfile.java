@@ -54,6 +54,15 @@ public record StatementProfile(
           SqlError.PROGRAM_LIMIT_EXCEEDED,
           "a statement of " + MAX_TOKEN_COUNT + " or more tokens cannot start with a semicolon");
     }
+    SqlError refusal =
+        switch (kind) {
+          // Only a prefix of these is tokenized.
+          case QUERY, DML, DECLARE, EXPLAIN, PREPARE, EXECUTE, COPY_OUT -> null;
+          default -> TokenLimit.findRefusal(statement.text());
+        };
+    if (refusal != null) {
+      throw new SqlErrorException(refusal);
+    }
     String text = NotifyRewriter.rewriteDefinition(statement.text(), tokens);
     if (!text.equals(statement.text())) {
       return of(new Statement(text, statement.parameterTypes(), statement.signature()));

@@ -45,6 +45,10 @@ final class BackendConnector {
     this.failureHandler = failureHandler;
   }
 
+  RoleDefaults getRoleDefaults() {
+    return roleDefaults;
+  }
+
   void setRoleDefaults(RoleDefaults defaults) {
     roleDefaults = defaults;
   }

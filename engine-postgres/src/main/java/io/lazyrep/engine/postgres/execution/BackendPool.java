@@ -185,6 +185,10 @@ final class BackendPool {
     abortWaiters(waiter -> true, ExecutionErrors.ENGINE_FAILED);
   }
 
+  RoleDefaults getRoleDefaults() {
+    return connector.getRoleDefaults();
+  }
+
   ReplicatedDatabase getDatabase() {
     return database;
   }

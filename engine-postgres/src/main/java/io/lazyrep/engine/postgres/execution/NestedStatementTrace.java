@@ -6,6 +6,7 @@ import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.analysis.TokenLimit;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
@@ -208,6 +209,11 @@ final class NestedStatementTrace {
       return;
     }
     lastText = text;
+    SqlError sizeRefusal = TokenLimit.findRefusal(text);
+    if (sizeRefusal != null) {
+      refusalHandler.accept(sizeRefusal);
+      return;
+    }
     List<Token> tokens = SqlLexer.tokenize(text);
     int start = 0;
     for (int index = 0; index <= tokens.size(); index++) {
@@ -215,9 +221,7 @@ final class NestedStatementTrace {
         List<Token> statement = tokens.subList(start, index);
         start = index + 1;
         backend.code.addDynamicStatement(statement);
-        backend.isRetired |=
-            (!statement.isEmpty() && statement.get(0).isWord("prepare"))
-                || statement.stream().anyMatch(token -> token.isWord("setseed"));
+        backend.isRetired |= !statement.isEmpty() && statement.get(0).isWord("prepare");
         SqlError refusal = RoutineRefusals.findNestedRefusal(statement, acceptsChange);
         if (refusal != null) {
           refusalHandler.accept(refusal);

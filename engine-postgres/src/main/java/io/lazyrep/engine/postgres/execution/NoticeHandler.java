@@ -54,6 +54,12 @@ final class NoticeHandler implements TransactionCalls.Listener {
             && !"exec_stmt_raise".equals(notice.fields().get('R'));
     if (TransactionCalls.isCall(notice)) {
       handleCall(notice);
+    } else if (SettingTracker.isReset(notice)) {
+      SqlError refusal =
+          effects.getSettingTracker().findResetRefusal(SettingTracker.readAssignedName(notice));
+      if (refusal != null) {
+        refuse(refusal);
+      }
     } else if (SettingTracker.isAssignment(notice)) {
       effects.onAssignment(SettingTracker.readAssignedName(notice));
     } else if (isDebugOutput) {

@@ -49,11 +49,16 @@ final class OperationWriter {
 
   private final TransactionEffects effects;
   private final Portals portals;
+  private final LaterDefaults laterDefaults;
   private final SnapshotCheck snapshotCheck;
   private final SignatureWriter signatures;
   private List<Operation> operations = List.of();
   private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
   private int nextIndex;
+
+  /** The last execution in this run that may have changed how statements are parsed, or -1. */
+  private int alteringIndex;
+
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
   private ReplyCollector.@Nullable OperationHandler copyHandler;
@@ -76,6 +81,9 @@ final class OperationWriter {
     this.variables = variables;
     effects = new TransactionEffects(executor, start, backend, variables);
     portals = new Portals();
+    laterDefaults =
+        new LaterDefaults(
+            context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
     snapshotCheck = new SnapshotCheck(executor, context, backend);
     signatures =
         new SignatureWriter(executor.getUserTypes(), context.settings(), backend, effects, replies);
@@ -104,6 +112,8 @@ final class OperationWriter {
     operations = runOperations;
     entries = runEntries;
     nextIndex = 0;
+    alteringIndex = -1;
+    signatures.beginRun();
     snapshotCheck.beginRun();
     unnamedStatement = null;
     if (backend.schemaEpoch != executor.getSchemaEpoch()) {
@@ -136,17 +146,31 @@ final class OperationWriter {
     while (nextIndex < entries.length && !isPaused()) {
       int index = nextIndex++;
       ProfileCache.Entry entry = entries[index];
-      if (entry != null) {
-        writeStatementOperation(index, operations.get(index), entry);
-      } else {
-        writeOtherOperation(index, operations.get(index));
+      Operation operation = operations.get(index);
+      if (entry == null) {
+        writeOtherOperation(index, operation);
+      } else if (!awaitParseResult(index, operation, entry)) {
+        writeStatementOperation(index, operation, entry);
       }
     }
+  }
+
+  private boolean awaitParseResult(int index, Operation operation, ProfileCache.Entry entry) {
+    return alteringIndex >= 0
+        && (operation instanceof Operation.Bind || operation instanceof Operation.DescribeStatement)
+        && signatures.awaitParseResult(
+            entry.profile.statement(),
+            alteringIndex,
+            fixed ->
+                writeStatementOperation(index, operation, executor.getProfiles().findEntry(fixed)));
   }
 
   private void writeStatementOperation(int index, Operation operation, ProfileCache.Entry entry) {
     StatementProfile profile = entry.profile;
     SqlError refusal = StatementRefusals.findRefusal(profile, variables);
+    if (refusal == null && !(operation instanceof Operation.Parse)) {
+      refusal = laterDefaults.findRefusal(profile);
+    }
     if (refusal != null) {
       StatementRefusals.writeError(refusal, connection, createHiddenHandler(index));
     } else if (profile.preparedName() != null) {
@@ -361,6 +385,7 @@ final class OperationWriter {
       connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
     }
     unnamedStatement = null;
+    alteringIndex = effects.isParsingAltered() ? index : alteringIndex;
     if (profile == null) {
       return;
     }

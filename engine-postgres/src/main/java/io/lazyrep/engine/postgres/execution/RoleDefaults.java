@@ -67,6 +67,11 @@ record RoleDefaults(Map<String, Map<String, String>> byRole, Map<String, String>
     return byRole.getOrDefault(user, Map.of());
   }
 
+  /** Whether the custom parameter {@code name} has no value without its stored default. */
+  boolean isPlaceholder(String name) {
+    return "".equals(serverValues.get(name));
+  }
+
   /** Returns the startup parameters that give a new backend the defaults of {@code login}. */
   Map<String, String> createOverrides(ClientSettings.Login login) {
     Map<String, String> current = findDefaults(login.user());

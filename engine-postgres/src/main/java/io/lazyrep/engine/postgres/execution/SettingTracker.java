@@ -39,6 +39,9 @@ final class SettingTracker {
   record SessionChanges(
       @Nullable Map<String, String> settings, String localObjects, boolean wroteTemporaryTable) {}
 
+  /** They travel with each transaction of the session. */
+  private static final int MAX_SETTINGS_BYTES = 1 << 20;
+
   private static final String CUSTOM_SETTING_PREFIX = "setting:";
   private static final String ASSIGNMENT_SQL_STATE = "LZ101";
   private static final String GET_STATE = "SELECT * FROM pg_catalog.lazyrep_get_session_state($1)";
@@ -92,6 +95,23 @@ final class SettingTracker {
         && notice.fields().getOrDefault('W', "").contains("lazyrep_record_setting(");
   }
 
+  /** Whether {@code notice} reports a call of {@code set_config} without a value. */
+  static boolean isReset(ErrorFields notice) {
+    return notice.getSqlState().equals(ASSIGNMENT_SQL_STATE)
+        && notice.fields().getOrDefault('W', "").contains("lazyrep_report_reset(");
+  }
+
+  /** Returns null if a routine can reset the parameter {@code name}. */
+  @Nullable SqlError findResetRefusal(String name) {
+    return state.startupParameters().containsKey(name) && !ClientSettings.isTransient(name)
+        ? SqlError.ofUnsupported(
+            "a routine cannot reset \""
+                + name
+                + "\", because it is a startup parameter of the session",
+            "Send RESET as a statement of its own, or give the routine a SET clause.")
+        : null;
+  }
+
   static String readAssignedName(ErrorFields notice) {
     byte[] name = HexFormat.of().parseHex(notice.fields().getOrDefault('M', ""));
     return new String(name, StandardCharsets.ISO_8859_1);
@@ -138,6 +158,10 @@ final class SettingTracker {
 
   /** Takes the server's report that the parameter {@code name} is assigned. */
   void onAssignment(String name) {
+    if (name.equals("seed")) {
+      backend.isSeeded = true;
+      backend.isRetired = true;
+    }
     if (SettingChange.isCustom(name)) {
       addCustomName(name);
     }
@@ -266,6 +290,11 @@ final class SettingTracker {
     }
     settings.remove(
         ClientSettings.ROLE, state.startupParameters().getOrDefault(ClientSettings.ROLE, "none"));
+    if (SessionState.countBytes(settings) > MAX_SETTINGS_BYTES) {
+      throw new SqlErrorException(
+          SqlError.PROGRAM_LIMIT_EXCEEDED,
+          "the settings of a session can take at most " + MAX_SETTINGS_BYTES + " bytes");
+    }
     return new SessionChanges(
         settings.equals(state.settings()) ? null : settings,
         listLocalObjects(entries),
@@ -288,12 +317,7 @@ final class SettingTracker {
     Set<String> names = new HashSet<>();
     for (SettingChange change : effects.getNestedChanges()) {
       if (resetsStartupParameter(change)) {
-        throw new SqlErrorException(
-            SqlError.ofUnsupported(
-                "a routine cannot reset \""
-                    + change.name()
-                    + "\", because it is a startup parameter of the session",
-                "Send RESET as a statement of its own, or give the routine a SET clause."));
+        throw new SqlErrorException(Objects.requireNonNull(findResetRefusal(change.name())));
       } else if (!change.isLocal()) {
         names.add(change.name());
       }

@@ -13,6 +13,7 @@ import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,6 +31,10 @@ final class SignatureWriter {
   private static final byte[] PARSE_COMPLETE =
       WireFormat.toBytes(BackendMessages::writeParseComplete);
 
+  /** A Parse of the current run, whose result the dispatcher lacked for the later operations. */
+  private record RunParse(int index, CompletableFuture<ParseResult> result) {}
+
+  private final Map<Statement, RunParse> runParses = new HashMap<>();
   private final UserTypes userTypes;
   private final ClientSettings settings;
   private final BackendConnection connection;
@@ -96,9 +101,13 @@ final class SignatureWriter {
     }
     CompletableFuture<@Nullable String> values =
         findLiteralSettings(readsLiterals ? statement.text() : "");
+    RelativeTimeLiterals times = RelativeTimeLiterals.enqueueQueries(statement, connection);
+    CompletableFuture<ParseResult> result = new CompletableFuture<>();
+    runParses.put(statement, new RunParse(index, result));
     StatementDescription known = descriptions.get(name);
-    if (known != null && values.isDone()) {
-      replies.addLocalReply(index, createResult(statement, known, values).encodeMessage());
+    if (known != null && values.isDone() && times.isEmpty()) {
+      result.complete(createResult(statement, known, values, times));
+      replies.addLocalReply(index, result.join().encodeMessage());
       return;
     }
     ReplyHandler output = replies.createHandler(index, Filter.ALL);
@@ -106,19 +115,37 @@ final class SignatureWriter {
         index,
         name,
         filter,
-        description ->
-            output.onMessage(
-                (byte) '1',
-                Unpooled.wrappedBuffer(
-                    createResult(statement, description, values).encodeMessage())));
+        description -> {
+          result.complete(createResult(statement, description, values, times));
+          output.onMessage((byte) '1', Unpooled.wrappedBuffer(result.join().encodeMessage()));
+        });
+  }
+
+  void beginRun() {
+    runParses.clear();
+  }
+
+  /**
+   * Pauses the run if it has the Parse of {@code statement} before {@code executionIndex}, an
+   * execution that may have changed the schema or a setting. {@code next} then gets the statement
+   * as that Parse has fixed it.
+   */
+  boolean awaitParseResult(Statement statement, int executionIndex, Consumer<Statement> next) {
+    RunParse parse = statement.signature() == null ? runParses.get(statement) : null;
+    if (parse == null || parse.index() > executionIndex) {
+      return false;
+    }
+    continuation = () -> next.accept(parse.result().join().createStatement(statement.text()));
+    return true;
   }
 
   /** Pauses the run, and passes on what the SQL {@code PREPARE} of {@code name} has fixed. */
   void writeCapture(int index, Statement statement, String name, Consumer<ParseResult> next) {
     CompletableFuture<@Nullable String> values = findLiteralSettings(statement.text());
+    RelativeTimeLiterals times = RelativeTimeLiterals.enqueueQueries(statement, connection);
     CompletableFuture<StatementDescription> description = new CompletableFuture<>();
     writeDescribe(index, name, UnaryOperator.identity(), description::complete);
-    continuation = () -> next.accept(createResult(statement, description.join(), values));
+    continuation = () -> next.accept(createResult(statement, description.join(), values, times));
   }
 
   /** Whether the backend's statement {@code name} is known to have the types of the signature. */
@@ -188,8 +215,12 @@ final class SignatureWriter {
   private ParseResult createResult(
       Statement statement,
       StatementDescription description,
-      CompletableFuture<@Nullable String> literalSettings) {
-    return description.createResult(statement.parameterTypes(), userTypes, literalSettings.join());
+      CompletableFuture<@Nullable String> literalSettings,
+      RelativeTimeLiterals times) {
+    ParseResult types =
+        description.createResult(statement.parameterTypes(), userTypes, literalSettings.join());
+    return new ParseResult(
+        types.parameterTypes(), types.signature(), times.createFixedText(), times.isResolvable());
   }
 
   private void storeDescription(String name, StatementDescription description) {

@@ -71,8 +71,13 @@ final class SqlPreparedStatements {
     } else {
       String encoded = Objects.requireNonNull(variables.getAll().get(SIGNATURE_KEY_PREFIX + name));
       ParseResult fixed = ParseResult.decodeBody(PooledBackend.toBytes(encoded));
+      if (!fixed.isReusable()) {
+        StatementRefusals.writeError(ParseResult.NOT_REUSABLE, connection, handler);
+        return;
+      }
+      Statement statement = fixed.createStatement(text);
       signatures.writeParse(
-          index, fixed.createStatement(text), () -> writeStatement(name, text, fixed, handler));
+          index, statement, () -> writeStatement(name, statement.text(), fixed, handler));
       if (signatures.isVerified(fixed.signature(), name)) {
         next.run();
       } else {

@@ -5,6 +5,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.PostgresInstallation;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.analysis.NotifyRewriter;
 import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
@@ -105,7 +106,8 @@ public final class StagingDatabase {
       refusals.addAll(
           session.queryColumn("SELECT DISTINCT message FROM pg_temp.refusals ORDER BY 1"));
       for (String definition : session.queryColumn(CODE_DEFINITIONS)) {
-        SqlError refusal = RoutineRefusals.findRefusal(definition);
+        SqlError refusal =
+            RoutineRefusals.findRefusal(NotifyRewriter.rewriteDefinition(definition));
         if (refusal != null) {
           refusals.add(
               "%s. %s In: %s"
@@ -132,6 +134,18 @@ public final class StagingDatabase {
         WHERE c.relkind = 'r' AND coalesce(reloptions::text, '') !~ 'fillfactor=' AND %1$d < 100 \\gexec"""
             .formatted(fillfactor));
     restoreSections(arguments, "--section=data", "--section=post-data", "--jobs=" + jobCount);
+    rewriteNotifyStatements();
+  }
+
+  private void rewriteNotifyStatements() throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      for (String definition : session.queryColumn(CODE_DEFINITIONS)) {
+        String rewritten = NotifyRewriter.rewriteDefinition(definition);
+        if (!rewritten.equals(definition)) {
+          session.executeScript("SET check_function_bodies = off; " + rewritten + ";");
+        }
+      }
+    }
   }
 
   /** Starts the capture of changes, and stores {@code position}. The engine must then restart. */

@@ -71,6 +71,14 @@ BEGIN
   RETURN pg_catalog.current_setting(name, true);
 END $$;
 
+-- The agent refuses it for a startup parameter, whose value a shared backend does not know.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_report_reset(name text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'LZ101',
+    MESSAGE = pg_catalog.encode(pg_catalog.convert_to(pg_catalog.lower(name), 'UTF8'), 'hex');
+  RETURN name;
+END $$;
+
 CREATE OR REPLACE FUNCTION pg_catalog.set_config(setting_name text, new_value text, is_local boolean)
 RETURNS text LANGUAGE sql
 RETURN CASE
@@ -81,8 +89,17 @@ RETURN CASE
                             'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')::text
          ELSE current_setting(setting_name) END
   WHEN lazyrep_set_config(setting_name, new_value, is_local) IS NOT NULL THEN
-    lazyrep_record_setting(setting_name, coalesce(is_local, false), new_value IS NULL)
+    lazyrep_record_setting(
+      CASE WHEN new_value IS NULL THEN lazyrep_report_reset(setting_name) ELSE setting_name END,
+      coalesce(is_local, false), new_value IS NULL)
 END;
+
+-- The notice tells the agent that the backend's generator is seeded, whatever has made the call.
+SELECT lazyrep_internal.rename_built_in('setseed');
+CREATE OR REPLACE FUNCTION pg_catalog.setseed(double precision) RETURNS void LANGUAGE plpgsql STRICT AS $$
+BEGIN
+  PERFORM pg_catalog.lazyrep_setseed($1), pg_catalog.lazyrep_record_setting('seed', true, false);
+END $$;
 
 -- The built-in rule still calls the renamed function.
 CREATE OR REPLACE RULE pg_settings_u AS ON UPDATE TO pg_catalog.pg_settings
@@ -178,6 +195,35 @@ BEGIN ATOMIC
   FROM (VALUES ('log_min_messages', 'fatal'), ('client_min_messages', 'log'), ('lock_timeout', '100ms'),
                ('debug_pretty_print', 'off'), ('debug_print_rewritten', 'on')) AS setting (name, value);
 END;
+
+-- Returns the value of the word now, today, tomorrow or yesterday at byte word_offset of definition,
+-- which follows the name in a PREPARE. Returns null unless the server reads the word as a date or
+-- time, which a misspelling shows.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_resolve_relative_time(
+  parameter_types oid[], definition bytea, word_offset int) RETURNS text
+LANGUAGE plpgsql SET client_min_messages = error AS $$
+BEGIN
+  EXECUTE pg_catalog.concat(
+    'PREPARE "lazyrep:probe"',
+    (SELECT pg_catalog.concat('(', pg_catalog.string_agg(
+              CASE id WHEN 0 THEN 'unknown' ELSE pg_catalog.format_type(id, -1) END, ',' ORDER BY index), ')')
+     FROM pg_catalog.unnest(parameter_types) WITH ORDINALITY AS types (id, index)
+     HAVING pg_catalog.count(*) > 0),
+    pg_catalog.convert_from(pg_catalog.set_byte(definition, word_offset, pg_catalog.ascii('x')),
+                            pg_catalog.pg_client_encoding()));
+  DEALLOCATE "lazyrep:probe";
+  RETURN NULL;
+EXCEPTION
+  WHEN invalid_datetime_format THEN
+    RETURN CASE pg_catalog.lower(pg_catalog.encode(pg_catalog.substr(definition, word_offset + 1, 3), 'escape'))
+      WHEN 'now' THEN pg_catalog.to_char(pg_catalog.now(), 'YYYY-MM-DD HH24:MI:SS.USTZH:TZM')
+      WHEN 'tod' THEN pg_catalog.to_char(current_date, 'YYYY-MM-DD')
+      WHEN 'tom' THEN pg_catalog.to_char(current_date + 1, 'YYYY-MM-DD')
+      WHEN 'yes' THEN pg_catalog.to_char(current_date - 1, 'YYYY-MM-DD') END;
+  -- The word is a label of an enum, or a part of another type's value.
+  WHEN data_exception OR syntax_error_or_access_rule_violation OR integrity_constraint_violation THEN
+    RETURN NULL;
+END $$;
 
 -- Refusals --------------------------------------------------------------------------------------
 
