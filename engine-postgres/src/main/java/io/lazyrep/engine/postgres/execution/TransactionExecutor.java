@@ -33,7 +33,8 @@ import java.util.function.Consumer;
 
 /** Runs client transactions beside the applier, during one run of the server. */
 public final class TransactionExecutor {
-  private static final int MAX_CACHED_SETTINGS = 4096;
+  private static final int MAX_CACHED_SETTINGS_BYTES = 16 << 20;
+  private static final int SETTINGS_OVERHEAD_BYTES = 4096;
 
   /** How long a schema change waits for the reads that were analyzed under the old schema. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(100);
@@ -59,7 +60,13 @@ public final class TransactionExecutor {
   private final AgentCalls agentCalls;
   private final ProfileCache profiles = new ProfileCache();
   private final Cache<SettingsKey, ClientSettings> settingsCache =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_SETTINGS).build();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_SETTINGS_BYTES)
+          .<SettingsKey, ClientSettings>weigher(
+              (key, settings) ->
+                  SETTINGS_OVERHEAD_BYTES + (int) SessionState.countBytes(settings.getValues()))
+          .build();
 
   private final ReadGrouper readGrouper;
 
