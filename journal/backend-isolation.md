@@ -18,7 +18,7 @@ Sessions share backends, and every transaction is rolled back. Two kinds of faul
 | The agent's prepared form of a statement that may run user code | It is used only if the schema's plans are portable. |
 | Plans of routines, with literals and folded constants | `DISCARD PLANS` before another owner runs user code. |
 | The types of PL/pgSQL declarations, which no command resets | If a declaration names a type that exists in several schemas, a backend runs user code for one session only. |
-| Constants that were folded into a domain's check, an index or a partition key | Likewise, if such an expression calls a routine without arguments or with a constant first one. |
+| Constants that were folded into a domain's check, an index or a partition key | Likewise, if such an expression calls a routine whose first argument is no column, or inlines a SQL function that names an immutable one. |
 | Variables of other languages and of unlisted C libraries, and the custom parameter of a `SET` clause | Likewise. |
 | A custom parameter's placeholder | The server reports each assignment with a notice, which outlasts a rollback. |
 
