@@ -10,6 +10,9 @@
 --   pending   the draws of rows whose expressions are still running, and may insert other rows:
 --             a list of {first, last, depth, value}. value is the shared value if one is assigned.
 --             is_uncertain marks a range that can also contain the draws of other backends.
+--
+-- Each call of jsonb_populate_record must be a subquery. As a simple expression of PL/pgSQL, it would
+-- keep the table's row type until the transaction ends, and drop the columns that ALTER has added.
 
 -- Like draw_tickets, it shows that a rollback has restored an outdated setting.
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS lazyrep_internal.identity_tickets CACHE 1000;
@@ -157,7 +160,7 @@ BEGIN
         value := lazyrep_internal.draw_value(sequence);
       END IF;
       EXECUTE format('SELECT %s FROM (SELECT ($1).*) t', condition) INTO fits
-      USING jsonb_populate_record(new_row, jsonb_build_object(column_name, value));
+      USING (SELECT jsonb_populate_record(new_row, jsonb_build_object(column_name, value)));
       IF fits THEN
         RETURN value;
       END IF;
@@ -287,7 +290,7 @@ BEGIN
     IF target.is_inherited AND NOT lazyrep_internal.has_value(NEW, target.column_name, value) THEN
       value := lazyrep_internal.fit_partition(TG_RELID, NEW, target.column_name, target.sequence, value);
     END IF;
-    NEW := jsonb_populate_record(NEW, jsonb_build_object(target.column_name, value));
+    NEW := (SELECT jsonb_populate_record(NEW, jsonb_build_object(target.column_name, value)));
   END LOOP;
   RETURN NEW;
 END $$;
@@ -319,7 +322,7 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_value(new_row anyelement, column_name text, value bigint)
 RETURNS boolean LANGUAGE sql
 AS $$ SELECT pg_catalog.record_image_eq(
-  $1, pg_catalog.jsonb_populate_record($1, pg_catalog.jsonb_build_object($2, $3))) $$;
+  $1, (SELECT pg_catalog.jsonb_populate_record($1, pg_catalog.jsonb_build_object($2, $3)))) $$;
 
 REVOKE ALL ON FUNCTION
   lazyrep_internal.store_identity_state, lazyrep_internal.exchange_value,
