@@ -13,8 +13,11 @@ It now keeps the last value, and each draw carries the definition. `ALTER` keeps
 `RESTART` takes a new one. The stored record of the state cannot change, so the new fields are keys of
 the existing map. A count of format 1 becomes a position at its first use.
 
-Only the text can tell `RESTART` from another `ALTER` while the storage is uncalled: both leave the same
-state. A wrong guess needs the word `restart` in an `ALTER` of a sequence without a committed draw.
+`RESTART` and another `ALTER` leave the same state while the storage is uncalled. The first version
+looked for the word `restart`, so a comment repeated rolled-back draws. Now the word only selects the
+sequences whose storage is moved to the counter's position before the command. Storage that is uncalled
+afterwards then has the right next value under both readings. Aligning every sequence for every `ALTER`
+was not built: it locks them all. The same alignment removed the gaps of hash partition keys.
 
 ## No gaps for one client
 
@@ -50,11 +53,19 @@ would remove it, and was not tried.
 | A schema change, as before | A rollback undoes it. |
 | A schema change of its own, committed at once | It aborts its caller if that has run DDL. |
 | A conflict at commit | `nextval` has already shown the value, and one client's retry leaves a gap. |
-| **Wait until every cache has expired** | Chosen. A cache lives 100 ms from its request. |
+| Wait until every cache has expired | It depends on the replicas' clocks. It was the first version. |
+| **A version of a table that every transaction waits for** | Chosen. The barrier carries it, and it aborts nobody. |
 
-The first design rejected this because it depends on the rate of clocks. It still does, but only for a
-sequence that has been busy, and the worst outcome is a value from before the `setval`, as with `CACHE`
-on one server.
+The certifier commits that version with the `setval`, only if values were cached since the last one. A
+transaction that is already open passes no further barrier. Covering it would cost its inserts a round
+trip, so the wait remains for it as a best effort.
+
+## `last_value`
+
+The storage follows commits, so a dump missed a rolled-back draw that another transaction had stored as
+an explicit value. `pg_dump` reads in a read-only transaction, which cannot call `setval`. The agent
+therefore refreshes the storage on its own connection before a query that names the sequence. Committing
+the draws of a rollback was not built, because it misses open transactions.
 
 A restore to an earlier version uses the counters of the backup's end. That was safe while counters only
 grew. The certifier now records the range that `setval` has replaced, and such a restore continues after
@@ -66,6 +77,10 @@ Two observations of `currval` cannot tell two draws of this backend from one dra
 or after a cache refill. `pg_stat_get_xact_blocks_fetched` can: it counts this backend's reads of the
 sequence. Only a `WITH` query that inserts twice into one table while others draw remains ambiguous, and
 gets `40001`.
+
+A comparison with one server found that the trigger stored null in a column that its transaction had
+added. `jsonb_populate_record` caches the row type, and PL/pgSQL keeps the state of a simple expression
+until the transaction ends. Each call is now a subquery.
 
 ## Transaction ids
 
