@@ -19,7 +19,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /** Turns Parse, Bind, Describe, Execute and Close messages into operations or local replies. */
@@ -38,6 +40,9 @@ final class ExtendedProtocol {
   private final PreparedStatements statements;
   private final StatementRunner runner;
   private final PortalTable portals;
+
+  /** The name of the latest Parse in the current batch, by the hash of its statement. */
+  private final Map<Integer, String> batchParseNames = new HashMap<>();
 
   /** See {@link PreparedStatement#needsParseResult}. */
   private long contextChangeCount;
@@ -71,11 +76,24 @@ final class ExtendedProtocol {
     runner.checkRunnable(statement);
     PreparedStatement prepared = new PreparedStatement(statement, contextChangeCount);
     statements.add(name, prepared);
+    recordParse(name, statement.statement());
     pipeline.getUndoLog().addParse(() -> statements.replace(name, null), prepared::onParsed);
     if (statement.command() == null) {
       pipeline.forwardParse(statement);
     } else {
       pipeline.reply(PARSE_COMPLETE);
+    }
+  }
+
+  private void recordParse(String name, Statement statement) {
+    if (pipeline.isBatchEmpty()) {
+      batchParseNames.clear();
+    }
+    String previousName = batchParseNames.put(statement.hashCode(), name);
+    PreparedStatement previous =
+        previousName == null || previousName.equals(name) ? null : statements.find(previousName);
+    if (previous != null) {
+      previous.markParsedAgain();
     }
   }
 

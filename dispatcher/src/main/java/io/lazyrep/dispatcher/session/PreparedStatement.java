@@ -16,6 +16,7 @@ final class PreparedStatement {
   private boolean isAnswered;
   private boolean isReusable = true;
   private boolean isBound;
+  private boolean isParsedAgain;
 
   /** Decoded on first use, because most unnamed statements are not used after their batch. */
   private byte @Nullable [] encodedResult;
@@ -64,7 +65,12 @@ final class PreparedStatement {
    * Whether its Parse is still in the batch, followed by an execution that may change its types.
    */
   boolean needsParseResult(long currentContextChangeCount) {
-    return !isAnswered && contextChangeCount != currentContextChangeCount;
+    return !isAnswered && (isParsedAgain || contextChangeCount != currentContextChangeCount);
+  }
+
+  /** Its batch has a later Parse of the same text, which the engine would take for this one. */
+  void markParsedAgain() {
+    isParsedAgain = true;
   }
 
   long getByteCount() {

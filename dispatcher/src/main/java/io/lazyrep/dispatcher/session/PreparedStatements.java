@@ -29,6 +29,10 @@ final class PreparedStatements {
     return statement;
   }
 
+  @Nullable PreparedStatement find(String name) {
+    return statements.get(name);
+  }
+
   void add(String name, PreparedStatement statement) {
     if (!name.isEmpty() && statements.containsKey(name)) {
       throw new SqlErrorException(

@@ -57,6 +57,19 @@ class RetainedValuesTest {
               runAround(
                   sessions, "zone", "SELECT timestamptz '2030-01-01 00:00'", "SELECT relocate()"))
           .contains("D 2030-01-01 09:00:00+09");
+      sessions.run("RESET TimeZone");
+      assertThat(
+              sessions.compare(
+                  parse("before", "SELECT timestamptz '2030-01-01 00:00'"),
+                  parse("", "SELECT relocate()"),
+                  bind("", ""),
+                  execute("", 0),
+                  parse("after", "SELECT timestamptz '2030-01-01 00:00'"),
+                  bind("", "before"),
+                  execute("", 0),
+                  bind("", "after"),
+                  execute("", 0)))
+          .containsSubsequence("D 2030-01-01 09:00:00+09", "D 2030-01-01 00:00:00+09");
     }
   }
 
