@@ -21,4 +21,10 @@ public record Statement(String text, List<Integer> parameterTypes, @Nullable Sig
   public static Statement of(String text) {
     return new Statement(text, List.of());
   }
+
+  /** Omits {@code signature}, which is costly to hash on each Bind and seldom differs by itself. */
+  @Override
+  public int hashCode() {
+    return 31 * text.hashCode() + parameterTypes.hashCode();
+  }
 }

@@ -113,9 +113,13 @@ public final class Batch {
 
   /** Whether a literal or an argument of its last Bind may stand for the transaction's time. */
   boolean hasRelativeTime() {
-    return statements.stream().anyMatch(ParsedStatement::hasRelativeTime)
-        || (arguments != null
-            && RelativeTime.occursIn(new String(arguments, StandardCharsets.ISO_8859_1)));
+    for (ParsedStatement statement : statements) {
+      if (statement.hasRelativeTime()) {
+        return true;
+      }
+    }
+    return arguments != null
+        && RelativeTime.occursIn(new String(arguments, StandardCharsets.ISO_8859_1));
   }
 
   /** Returns the first statement that has a shape. */

@@ -13,7 +13,6 @@ import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CacheableRead {
   /** Everything but the rows that the result depends on, which includes no session variable. */
-  private record Key(
-      String user,
-      Map<String, String> startupParameters,
-      Map<String, String> settings,
-      @Nullable Map<String, String> defaults,
-      List<Operation> operations) {
-    Key(SessionState state, List<Operation> operations) {
-      this(state.user(), state.startupParameters(), state.settings(), state.defaults(), operations);
-    }
-  }
+  private record Key(SessionState stateWithoutVariables, List<Operation> operations) {}
 
   /**
    * The object ids in {@code messages} are those that {@code replicaId} had at {@code timeNanos}.
@@ -77,7 +67,7 @@ final class CacheableRead {
             session,
             freshness,
             batch,
-            KEY_CODEC.encode(new Key(session.getState(), batch.getOperations())))
+            KEY_CODEC.encode(new Key(session.getStateWithoutVariables(), batch.getOperations())))
         : null;
   }
 

@@ -34,6 +34,7 @@ public final class SessionContext {
   private final ReportedParameters parameters = new ReportedParameters();
   private final Map<TrackedSetting, String> startupSettings;
   private SessionState state;
+  private SessionState stateWithoutVariables;
   private String resolutionContext;
   private LocalState committedLocalState = LocalState.EMPTY;
   private LocalState localState = LocalState.EMPTY;
@@ -59,6 +60,7 @@ public final class SessionContext {
     locks = new SessionLocks(cluster, id);
     this.state = state;
     this.startupSettings = startupSettings;
+    stateWithoutVariables = removeVariables(state);
     resolutionContext = createResolutionContext(state);
   }
 
@@ -138,6 +140,7 @@ public final class SessionContext {
     state =
         new SessionState(
             state.user(), state.startupParameters(), Map.of(), Map.of(), state.variables());
+    stateWithoutVariables = removeVariables(state);
     resolutionContext = createResolutionContext(state);
   }
 
@@ -181,6 +184,11 @@ public final class SessionContext {
 
   SessionState getState() {
     return state;
+  }
+
+  /** Returns the same instance until the state changes, so that its encoding is memoized. */
+  SessionState getStateWithoutVariables() {
+    return stateWithoutVariables;
   }
 
   /** Returns null while temporary objects can change what a name means. */
@@ -237,7 +245,15 @@ public final class SessionContext {
             state.user(), state.startupParameters(), settings, variables, state.defaults());
     stateBytes =
         STATE_COPY_COUNT * (SessionState.countBytes(settings) + SessionState.countBytes(variables));
+    stateWithoutVariables = removeVariables(state);
     resolutionContext = createResolutionContext(state);
+  }
+
+  private static SessionState removeVariables(SessionState state) {
+    return state.variables().isEmpty()
+        ? state
+        : new SessionState(
+            state.user(), state.startupParameters(), state.settings(), Map.of(), state.defaults());
   }
 
   private static String createResolutionContext(SessionState state) {
