@@ -40,7 +40,9 @@ public final class Dispatcher implements RunningNode {
   private static final WriteBufferWaterMark CLIENT_WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
 
-  private final List<DispatcherLoop> loops = new ArrayList<>();
+  private record Loop(NettyReactor reactor, DispatcherLoop state) {}
+
+  private final List<Loop> loops = new ArrayList<>();
   private final SessionRegistry registry;
   private final Channel serverChannel;
 
@@ -56,7 +58,8 @@ public final class Dispatcher implements RunningNode {
     for (int number = 1; number <= getLoopCount(config); number++) {
       NettyReactor reactor = context.transport().createReactor("dispatcher-loop-" + number);
       loops.add(
-          CompletableFuture.supplyAsync(() -> new DispatcherLoop(reactor, config, shared), reactor)
+          CompletableFuture.supplyAsync(
+                  () -> new Loop(reactor, new DispatcherLoop(reactor, config, shared)), reactor)
               .join());
     }
     SslContext tls =
@@ -66,7 +69,7 @@ public final class Dispatcher implements RunningNode {
     serverChannel =
         listen(
             context.node(),
-            loops.get(0).getReactor(),
+            loops.get(0).reactor(),
             new Acceptor(loops, tls, config.get(TlsSettings.REQUIRED)));
   }
 
@@ -76,14 +79,14 @@ public final class Dispatcher implements RunningNode {
 
   @Override
   public NodeStatus getStatus() {
-    boolean isUp = loops.stream().allMatch(DispatcherLoop::hasServingReplica);
+    boolean isUp = loops.stream().allMatch(loop -> loop.state().hasServingReplica());
     return new NodeStatus(isUp, isUp ? "" : "no replica is serving", false, null, null);
   }
 
   /** Follows the replicas of {@code config}. */
   @Override
   public void updateCluster(ClusterConfig config) {
-    loops.forEach(loop -> loop.getReactor().execute(() -> loop.updateReplicas(config)));
+    loops.forEach(loop -> loop.reactor().execute(() -> loop.state().updateReplicas(config)));
   }
 
   /** Accepts no more clients, and waits up to {@code timeout} for the open transactions to end. */
@@ -94,7 +97,7 @@ public final class Dispatcher implements RunningNode {
             loops.stream()
                 .map(
                     loop ->
-                        CompletableFuture.supplyAsync(loop::drain, loop.getReactor())
+                        CompletableFuture.supplyAsync(loop.state()::drain, loop.reactor())
                             .thenCompose(drained -> drained))
                 .toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
@@ -104,8 +107,8 @@ public final class Dispatcher implements RunningNode {
   @Override
   public void close() {
     serverChannel.close().syncUninterruptibly();
-    for (DispatcherLoop loop : loops) {
-      CompletableFuture.runAsync(loop::close, loop.getReactor()).join();
+    for (Loop loop : loops) {
+      CompletableFuture.runAsync(loop.state()::close, loop.reactor()).join();
     }
   }
 
@@ -134,12 +137,12 @@ public final class Dispatcher implements RunningNode {
 
   /** Gives the event loops new clients in turn. */
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
-    private final List<DispatcherLoop> loops;
+    private final List<Loop> loops;
     private final @Nullable SslContext tls;
     private final boolean isTlsRequired;
     private int nextIndex;
 
-    Acceptor(List<DispatcherLoop> loops, @Nullable SslContext tls, boolean isTlsRequired) {
+    Acceptor(List<Loop> loops, @Nullable SslContext tls, boolean isTlsRequired) {
       this.loops = loops;
       this.tls = tls;
       this.isTlsRequired = isTlsRequired;
@@ -147,7 +150,7 @@ public final class Dispatcher implements RunningNode {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      DispatcherLoop loop = loops.get(nextIndex);
+      Loop loop = loops.get(nextIndex);
       nextIndex = (nextIndex + 1) % loops.size();
       Channel client = (Channel) message;
       client
@@ -159,12 +162,14 @@ public final class Dispatcher implements RunningNode {
                   if (tls != null) {
                     channel.pipeline().addLast(new TlsNegotiator(tls, isTlsRequired));
                   }
-                  channel.pipeline().addLast(new ClientChannelHandler(channel, loop.getServer()));
+                  channel
+                      .pipeline()
+                      .addLast(new ClientChannelHandler(channel, loop.state().getServer()));
                   channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                   channel.config().setWriteBufferWaterMark(CLIENT_WATER_MARK);
                 }
               });
-      loop.getReactor().getEventLoop().register(client);
+      loop.reactor().getEventLoop().register(client);
     }
 
     /** A failure such as the limit of open files would otherwise repeat without a pause. */

@@ -4,12 +4,12 @@ import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.certification.CertifierClient;
 import io.lazyrep.core.certification.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
 import io.lazyrep.dispatcher.cluster.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
-import io.lazyrep.transport.NettyReactor;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,23 +51,18 @@ final class DispatcherLoop {
 
   private record Incarnation(ClusterAccess cluster, SqlServer server) {}
 
-  private final NettyReactor reactor;
+  private final Reactor reactor;
   private final ClusterConfig initialConfig;
   private final SharedState shared;
   private ClusterConfig latestConfig;
   private volatile Incarnation incarnation;
 
-  DispatcherLoop(NettyReactor reactor, ClusterConfig config, SharedState shared) {
+  DispatcherLoop(Reactor reactor, ClusterConfig config, SharedState shared) {
     this.reactor = reactor;
     this.initialConfig = config;
     this.latestConfig = config;
     this.shared = shared;
     incarnation = startIncarnation(0);
-  }
-
-  /** May be called from any thread. */
-  NettyReactor getReactor() {
-    return reactor;
   }
 
   SqlServer getServer() {

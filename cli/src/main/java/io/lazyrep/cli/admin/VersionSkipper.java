@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
  * so no later writeset depends on them.
  */
 public final class VersionSkipper {
+  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -87,12 +88,12 @@ public final class VersionSkipper {
   }
 
   private <T> T waitForQuorum(CompletableFuture<T> result) {
-    Polling.waitForAll(timeout, List.of(result));
+    Polling.waitForAll(QUORUM_TIMEOUT, List.of(result));
     return Polling.takeResult(result)
         .orElseThrow(
             () ->
                 new CommandException(
-                    "no certifier quorum answered within " + timeout.toSeconds() + " s"));
+                    "no certifier quorum answered within " + QUORUM_TIMEOUT.toSeconds() + " s"));
   }
 
   private boolean failsAtVersion(ApplyState state) {
