@@ -30,6 +30,35 @@ class TriggerOrderTest {
     assertThat(PAIR.queryRows("TABLE t UNION ALL TABLE other")).containsExactly("1", "3");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET v = 7 RETURNING rewrite()",
+        "INSERT INTO t VALUES (2, 7) RETURNING rewrite()",
+        "WITH changed AS (UPDATE t SET v = 7 RETURNING v) SELECT rewrite() FROM changed",
+        "DO $$ DECLARE n int; BEGIN UPDATE t SET v = 7 RETURNING rewrite() INTO n; END $$"
+      })
+  void refusesDdlAfterFunctionChangesRowOfItsStatement(String statement) {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, v int)",
+        "INSERT INTO t VALUES (1, 6)",
+        "CREATE FUNCTION rewrite() RETURNS int LANGUAGE plpgsql"
+            + " AS 'BEGIN UPDATE t SET v = 8; CREATE TABLE archive (); RETURN 0; END'");
+    assertThat(PAIR.getSqlState(statement)).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DO 'BEGIN %s; END'", "SELECT migrate()"})
+  void acceptsRoutineThatRestoresRowAfterDdl(String statement) {
+    String body = "DELETE FROM t; CREATE TABLE archive (); INSERT INTO t VALUES (1, 6)";
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, v int)",
+        "INSERT INTO t VALUES (1, 6)",
+        "CREATE FUNCTION migrate() RETURNS void LANGUAGE plpgsql AS 'BEGIN " + body + "; END'");
+    PAIR.commit(statement.formatted(body));
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1|6");
+  }
+
   @Test
   void refusesDdlBetweenReorderedChangesOfOneRow() {
     String trigger =

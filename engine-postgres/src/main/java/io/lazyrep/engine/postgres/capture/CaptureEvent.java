@@ -40,7 +40,7 @@ record CaptureEvent(
   static final char DDL_LOCK = 'L';
 
   /**
-   * The settings, whether it is nested and whether it is in a trigger; then the statement or its
+   * The settings, whether it is nested and whether it may interrupt DML; then the statement or its
    * context.
    */
   static final char DDL_START = '[';

@@ -101,7 +101,7 @@ final class StepBuilder {
     return new Changes(steps);
   }
 
-  private void flushPendingSteps(boolean precedesTriggerDdl) {
+  private void flushPendingSteps(boolean mayInterruptDml) {
     if (!pendingTruncations.isEmpty()) {
       steps.add(new Step.Truncate(pendingTruncations.stream().map(this::getName).toList()));
       pendingTruncations.clear();
@@ -110,7 +110,7 @@ final class StepBuilder {
         (oid, rowEvents) -> {
           Step.Rows rows = buildRowStep(oid, rowEvents);
           if (changesSchema) {
-            orderCheck.checkStep(oid, rows, precedesTriggerDdl);
+            orderCheck.checkStep(oid, rows, mayInterruptDml);
           }
           // An empty step remains, so that the certifier still checks the schema version of SET v =
           // v.
