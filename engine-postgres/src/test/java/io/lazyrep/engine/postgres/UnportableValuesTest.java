@@ -53,6 +53,27 @@ class UnportableValuesTest {
     assertThat(PAIR.getSqlState("INSERT INTO t VALUES ('(1,4000000000)')")).isEqualTo("0A000");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tsquery DEFAULT '%s'", "tsquery[] DEFAULT '{\"%s\"}'"})
+  void refusesLossyDefaultForExistingRows(String definition) {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)");
+    String statement = "ALTER TABLE t ADD q " + definition;
+    assertThat(PAIR.getSqlState(statement.formatted("a & (b & c)"))).isEqualTo("0A000");
+    PAIR.commit(statement.formatted("(a & b) & c"));
+    PAIR.commit("UPDATE t SET id = 2");
+    assertThat(PAIR.queryRows("SELECT id FROM t WHERE q IS NOT NULL")).containsExactly("2");
+  }
+
+  @Test
+  void keepsTreeOfDefaultThatReplicasComputeDifferently() {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)");
+    PAIR.commit(
+        "SET LOCAL app.search = 'a & b & c'",
+        "ALTER TABLE t ADD q tsquery"
+            + " DEFAULT coalesce(nullif(current_setting('app.search', true), ''), 'a & (b & c)')::tsquery");
+    assertThat(PAIR.queryRows("SELECT count(*) FROM t WHERE q = 'a & b & c'")).containsExactly("1");
+  }
+
   @Test
   void refusesIntervalThatOverflowsWhenRoundedAgain() {
     PAIR.commit("CREATE TABLE t (v interval(4), vs interval(4)[])");

@@ -191,6 +191,15 @@ BEGIN
             WHERE part.oid < 10000 AND typname ~ '^(reg|oid$|int4$)');
 END $$;
 
+-- Whether the command gave the existing rows a default whose text may not identify its value.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_lossy_default(table_id oid, start_id bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM lazyrep_internal.list_changed_columns(table_id, start_id)
+        WHERE missing_value IS NOT NULL AND lazyrep_internal.can_lose_information(type_id));
+END $$;
+
 -- The tables for which the command after start_id has computed values that the log must carry.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_copied_tables(
     start_id bigint, source text, relation_ids oid[])
@@ -206,7 +215,8 @@ BEGIN
                 AND relkind = 'r' OFFSET 0) tables
         WHERE CASE WHEN oid = ANY (rewritten_ids)
             THEN NOT lazyrep_internal.is_repeatable_rewrite(oid, start_id, source)
-            ELSE (source ~* '\madd\M' AND lazyrep_internal.has_checked_default(oid, start_id, source))
+            ELSE (source ~* '\madd\M' AND (lazyrep_internal.has_checked_default(oid, start_id, source)
+                    OR lazyrep_internal.has_lossy_default(oid, start_id)))
                 OR (source ~* '\malter\M.*\mtype\M'
                     AND lazyrep_internal.has_relabeled_references(oid, start_id)) END);
 END $$;
