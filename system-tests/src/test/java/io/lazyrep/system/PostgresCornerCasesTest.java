@@ -273,6 +273,13 @@ class PostgresCornerCasesTest {
         "BEGIN; UPDATE jobs SET state = 'done' WHERE id = (SELECT min(id) FROM (SELECT id FROM jobs WHERE id < 3 FOR UPDATE) locked)");
     execute(second, "DELETE FROM jobs WHERE id = 2");
     assertFails(first, "COMMIT", "40001");
+    // The subquery locks row 3 before it reaches row 4, the only one that the outer condition
+    // accepts.
+    execute(
+        first,
+        "BEGIN; UPDATE jobs SET state = 'done' WHERE id IN (SELECT id FROM jobs WHERE id > 2 ORDER BY id LIMIT 2 FOR UPDATE) AND id = 4");
+    execute(second, "DELETE FROM jobs WHERE id = 3");
+    assertFails(first, "COMMIT", "40001");
   }
 
   @Test
