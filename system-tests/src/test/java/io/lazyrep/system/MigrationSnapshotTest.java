@@ -139,6 +139,35 @@ class MigrationSnapshotTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueryInAParallelWorkerCounts(boolean isDefinedInMigration) throws SQLException {
+    String definition =
+        "CREATE FUNCTION list_prices() RETURNS int[] LANGUAGE plpgsql STABLE PARALLEL SAFE"
+            + " AS 'BEGIN RETURN ARRAY(SELECT id FROM prices); END'";
+    createTables(EngineKind.POSTGRES);
+    String setting =
+        queryValue(
+            writer,
+            "SELECT name FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')");
+    if (!isDefinedInMigration) {
+      execute(writer, definition);
+    }
+    try {
+      execute(migration, "BEGIN; SET LOCAL check_function_bodies = off");
+      if (isDefinedInMigration) {
+        execute(migration, definition);
+      }
+      execute(migration, "SET LOCAL " + setting + " = on; SELECT now()");
+      assertThat(queryValue(migration, "SELECT list_prices()")).isEqualTo("{1}");
+      insertPrice(2);
+      assertFails(migration, "TRUNCATE prices; COMMIT", "40001");
+      assertThat(queryColumn(writer, "SELECT id FROM prices")).hasSize(2);
+    } finally {
+      execute(writer, "DROP FUNCTION IF EXISTS list_prices");
+    }
+  }
+
   @Test
   void aReplayKeepsTheTimeThatALockCallHasReturned() throws SQLException {
     createTables(EngineKind.POSTGRES);

@@ -57,6 +57,8 @@ public record RoutineFacts(
           AND strpos(lower(coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc)), lower(callee.proname)) > 0
         WHERE caller.oid >= 16384 AND caller.oid IN (SELECT routine_id FROM cached_calls))
       SELECT p.oid::int8,
+        CASE WHEN proparallel = 's' AND proowner NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
+          THEN 'PARALLEL SAFE;' ELSE '' END ||
         CASE WHEN lanname IN ('c', 'internal') THEN ''
           WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc)
           ELSE 'EXECUTE' END,

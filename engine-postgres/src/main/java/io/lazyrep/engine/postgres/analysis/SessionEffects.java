@@ -34,6 +34,7 @@ public final class SessionEffects {
     HAS_RELATIVE_TIME,
     HAS_RULE,
     HAS_EXCEPTION_HANDLER,
+    MAY_RUN_IN_WORKER,
     NAMES_MESSAGE_LEVEL,
     COMPUTES_SETTING_NAME
   }
@@ -101,9 +102,14 @@ public final class SessionEffects {
     return flags.contains(Flag.HAS_DYNAMIC_SQL);
   }
 
-  /** Whether a routine body can roll back a subtransaction and continue. */
-  public boolean mayCatchErrors() {
-    return flags.contains(Flag.HAS_EXCEPTION_HANDLER) || hasDynamicSql();
+  /**
+   * Whether a routine can query a table and leave no lock: in a subtransaction that it rolls back,
+   * or in a parallel worker.
+   */
+  public boolean mayReleaseLocks() {
+    return flags.contains(Flag.HAS_EXCEPTION_HANDLER)
+        || flags.contains(Flag.MAY_RUN_IN_WORKER)
+        || hasDynamicSql();
   }
 
   /** Whether a routine body has a literal such as {@code 'now'}, whose value its plan keeps. */
@@ -141,6 +147,7 @@ public final class SessionEffects {
       Token token = tokens.get(index);
       addFlag(
           Flag.NAMES_MESSAGE_LEVEL, token.value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL));
+      addFlag(Flag.MAY_RUN_IN_WORKER, token.isIdentifier() && token.value().equals("parallel"));
       if (token.type() == Token.Type.STRING && hasCode && depth < MAX_STRING_DEPTH) {
         addFlag(Flag.HAS_RELATIVE_TIME, depth > 0 && RelativeTime.occursIn(token.value()));
         scanTokens(SqlLexer.tokenize(token.value()), depth + 1, true);

@@ -66,7 +66,7 @@ final class TransactionEffects {
       capture = executor.getDatabase().createCapture();
     }
     boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());
-    if (facts.isOpaque() && mayCatchErrors(profile)) {
+    if (facts.isOpaque() && mayReleaseLocks(profile)) {
       onSubtransactionRollback();
     }
     capture.onStatement(
@@ -87,10 +87,10 @@ final class TransactionEffects {
   }
 
   /** The catalog lacks the temporary routines of a pinned session. */
-  private boolean mayCatchErrors(StatementProfile profile) {
+  private boolean mayReleaseLocks(StatementProfile profile) {
     return profile.canRunCode()
-        && (profile.effects().mayCatchErrors()
-            || executor.getSchemaFacts().routines().effects().mayCatchErrors()
+        && (profile.effects().mayReleaseLocks()
+            || executor.getSchemaFacts().routines().effects().mayReleaseLocks()
             || start.isPinned());
   }
 
