@@ -37,6 +37,10 @@ reproducers a `TRUNCATE` committed and removed a row that the transaction had ne
 | Certify all DDL as of the snapshot | Not built. Plain DDL after `SELECT now()` would never commit on a busy table. |
 | Do so after `ROLLBACK TO`, or code that may catch an error | Chosen. That is any routine with `EXCEPTION WHEN`, dynamic SQL or another language. Where a replay is possible, it costs nothing more. |
 
+A parallel worker releases its locks too, when it exits. With `force_parallel_mode`, a `TRUNCATE` committed
+after a `PARALLEL SAFE` function had missed a row. Such a routine now counts like one with an exception handler.
+Disabling parallel workers was rejected, because it would slow every large query.
+
 ## What a replay must not repeat
 
 A replay ran `setval` again, and another session drew 101 twice. A retry of a whole transaction could do the
