@@ -1,6 +1,6 @@
 import io.lazyrep.cli.config.ConfigReader;
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.writeset.CommittedWriteset;

@@ -1,15 +1,15 @@
 package io.lazyrep.dispatcher;
 
 import io.lazyrep.core.admin.StatusView;
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Reactor;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
-import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
-import io.lazyrep.dispatcher.cluster.ResultCache;
+import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

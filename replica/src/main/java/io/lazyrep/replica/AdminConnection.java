@@ -6,6 +6,8 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.replica.apply.ApplyFailures;
+import io.lazyrep.replica.rebuild.RebuildCause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,13 @@
 package io.lazyrep.replica;
 
 import io.lazyrep.core.admin.NodeStatus;
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
+import io.lazyrep.replica.rebuild.Rebuilder;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;

@@ -2,7 +2,7 @@ package io.lazyrep.replica;
 
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
-import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -11,9 +11,20 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.apply.AppliedVersion;
+import io.lazyrep.replica.apply.ApplyFailures;
+import io.lazyrep.replica.apply.ApplyPacing;
+import io.lazyrep.replica.apply.StreamApplier;
+import io.lazyrep.replica.contention.RetainedLocks;
+import io.lazyrep.replica.contention.SemaphoreTable;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.replica.engine.EngineUnavailableException;
+import io.lazyrep.replica.execution.DispatcherConnection;
+import io.lazyrep.replica.rebuild.ImageService;
+import io.lazyrep.replica.rebuild.RebuildCause;
+import io.lazyrep.replica.rebuild.Rebuilder;
+import io.lazyrep.replica.rebuild.RecoveryPolicy;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -58,7 +69,7 @@ public final class ReplicaAgent {
   private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
   private final Set<DispatcherConnection> dispatchers = new LinkedHashSet<>();
   private final List<String> heldTables = new ArrayList<>();
-  private @Nullable Applier applier;
+  private @Nullable StreamApplier applier;
   private Cancellable catchUp = () -> {};
   private long schemaVersion;
   private boolean isHistoryVerified;
@@ -227,7 +238,7 @@ public final class ReplicaAgent {
     LOG.info("the engine holds version {}", position.version());
     appliedVersion.set(position.version());
     applier =
-        new Applier(
+        new StreamApplier(
             reactor,
             engine,
             appliedVersion,
@@ -315,12 +326,12 @@ public final class ReplicaAgent {
     }
   }
 
-  void addDispatcher(DispatcherConnection dispatcher) {
+  public void addDispatcher(DispatcherConnection dispatcher) {
     dispatchers.add(dispatcher);
     sendHeartbeats();
   }
 
-  void removeDispatcher(DispatcherConnection dispatcher) {
+  public void removeDispatcher(DispatcherConnection dispatcher) {
     dispatchers.remove(dispatcher);
   }
 
@@ -332,13 +343,13 @@ public final class ReplicaAgent {
     };
   }
 
-  /** As in {@link Applier#openSnapshotAt}, and fails after {@code timeout}. */
-  CompletableFuture<Applier.Snapshot> openSnapshotAt(
+  /** As in {@link StreamApplier#openSnapshotAt}, and fails after {@code timeout}. */
+  public CompletableFuture<StreamApplier.Snapshot> openSnapshotAt(
       @Nullable Long version, Duration timeout, Supplier<CompletableFuture<Void>> action) {
     if (applier == null) {
       return CompletableFuture.failedFuture(new IllegalStateException("the engine is not running"));
     }
-    CompletableFuture<Applier.Snapshot> snapshot = applier.openSnapshotAt(version, action);
+    CompletableFuture<StreamApplier.Snapshot> snapshot = applier.openSnapshotAt(version, action);
     reactor.schedule(
         timeout,
         () ->
@@ -348,14 +359,14 @@ public final class ReplicaAgent {
   }
 
   /** Ignored unless the engine runs, because it is then already restarting or being rebuilt. */
-  void requestRebuild(RebuildCause cause) {
+  public void requestRebuild(RebuildCause cause) {
     if (applier != null) {
       leaveService();
       rebuildData(cause);
     }
   }
 
-  Scheduler getScheduler() {
+  public Scheduler getScheduler() {
     return reactor;
   }
 
@@ -363,35 +374,35 @@ public final class ReplicaAgent {
     return applyFailures;
   }
 
-  ApplyPacing getPacing() {
+  public ApplyPacing getPacing() {
     return pacing;
   }
 
-  Engine getEngine() {
+  public Engine getEngine() {
     return engine;
   }
 
-  SemaphoreTable getSemaphores() {
+  public SemaphoreTable getSemaphores() {
     return semaphores;
   }
 
-  RetainedLocks getRetainedLocks() {
+  public RetainedLocks getRetainedLocks() {
     return retainedLocks;
   }
 
-  AppliedVersion getAppliedVersion() {
+  public AppliedVersion getAppliedVersion() {
     return appliedVersion;
   }
 
-  long getSchemaVersion() {
+  public long getSchemaVersion() {
     return schemaVersion;
   }
 
-  boolean isServing() {
+  public boolean isServing() {
     return isServing;
   }
 
-  private final class ApplierEvents implements Applier.Listener {
+  private final class ApplierEvents implements StreamApplier.Listener {
     @Override
     public void onSchemaChange(long version) {
       schemaVersion = Math.max(schemaVersion, version);

@@ -6,13 +6,13 @@ import java.util.List;
 
 /** The settings of the replica agent. */
 public final class ReplicaSettings {
-  static final Setting<Duration> APPLY_INTERVAL =
+  public static final Setting<Duration> APPLY_INTERVAL =
       Setting.ofMillis(
           "replica.apply_interval_ms",
           2,
           "The least time between two apply batches while no transaction waits for them.");
 
-  static final Setting<Duration> IDLE_APPLY_INTERVAL =
+  public static final Setting<Duration> IDLE_APPLY_INTERVAL =
       Setting.ofMillis(
           "replica.idle_apply_interval_ms",
           150,

@@ -1,7 +1,7 @@
 package io.lazyrep.replica;
 
 import io.lazyrep.core.backup.ImageFile;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;

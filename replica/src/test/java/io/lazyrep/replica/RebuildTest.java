@@ -9,6 +9,8 @@ import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.replica.rebuild.RebuildCause;
+import io.lazyrep.replica.rebuild.Rebuilder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;

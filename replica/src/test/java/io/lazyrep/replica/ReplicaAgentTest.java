@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.execution.Completion;
@@ -18,6 +18,7 @@ import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.rebuild.Rebuilder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -71,9 +71,12 @@ class ModuleDependenciesTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "io.lazyrep.certifier..", "io.lazyrep.dispatcher..", "io.lazyrep.replica")
+            "io.lazyrep.certifier..", "io.lazyrep.dispatcher..", "io.lazyrep.replica..")
         .and()
-        .resideOutsideOfPackage("io.lazyrep.certifier.consensus..")
+        .resideOutsideOfPackages(
+            "io.lazyrep.certifier.consensus..",
+            "io.lazyrep.replica.engine..",
+            "io.lazyrep.replica.sequence..")
         .and(not(belongToAnyOf(Certifier.class, Dispatcher.class, Replica.class)))
         .should()
         .dependOnClassesThat()

@@ -3,8 +3,8 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.cli.transfer.BackupDirectory;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TransactionId;

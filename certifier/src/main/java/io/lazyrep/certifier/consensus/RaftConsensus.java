@@ -8,7 +8,7 @@ import io.lazyrep.certifier.consensus.rpc.PeerNetwork;
 import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.certifier.consensus.storage.NodeStorage;
 import io.lazyrep.certifier.consensus.storage.StorageConfig;
-import io.lazyrep.core.certification.Terms;
+import io.lazyrep.core.certification.message.Terms;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;

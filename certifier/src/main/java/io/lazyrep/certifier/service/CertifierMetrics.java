@@ -1,7 +1,7 @@
 package io.lazyrep.certifier.service;
 
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.Verdict;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,6 +1,6 @@
 package io.lazyrep.certifier.service;
 
-import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.codec.Codec;
 import java.util.List;
 

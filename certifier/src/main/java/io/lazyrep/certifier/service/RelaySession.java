@@ -1,7 +1,7 @@
 package io.lazyrep.certifier.service;
 
-import io.lazyrep.core.certification.CertifierRequest;
-import io.lazyrep.core.certification.CertifierResponse;
+import io.lazyrep.core.certification.message.CertifierRequest;
+import io.lazyrep.core.certification.message.CertifierResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;

@@ -1,16 +1,16 @@
 package io.lazyrep.certifier.state;
 
 import io.lazyrep.core.backup.BackupInfo;
-import io.lazyrep.core.certification.Barrier;
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.HeldLock;
-import io.lazyrep.core.certification.LockName;
-import io.lazyrep.core.certification.SequenceCaches;
-import io.lazyrep.core.certification.Verdict;
-import io.lazyrep.core.certification.Verdict.Aborted;
-import io.lazyrep.core.certification.Verdict.Cause;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.HeldLock;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.certification.message.SequenceCaches;
+import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.certification.message.Verdict.Aborted;
+import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;

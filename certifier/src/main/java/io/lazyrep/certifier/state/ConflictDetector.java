@@ -1,8 +1,8 @@
 package io.lazyrep.certifier.state;
 
-import io.lazyrep.core.certification.Barrier;
-import io.lazyrep.core.certification.Verdict.Aborted;
-import io.lazyrep.core.certification.Verdict.Cause;
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Verdict.Aborted;
+import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.writeset.TableAccess;

@@ -1,6 +1,6 @@
 package io.lazyrep.certifier.state;
 
-import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.message.LockName;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 
 /**

@@ -1,7 +1,7 @@
 package io.lazyrep.certifier.state;
 
-import io.lazyrep.core.certification.LockName;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.certification.message.SessionId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.lazyrep.certifier.state;
 
 import io.lazyrep.core.backup.BackupInfo;
-import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.message.Command;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

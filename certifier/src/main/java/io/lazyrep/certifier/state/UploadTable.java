@@ -1,6 +1,6 @@
 package io.lazyrep.certifier.state;
 
-import io.lazyrep.core.certification.Command;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;

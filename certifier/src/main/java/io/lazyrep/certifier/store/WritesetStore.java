@@ -1,8 +1,8 @@
 package io.lazyrep.certifier.store;
 
 import io.lazyrep.certifier.consensus.storage.FileOpener;
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
 import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
 import io.netty.buffer.ByteBuf;

@@ -1,9 +1,9 @@
 package io.lazyrep.certifier.stream;
 
 import io.lazyrep.certifier.store.WritesetStore;
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
-import io.lazyrep.core.certification.RecordStream;
+import io.lazyrep.core.certification.client.RecordStream;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
 import io.lazyrep.core.runtime.Reactor;
 import java.io.IOException;
 import java.util.ArrayList;

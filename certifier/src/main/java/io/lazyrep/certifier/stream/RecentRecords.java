@@ -1,7 +1,7 @@
 package io.lazyrep.certifier.stream;
 
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

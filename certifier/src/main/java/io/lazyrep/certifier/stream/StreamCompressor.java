@@ -1,9 +1,9 @@
 package io.lazyrep.certifier.stream;
 
-import io.lazyrep.core.certification.CompressedRecords;
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
-import io.lazyrep.core.certification.StreamResponse;
+import io.lazyrep.core.certification.message.CompressedRecords;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
+import io.lazyrep.core.certification.message.StreamResponse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.lazyrep.certifier.stream;
 
 import io.lazyrep.certifier.store.WritesetStore;
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
-import io.lazyrep.core.certification.StreamRequest;
-import io.lazyrep.core.certification.StreamResponse;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
+import io.lazyrep.core.certification.message.StreamRequest;
+import io.lazyrep.core.certification.message.StreamResponse;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import java.util.ArrayList;

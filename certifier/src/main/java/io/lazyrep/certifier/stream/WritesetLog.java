@@ -1,9 +1,9 @@
 package io.lazyrep.certifier.stream;
 
 import io.lazyrep.certifier.store.WritesetStore;
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
-import io.lazyrep.core.certification.WritesetList;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
+import io.lazyrep.core.certification.message.WritesetList;
 import io.lazyrep.core.storage.DiskQueue;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.certifier.consensus.ConsensusCluster.Node;
 import io.lazyrep.certifier.consensus.storage.FaultyDisk;
-import io.lazyrep.core.certification.Terms;
+import io.lazyrep.core.certification.message.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

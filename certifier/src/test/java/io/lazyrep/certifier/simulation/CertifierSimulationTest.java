@@ -3,10 +3,10 @@ package io.lazyrep.certifier.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.RemoteCertifierClient;
-import io.lazyrep.core.certification.SessionId;
-import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.writeset.LogPosition;

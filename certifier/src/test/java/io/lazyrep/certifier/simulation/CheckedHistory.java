@@ -2,8 +2,8 @@ package io.lazyrep.certifier.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.Barrier;
-import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;

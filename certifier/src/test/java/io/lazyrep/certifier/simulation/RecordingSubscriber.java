@@ -2,7 +2,7 @@ package io.lazyrep.certifier.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import java.util.List;

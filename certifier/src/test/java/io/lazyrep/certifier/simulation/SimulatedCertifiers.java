@@ -6,7 +6,7 @@ import io.lazyrep.certifier.consensus.storage.FaultyDisk;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.certifier.stream.StreamService;
-import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;

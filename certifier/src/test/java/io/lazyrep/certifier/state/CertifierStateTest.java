@@ -2,15 +2,15 @@ package io.lazyrep.certifier.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.Barrier;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.LockName;
-import io.lazyrep.core.certification.SequenceCaches;
-import io.lazyrep.core.certification.SequenceDefinition;
-import io.lazyrep.core.certification.SessionId;
-import io.lazyrep.core.certification.Verdict;
-import io.lazyrep.core.certification.Verdict.Cause;
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.certification.message.SequenceCaches;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TableAccess.Mode;

@@ -2,10 +2,10 @@ package io.lazyrep.certifier.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.SequenceDefinition;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

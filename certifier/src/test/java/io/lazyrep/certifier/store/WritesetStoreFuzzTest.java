@@ -3,8 +3,8 @@ package io.lazyrep.certifier.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.consensus.storage.FileOpener;
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
 import io.lazyrep.core.fuzz.Mutator;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;

@@ -3,10 +3,10 @@ package io.lazyrep.certifier.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lazyrep.core.certification.CompressedRecords;
-import io.lazyrep.core.certification.LogCursor;
-import io.lazyrep.core.certification.LogRecord;
-import io.lazyrep.core.certification.StreamResponse;
+import io.lazyrep.core.certification.message.CompressedRecords;
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
+import io.lazyrep.core.certification.message.StreamResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;

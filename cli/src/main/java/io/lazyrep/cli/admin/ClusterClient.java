@@ -1,9 +1,9 @@
 package io.lazyrep.cli.admin;
 
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;

@@ -3,7 +3,7 @@ package io.lazyrep.cli.transfer;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.backup.ImageDirectory;
-import io.lazyrep.core.certification.WritesetList;
+import io.lazyrep.core.certification.message.WritesetList;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.storage.RecordFiles;

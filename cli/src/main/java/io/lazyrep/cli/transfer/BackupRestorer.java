@@ -3,7 +3,7 @@ package io.lazyrep.cli.transfer;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.cli.transfer.BackupDirectory.Manifest;
-import io.lazyrep.core.certification.SkippedVersions;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.backup.ImageClient;
-import io.lazyrep.core.certification.Barrier;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.RemoteCertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;

@@ -1,6 +1,6 @@
 package io.lazyrep.core.execution;
 
-import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.message.LockName;
 
 /**
  * A call of an advisory lock function. The dispatcher counts the session's locks, waits, and

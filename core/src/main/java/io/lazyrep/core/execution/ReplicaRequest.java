@@ -1,6 +1,6 @@
 package io.lazyrep.core.execution;
 
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

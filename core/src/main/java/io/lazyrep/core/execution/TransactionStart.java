@@ -1,6 +1,6 @@
 package io.lazyrep.core.execution;
 
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 
 /**
  * The context of a transaction attempt.

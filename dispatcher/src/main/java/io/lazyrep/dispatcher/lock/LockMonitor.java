@@ -1,9 +1,9 @@
 package io.lazyrep.dispatcher.lock;
 
-import io.lazyrep.core.certification.HeldLock;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.HeldLock;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package io.lazyrep.dispatcher.lock;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
-import io.lazyrep.dispatcher.cluster.ClusterErrors;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.ClusterErrors;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

@@ -1,10 +1,10 @@
 package io.lazyrep.dispatcher.lock;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.LockName;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -88,31 +88,31 @@ public final class Batch {
     return statements.size();
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 
-  List<Operation> getOperations() {
+  public List<Operation> getOperations() {
     return operations;
   }
 
   /** The statements that it executes, without consecutive repetitions. */
-  List<ParsedStatement> getStatements() {
+  public List<ParsedStatement> getStatements() {
     return statements;
   }
 
   /** Returns its statement if it has one Bind or Query, and executes nothing else. */
-  @Nullable ParsedStatement findOnlyExecution() {
+  public @Nullable ParsedStatement findOnlyExecution() {
     return executionCount == 1 && statements.size() == 1 ? statements.get(0) : null;
   }
 
   /** The arguments of its last Bind. */
-  byte @Nullable [] getArguments() {
+  public byte @Nullable [] getArguments() {
     return arguments;
   }
 
   /** Whether a literal or an argument of its last Bind may stand for the transaction's time. */
-  boolean hasRelativeTime() {
+  public boolean hasRelativeTime() {
     for (ParsedStatement statement : statements) {
       if (statement.hasRelativeTime()) {
         return true;
@@ -123,7 +123,7 @@ public final class Batch {
   }
 
   /** Returns the first statement that has a shape. */
-  @Nullable ParsedStatement findFirstAnalyzed() {
+  public @Nullable ParsedStatement findFirstAnalyzed() {
     for (ParsedStatement statement : statements) {
       if (statement.shape() != null) {
         return statement;
@@ -133,7 +133,7 @@ public final class Batch {
   }
 
   /** Hashes the text and the parameter values of {@link #findFirstAnalyzed}, which must exist. */
-  long hashFirstStatement() {
+  public long hashFirstStatement() {
     Statement first = Objects.requireNonNull(findFirstAnalyzed()).statement();
     long hash = first.text().hashCode();
     for (Operation operation : operations) {
@@ -149,7 +149,7 @@ public final class Batch {
   }
 
   /** Whether a statement writes by its keyword. Others may write too. */
-  boolean isUpdate() {
+  public boolean isUpdate() {
     return isUpdate;
   }
 

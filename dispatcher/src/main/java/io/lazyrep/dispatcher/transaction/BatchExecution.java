@@ -2,7 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
@@ -12,11 +12,15 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.dispatcher.cluster.Attempt;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
-import io.lazyrep.dispatcher.cluster.ClusterErrors;
-import io.lazyrep.dispatcher.cluster.ReplicaConnection;
-import io.lazyrep.dispatcher.cluster.Watchdog;
+import io.lazyrep.dispatcher.contention.Contention;
+import io.lazyrep.dispatcher.contention.ContentionControl;
+import io.lazyrep.dispatcher.contention.QueuedBatch;
+import io.lazyrep.dispatcher.contention.StatementGroup;
+import io.lazyrep.dispatcher.freshness.CacheableRead;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.HedgedExecution;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
@@ -54,7 +58,7 @@ public final class BatchExecution
   private boolean awaitsAnalysis;
   private boolean hasEnded;
   private @Nullable CacheableRead cacheableRead;
-  private @Nullable AttemptRace race;
+  private @Nullable HedgedExecution race;
   private @Nullable SnapshotRenewal renewal;
   private @Nullable Attempt attempt;
   private @Nullable ReplicaConnection avoidedReplica;
@@ -178,7 +182,7 @@ public final class BatchExecution
       return;
     }
     lastBlockerRequestNanos = nowNanos;
-    AttemptRace running = renewal == null ? race : renewal.getRace();
+    HedgedExecution running = renewal == null ? race : renewal.getRace();
     if (running != null) {
       running.abortBlockers();
     } else if (attempt != null) {
@@ -235,7 +239,7 @@ public final class BatchExecution
       return;
     }
     race =
-        new AttemptRace(
+        new HedgedExecution(
             cluster,
             session,
             transaction,

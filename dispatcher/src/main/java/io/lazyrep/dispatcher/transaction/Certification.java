@@ -1,23 +1,21 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.dispatcher.cluster.Attempt;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
-import io.lazyrep.dispatcher.cluster.ClusterErrors;
+import io.lazyrep.dispatcher.routing.Attempt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Submits one writeset, and ends with its verdict or with an unknown outcome, never with a guess.
  */
-final class Certification implements Attempt.Listener {
+public final class Certification implements Attempt.Listener {
   /** Gets exactly one call. */
   interface Listener {
     void onCommitted();

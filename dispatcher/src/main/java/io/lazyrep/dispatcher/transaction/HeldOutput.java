@@ -1,6 +1,6 @@
 package io.lazyrep.dispatcher.transaction;
 
-import io.lazyrep.dispatcher.cluster.Attempt;
+import io.lazyrep.dispatcher.routing.Attempt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.Map;

@@ -2,9 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
-import io.lazyrep.dispatcher.cluster.ClusterErrors;
-import io.lazyrep.dispatcher.cluster.VersionVector;
+import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import java.time.Duration;

@@ -4,7 +4,6 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;

@@ -2,14 +2,15 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
-import io.lazyrep.dispatcher.cluster.Attempt;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
-import io.lazyrep.dispatcher.cluster.ReplicaConnection;
+import io.lazyrep.dispatcher.contention.ContentionControl;
+import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.lock.SessionLocks;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
@@ -46,7 +47,7 @@ public final class SessionContext {
   private long stateBytes;
 
   /** Its latest write that found a full queue. */
-  ContentionControl.@Nullable ShedWrite shedWrite;
+  public ContentionControl.@Nullable ShedWrite shedWrite;
 
   /** {@code startupSettings} are the defaults of the settings that the engine does not know. */
   public SessionContext(
@@ -163,7 +164,7 @@ public final class SessionContext {
   }
 
   /** Aborts an attempt whose result is not used, which may have pinned the session already. */
-  void discardAttempt(Attempt attempt) {
+  public void discardAttempt(Attempt attempt) {
     attempt.abort();
     if (attempt.isFinishing() && pinnedReplica == null) {
       attempt.getReplica().closeSession(id);
@@ -174,25 +175,25 @@ public final class SessionContext {
     return contention;
   }
 
-  void setLastReplicaId(String replicaId) {
+  public void setLastReplicaId(String replicaId) {
     lastReplicaId = replicaId;
   }
 
-  SessionId getId() {
+  public SessionId getId() {
     return id;
   }
 
-  SessionState getState() {
+  public SessionState getState() {
     return state;
   }
 
   /** Returns the same instance until the state changes, so that its encoding is memoized. */
-  SessionState getStateWithoutVariables() {
+  public SessionState getStateWithoutVariables() {
     return stateWithoutVariables;
   }
 
   /** Returns null while temporary objects can change what a name means. */
-  @Nullable String getResolutionContext() {
+  public @Nullable String getResolutionContext() {
     return pinnedReplica == null ? resolutionContext : null;
   }
 
@@ -201,12 +202,12 @@ public final class SessionContext {
     return pinnedReplica != null && state.variables().containsKey(SessionState.UNREPEATABLE_KEY);
   }
 
-  @Nullable ReplicaConnection getPinnedReplica() {
+  public @Nullable ReplicaConnection getPinnedReplica() {
     return pinnedReplica;
   }
 
   /** Returns the replica that the session leaves only if it fails or falls far behind. */
-  @Nullable ReplicaConnection getPreferredReplica() {
+  public @Nullable ReplicaConnection getPreferredReplica() {
     return usesObjectIds ? cluster.replicas().find(lastReplicaId) : null;
   }
 

@@ -4,10 +4,10 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.dispatcher.cluster.Attempt;
-import io.lazyrep.dispatcher.cluster.ClusterAccess;
-import io.lazyrep.dispatcher.cluster.ClusterErrors;
-import io.lazyrep.dispatcher.cluster.ReplicaConnection;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.HedgedExecution;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ final class SnapshotRenewal implements Attempt.Listener {
   private final Freshness freshness;
   private final ByteBuf output = Unpooled.buffer();
   private final Deque<TransactionHistory.LockResult> lockResults = new ArrayDeque<>();
-  private @Nullable AttemptRace race;
+  private @Nullable HedgedExecution race;
   private @Nullable ReplicaConnection avoidedReplica;
 
   /** Create it once the batch's barrier has returned. */
@@ -123,7 +123,7 @@ final class SnapshotRenewal implements Attempt.Listener {
     lockResults.clear();
     lockResults.addAll(history.listLockResults());
     race =
-        new AttemptRace(
+        new HedgedExecution(
             cluster,
             session,
             transaction,
@@ -148,7 +148,7 @@ final class SnapshotRenewal implements Attempt.Listener {
   }
 
   /** The attempts of the replay, or null between two tries. */
-  @Nullable AttemptRace getRace() {
+  @Nullable HedgedExecution getRace() {
     return race;
   }
 

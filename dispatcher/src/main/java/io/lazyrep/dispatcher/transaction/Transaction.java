@@ -4,10 +4,12 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.TransactionId;
-import io.lazyrep.dispatcher.cluster.Attempt;
-import io.lazyrep.dispatcher.cluster.DispatcherMetrics;
-import io.lazyrep.dispatcher.cluster.Permit;
-import io.lazyrep.dispatcher.cluster.TransactionIds;
+import io.lazyrep.dispatcher.contention.Contention;
+import io.lazyrep.dispatcher.contention.Permit;
+import io.lazyrep.dispatcher.contention.RowPredictor;
+import io.lazyrep.dispatcher.contention.StatementQueue;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.RowAddressUse;
 import java.util.ArrayList;
@@ -27,7 +29,7 @@ public final class Transaction {
   private @Nullable TransactionId revealedId;
 
   /** The attempt whose results the client has seen. */
-  @Nullable Attempt attempt;
+  public @Nullable Attempt attempt;
 
   /** Present once {@link #attempt} is. */
   @Nullable Freshness freshness;
@@ -38,45 +40,45 @@ public final class Transaction {
   final TransactionHistory history = new TransactionHistory();
 
   /** The context of its first attempt, which a replay needs too. */
-  @Nullable TransactionStart firstStart;
+  public @Nullable TransactionStart firstStart;
 
   /** The last commit of a previous holder of its advisory locks, which its queries must see. */
   long lockHolderVersion;
 
   boolean hasEffects;
-  boolean isAdmitted;
+  public boolean isAdmitted;
 
   /** The time that its completed Runs took. */
-  long runNanos;
+  public long runNanos;
 
   /** The key of its {@link Contention}. */
-  @Nullable String firstShape;
+  public @Nullable String firstShape;
 
   /** Present until its end, if it is interactive and its shape has lost a conflict before. */
-  @Nullable RowPredictor predictor;
+  public @Nullable RowPredictor predictor;
 
   /** Valid while {@link #predictor} is present. */
-  long firstStatementHash;
+  public long firstStatementHash;
 
   /** Held from before its snapshot until its end, if its shape is contended. */
-  @Nullable Permit permit;
+  public @Nullable Permit permit;
 
   /** Whether {@link #permit} is one of those whose number adapts to the losses of its shape. */
-  boolean isLimitedByShape;
+  public boolean isLimitedByShape;
 
   /** Whether it runs on the replica of {@link #permit}. */
-  boolean followsPermit;
+  public boolean followsPermit;
 
   /** Whether its row's queue was full, so that it may only read. */
-  boolean isShed;
+  public boolean isShed;
 
   /** Present while it waits for a group or runs in one. */
-  @Nullable StatementQueue queue;
+  public @Nullable StatementQueue queue;
 
   /** The schema version at which its statement was found fit for a group. */
-  long analyzedSchemaVersion;
+  public long analyzedSchemaVersion;
 
-  TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
+  public TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
 
   public boolean isExplicit() {
     return isExplicit;
@@ -158,7 +160,7 @@ public final class Transaction {
   }
 
   /** Returns false if it had already left, because its client has gone. */
-  boolean leaveQueue() {
+  public boolean leaveQueue() {
     boolean wasQueued = queue != null;
     queue = null;
     return wasQueued;
@@ -192,7 +194,7 @@ public final class Transaction {
     return freshness == null ? 0 : freshness.getSnapshotVersion();
   }
 
-  @Nullable TransactionId getRevealedId() {
+  public @Nullable TransactionId getRevealedId() {
     return revealedId;
   }
 }

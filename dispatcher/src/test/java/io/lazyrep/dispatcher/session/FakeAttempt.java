@@ -2,7 +2,7 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;

@@ -1,15 +1,15 @@
 package io.lazyrep.dispatcher.session;
 
-import io.lazyrep.core.certification.Barrier;
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.HeldLock;
-import io.lazyrep.core.certification.LockName;
-import io.lazyrep.core.certification.SequenceCaches;
-import io.lazyrep.core.certification.SessionId;
-import io.lazyrep.core.certification.SkippedVersions;
-import io.lazyrep.core.certification.Verdict;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.HeldLock;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.certification.message.SequenceCaches;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.SkippedVersions;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;

@@ -2,7 +2,7 @@ package io.lazyrep.engine.h2;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;

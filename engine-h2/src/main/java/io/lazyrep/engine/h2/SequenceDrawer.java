@@ -2,7 +2,7 @@ package io.lazyrep.engine.h2;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.replica.sequence.SequenceLease;
 import io.lazyrep.replica.sequence.TransactionSequences;

@@ -2,11 +2,11 @@ package io.lazyrep.engine.h2;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.SequenceDefinition;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;

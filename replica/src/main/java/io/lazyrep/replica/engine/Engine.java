@@ -1,6 +1,6 @@
 package io.lazyrep.replica.engine;
 
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;

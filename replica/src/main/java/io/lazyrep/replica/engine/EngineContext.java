@@ -1,6 +1,6 @@
 package io.lazyrep.replica.engine;
 
-import io.lazyrep.core.certification.CertifierClient;
+import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.transport.NettyReactor;

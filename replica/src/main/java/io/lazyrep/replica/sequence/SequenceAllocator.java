@@ -2,11 +2,11 @@ package io.lazyrep.replica.sequence;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.SequenceCaches;
-import io.lazyrep.core.certification.SequenceDefinition;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SequenceCaches;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;

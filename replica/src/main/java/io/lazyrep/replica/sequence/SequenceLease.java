@@ -1,6 +1,6 @@
 package io.lazyrep.replica.sequence;
 
-import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import java.util.OptionalLong;
 
 /** Consecutive values of a sequence that have one owner. Any thread may take them. */

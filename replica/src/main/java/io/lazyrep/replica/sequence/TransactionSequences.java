@@ -1,8 +1,8 @@
 package io.lazyrep.replica.sequence;
 
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.SequenceDefinition;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.lazyrep.replica.sequence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.SequenceCaches;
-import io.lazyrep.core.certification.SequenceDefinition;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SequenceCaches;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;

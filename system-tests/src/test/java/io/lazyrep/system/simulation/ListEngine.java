@@ -1,6 +1,6 @@
 package io.lazyrep.system.simulation;
 
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.calls;
 
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.connection.BackendConnection;

@@ -1,6 +1,6 @@
 package io.lazyrep.engine.postgres.calls;
 
-import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.replica.sequence.SequenceAllocator;

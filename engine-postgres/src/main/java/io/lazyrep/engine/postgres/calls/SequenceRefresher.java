@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.calls;
 
-import io.lazyrep.core.certification.CommandResult;
-import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.sequence.SequenceAllocator;

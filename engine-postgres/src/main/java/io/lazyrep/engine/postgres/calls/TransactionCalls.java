@@ -1,9 +1,9 @@
 package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.LockName;
-import io.lazyrep.core.certification.SequenceDefinition;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.pgwire.ErrorFields;

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.Hashing;
-import io.lazyrep.core.certification.LockName;
+import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;

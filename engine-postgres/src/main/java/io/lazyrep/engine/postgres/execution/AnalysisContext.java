@@ -4,12 +4,16 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.analysis.StatementAnalyzer;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.pool.BackendPool;
+import io.lazyrep.engine.postgres.pool.Borrower;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.session.ClientSettings;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lends the analyzer a backend that has the role and the settings of a session. */
-record AnalysisContext(ClientSettings settings, BackendPool pool)
+public record AnalysisContext(ClientSettings settings, BackendPool pool)
     implements StatementAnalyzer.Context {
   @Override
   public String getParsingKey() {

@@ -6,6 +6,7 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>A rollback would discard such a transaction's temporary tables and held cursors, so it stays
  * open. When the stream reaches its writeset, the transaction itself commits as that version.
  */
-final class ApplyCoordinator {
+public final class ApplyCoordinator {
   /** How long apply waits for a verdict, which the dispatcher gets at about the same time. */
   private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(1);
 
@@ -40,18 +41,18 @@ final class ApplyCoordinator {
   }
 
   /** Must be called before the writeset with {@code changes} is submitted. */
-  void addPendingCommit(PostgresTransaction transaction, byte[] changes) {
+  public void addPendingCommit(PostgresTransaction transaction, byte[] changes) {
     pendingCommits.put(transaction, new PendingCommit(changes, new CompletableFuture<>()));
   }
 
-  void removePendingCommit(PostgresTransaction transaction) {
+  public void removePendingCommit(PostgresTransaction transaction) {
     PendingCommit removed = pendingCommits.remove(transaction);
     if (removed != null) {
       removed.version().complete(NO_VERSION);
     }
   }
 
-  void resolvePendingCommit(PostgresTransaction transaction, long version) {
+  public void resolvePendingCommit(PostgresTransaction transaction, long version) {
     PendingCommit pending = Objects.requireNonNull(pendingCommits.get(transaction));
     if (pending.changes().length == 0) {
       // It only took locks, so its order does not matter.

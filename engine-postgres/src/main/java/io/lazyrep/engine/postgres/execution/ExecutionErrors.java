@@ -14,23 +14,23 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** The errors with which the engine ends a transaction. */
-final class ExecutionErrors {
-  static final SqlError ENGINE_FAILED =
+public final class ExecutionErrors {
+  public static final SqlError ENGINE_FAILED =
       createRetryable("the transaction was aborted because its replica failed");
-  static final SqlError BLOCKED_APPLIER =
+  public static final SqlError BLOCKED_APPLIER =
       createRetryable("could not serialize access due to a concurrent commit");
-  static final SqlError SCHEMA_CHANGED =
+  public static final SqlError SCHEMA_CHANGED =
       createRetryable("could not serialize access due to a concurrent schema change or TRUNCATE");
-  static final SqlError CANCELED =
+  public static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
-  static final SqlError TOO_MANY_PINNED_SESSIONS =
+  public static final SqlError TOO_MANY_PINNED_SESSIONS =
       new SqlError(
           "53300",
           "too many sessions with temporary tables or held cursors on this replica",
           null,
           "Close such sessions, or raise " + PostgresSettings.MAX_CONNECTIONS.key() + ".");
 
-  static final SqlError SCHEMA_CHANGE_WITH_LOCAL_STATE =
+  public static final SqlError SCHEMA_CHANGE_WITH_LOCAL_STATE =
       SqlError.ofUnsupported(
           "a transaction that changes the schema cannot also change temporary tables or held cursors that outlive it",
           "Drop them before COMMIT, or change them in a transaction of their own.");
@@ -42,7 +42,7 @@ final class ExecutionErrors {
 
   private ExecutionErrors() {}
 
-  static SqlError createPoolExhausted(int connectionCount) {
+  public static SqlError createPoolExhausted(int connectionCount) {
     return new SqlError(
         SqlError.CANNOT_CONNECT_NOW,
         "all " + connectionCount + " connections of the replica are in use",
@@ -50,7 +50,7 @@ final class ExecutionErrors {
         "End idle transactions, or raise " + PostgresSettings.MAX_CONNECTIONS.key() + ".");
   }
 
-  static SqlError createTooOld(Duration maxAge) {
+  public static SqlError createTooOld(Duration maxAge) {
     return new SqlError(
         "25P04",
         "the transaction was aborted because it was open for more than "
@@ -61,7 +61,7 @@ final class ExecutionErrors {
   }
 
   /** Keeps an error about the role, its rights or its defaults. Any other allows a retry. */
-  static SqlError convertLoginFailure(Throwable failure) {
+  public static SqlError convertLoginFailure(Throwable failure) {
     SqlError error = convertFailure(failure);
     return Stream.of("22", "28", "42").anyMatch(error.sqlState()::startsWith)
         ? error
@@ -69,12 +69,12 @@ final class ExecutionErrors {
   }
 
   /** Keeps the error of a timeout that the session has set itself, and a lack of memory. */
-  static SqlError convertConnectionLoss(PostgresException cause) {
+  public static SqlError convertConnectionLoss(PostgresException cause) {
     return cause.getSqlState().matches("25...|53200|57P03") ? cause.toSqlError() : ENGINE_FAILED;
   }
 
   /** Converts the failure of a future. */
-  static SqlError convertFailure(Throwable failure) {
+  public static SqlError convertFailure(Throwable failure) {
     Throwable cause = Futures.unwrap(failure);
     if (cause instanceof PostgresException error) {
       return isStorageFailure(error) ? createStorageFailure(error) : error.toSqlError();
@@ -90,7 +90,7 @@ final class ExecutionErrors {
    * run the transaction. A statement whose own temporary files fill the disk would fail on every
    * one.
    */
-  static boolean isStorageFailure(PostgresException error) {
+  public static boolean isStorageFailure(PostgresException error) {
     return (error.getSqlState().equals("53100")
             || error.getSqlState().equals("58030")
             || error.isCorruptPage())
@@ -98,12 +98,12 @@ final class ExecutionErrors {
         && !error.getField('R').equals("exec_stmt_raise");
   }
 
-  static SqlError createStorageFailure(PostgresException cause) {
+  public static SqlError createStorageFailure(PostgresException cause) {
     return createRetryable(ENGINE_FAILED.message() + ": " + cause.toSqlError().message());
   }
 
   /** Whether {@code error} only says that a cached statement is out of date or gone. */
-  static boolean isStaleStatement(PostgresException error, BackendConnection connection) {
+  public static boolean isStaleStatement(PostgresException error, BackendConnection connection) {
     return error.getField('W').isEmpty()
         && (error.getField('R').equals("RevalidateCachedQuery")
             || (error.getSqlState().equals("26000")
@@ -111,7 +111,7 @@ final class ExecutionErrors {
   }
 
   /** Returns the outcome of a failed operation, without the effects of how the engine ran it. */
-  static Outcome.Failed createFailed(
+  public static Outcome.Failed createFailed(
       int operationIndex, PostgresException error, boolean isExplicit) {
     if (!isExplicit && error.getSqlState().equals("2D000")) {
       return createFailed(operationIndex, COMMIT_IN_ROUTINE);
@@ -132,7 +132,7 @@ final class ExecutionErrors {
     return new Outcome.Failed(operationIndex, error.getSqlState(), error.getErrorResponse());
   }
 
-  static Outcome.Failed createFailed(int operationIndex, SqlError error) {
+  public static Outcome.Failed createFailed(int operationIndex, SqlError error) {
     return new Outcome.Failed(
         operationIndex,
         error.sqlState(),

@@ -4,6 +4,9 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.session.RoleDefaults;
+import io.lazyrep.engine.postgres.session.SettingTracker;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
@@ -16,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The custom parameters that got their first stored default after a session's login. They are
  * undefined for the session, but every backend defines them, and no command undefines one.
  */
-final class LaterDefaults {
+public final class LaterDefaults {
   private final List<String> names = new ArrayList<>(0);
 
-  LaterDefaults(RoleDefaults current, ClientSettings.Login login, SessionState state) {
+  public LaterDefaults(RoleDefaults current, ClientSettings.Login login, SessionState state) {
     for (String name : current.findDefaults(login.user()).keySet()) {
       if (SettingChange.isCustom(name)
           && !login.defaults().containsKey(name)
@@ -31,7 +34,7 @@ final class LaterDefaults {
   }
 
   /** Takes the transaction's next statement. Returns an error if it reads such a parameter. */
-  @Nullable SqlError findRefusal(StatementProfile profile) {
+  public @Nullable SqlError findRefusal(StatementProfile profile) {
     if (names.isEmpty() || profile.kind() == StatementKind.DDL) {
       return null;
     }

@@ -2,12 +2,13 @@ package io.lazyrep.engine.postgres.execution;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.lazyrep.core.certification.SequenceDefinition;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.SequenceRefresher;
+import io.lazyrep.engine.postgres.readgroup.ShapeSpeed;
 import io.lazyrep.sql.StatementShape;
 import java.lang.ref.WeakReference;
 import java.util.HashSet;
@@ -16,14 +17,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The profiles of recent statements, which tells the repeated ones from those that run once. */
-final class ProfileCache {
+public final class ProfileCache {
   /** A profile, and how often its statement was executed. */
-  static final class Entry {
-    final StatementProfile profile;
+  public static final class Entry {
+    public final StatementProfile profile;
     private int executionCount;
 
     /** Shared by the statements that differ only in their literals. */
-    final ShapeSpeed speed;
+    public final ShapeSpeed speed;
 
     private @Nullable ReturningClause returningClause;
     private String returningText = "";
@@ -39,7 +40,7 @@ final class ProfileCache {
     }
 
     /** Returns the text with {@code clause}. */
-    String getReturningText(ReturningClause clause) {
+    public String getReturningText(ReturningClause clause) {
       if (!clause.equals(returningClause)) {
         returningClause = clause;
         returningText = clause.appendTo(profile.statement().text());
@@ -56,7 +57,7 @@ final class ProfileCache {
     }
 
     /** Whether backends should keep it as a prepared statement. */
-    boolean isWorthPreparing() {
+    public boolean isWorthPreparing() {
       return executionCount > 1 && profile.isReusable();
     }
   }
@@ -81,7 +82,7 @@ final class ProfileCache {
           .build();
 
   /** Returns the entry of each operation's statement, or null where there is none. */
-  @Nullable Entry[] findEntries(List<Operation> operations) {
+  public @Nullable Entry[] findEntries(List<Operation> operations) {
     @Nullable Entry[] found = new Entry[operations.size()];
     for (int index = 0; index < found.length; index++) {
       Operation operation = operations.get(index);
@@ -99,7 +100,7 @@ final class ProfileCache {
   }
 
   /** Whether {@code entries} name one statement, and that runs outside a transaction block. */
-  static boolean isOneMaintenanceCommand(@Nullable Entry[] entries) {
+  public static boolean isOneMaintenanceCommand(@Nullable Entry[] entries) {
     Statement command = null;
     for (Entry entry : entries) {
       if (entry == null) {
@@ -115,7 +116,7 @@ final class ProfileCache {
   }
 
   /** Returns the sequences whose storage the statements of {@code entries} can read. */
-  static Set<SequenceDefinition> findReadSequences(
+  public static Set<SequenceDefinition> findReadSequences(
       @Nullable Entry[] entries, SequenceRefresher refresher) {
     Set<SequenceDefinition> sequences = Set.of();
     for (Entry entry : entries) {
@@ -127,7 +128,8 @@ final class ProfileCache {
     return sequences;
   }
 
-  static void recordRun(@Nullable Entry[] entries, long durationNanos, boolean isOutputLarge) {
+  public static void recordRun(
+      @Nullable Entry[] entries, long durationNanos, boolean isOutputLarge) {
     for (Entry entry : entries) {
       if (entry != null) {
         entry.speed.recordRun(durationNanos, isOutputLarge);
@@ -135,7 +137,7 @@ final class ProfileCache {
     }
   }
 
-  Entry findEntry(Statement statement) {
+  public Entry findEntry(Statement statement) {
     return statement.text().length() < StatementProfile.MAX_CACHED_LENGTH
         ? entries.get(statement, this::createEntry)
         : createEntry(statement);

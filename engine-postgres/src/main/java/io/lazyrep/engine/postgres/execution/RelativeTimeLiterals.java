@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.execution;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.sql.RelativeTime;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Replaces {@code 'now'}, {@code 'today'} and the like by their values at a statement's Parse. The
  * server tells for each such word whether it reads it as a date or time.
  */
-final class RelativeTimeLiterals {
+public final class RelativeTimeLiterals {
   private static final String RESOLVE =
       "SELECT pg_catalog.lazyrep_resolve_relative_time("
           + "$1::pg_catalog.text::pg_catalog.oid[], $2, $3::pg_catalog.text::pg_catalog.int4)";
@@ -35,7 +36,8 @@ final class RelativeTimeLiterals {
   }
 
   /** Adds the queries for {@code statement}, which is a query, DML or a SQL {@code PREPARE}. */
-  static RelativeTimeLiterals enqueueQueries(Statement statement, BackendConnection connection) {
+  public static RelativeTimeLiterals enqueueQueries(
+      Statement statement, BackendConnection connection) {
     String text = statement.text();
     int maxWordCount = (int) (MAX_PARSED_CHARS / Math.max(1, text.length())) + 1;
     RelativeTimeLiterals literals =
@@ -59,16 +61,16 @@ final class RelativeTimeLiterals {
     return literals;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return words.isEmpty();
   }
 
-  boolean isResolvable() {
+  public boolean isResolvable() {
     return (long) words.size() * text.length() <= MAX_PARSED_CHARS;
   }
 
   /** Returns null if no word is a date or time. The queries must have been answered. */
-  @Nullable String createFixedText() {
+  public @Nullable String createFixedText() {
     StringBuilder fixed = new StringBuilder();
     int copiedLength = 0;
     for (int index = 0; index < values.size(); index++) {

@@ -5,6 +5,8 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.pool.BackendPool;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

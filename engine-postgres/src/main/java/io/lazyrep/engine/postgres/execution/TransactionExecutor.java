@@ -3,7 +3,7 @@ package io.lazyrep.engine.postgres.execution;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
@@ -19,6 +19,16 @@ import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.AgentCalls;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.pool.BackendPool;
+import io.lazyrep.engine.postgres.pool.BlockerResolver;
+import io.lazyrep.engine.postgres.pool.LockWaitResolver;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.pool.ServerMonitor;
+import io.lazyrep.engine.postgres.readgroup.GroupableTransaction;
+import io.lazyrep.engine.postgres.readgroup.ReadGrouper;
+import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.session.RoleDefaults;
+import io.lazyrep.engine.postgres.session.UserTypes;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -147,7 +157,7 @@ public final class TransactionExecutor {
         .thenAccept(defaults -> roleDefaults = defaults);
   }
 
-  AgentCalls getAgentCalls() {
+  public AgentCalls getAgentCalls() {
     return agentCalls;
   }
 
@@ -259,7 +269,7 @@ public final class TransactionExecutor {
     pool.close();
   }
 
-  ClientSettings findSettings(SessionState state, Map<String, String> settings) {
+  public ClientSettings findSettings(SessionState state, Map<String, String> settings) {
     Map<String, String> defaults =
         state.defaults() != null ? state.defaults() : roleDefaults.findDefaults(state.user());
     return settingsCache.get(
@@ -273,56 +283,56 @@ public final class TransactionExecutor {
                 key.login(), key.startupParameters(), key.settings(), key.definedNames()));
   }
 
-  UserTypes getUserTypes() {
+  public UserTypes getUserTypes() {
     return userTypes;
   }
 
-  ReadGrouper getReadGrouper() {
+  public ReadGrouper getReadGrouper() {
     return readGrouper;
   }
 
-  long getAppliedVersion() {
+  public long getAppliedVersion() {
     return database.getPosition().version();
   }
 
-  ReplicatedDatabase getDatabase() {
+  public ReplicatedDatabase getDatabase() {
     return database;
   }
 
-  Scheduler getScheduler() {
+  public Scheduler getScheduler() {
     return scheduler;
   }
 
-  BackendPool getPool() {
+  public BackendPool getPool() {
     return pool;
   }
 
-  LockWaitResolver getLockWaitResolver() {
+  public LockWaitResolver getLockWaitResolver() {
     return lockWaitResolver;
   }
 
-  ApplyCoordinator getApplyCoordinator() {
+  public ApplyCoordinator getApplyCoordinator() {
     return applyCoordinator;
   }
 
-  StatementAnalyzer getAnalyzer() {
+  public StatementAnalyzer getAnalyzer() {
     return analyzer;
   }
 
-  ProfileCache getProfiles() {
+  public ProfileCache getProfiles() {
     return profiles;
   }
 
-  SchemaFacts getSchemaFacts() {
+  public SchemaFacts getSchemaFacts() {
     return schemaFacts;
   }
 
   /** Changes with every schema change. */
-  long getSchemaEpoch() {
+  public long getSchemaEpoch() {
     return schemaEpoch;
   }
 
-  boolean isSchemaChanging() {
+  public boolean isSchemaChanging() {
     return isSchemaChanging;
   }
 }

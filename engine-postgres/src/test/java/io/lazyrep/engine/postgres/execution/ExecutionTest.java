@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.transaction.OperationWriter;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.BindArguments;
 import io.lazyrep.pgwire.WireFormat;

@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.engine.postgres.transaction.OperationWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

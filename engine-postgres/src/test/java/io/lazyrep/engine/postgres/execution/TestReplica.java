@@ -2,9 +2,9 @@ package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.CertifierClient;
-import io.lazyrep.core.certification.Command;
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;

@@ -2,7 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.SessionId;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;

@@ -1,0 +1,82 @@
+package io.lazyrep.core.certification.client;
+
+import io.lazyrep.core.certification.client.CertifierLinks.Peer;
+import io.lazyrep.core.certification.message.CertifierRequest;
+import io.lazyrep.core.certification.message.CertifierResponse;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.runtime.Cancellable;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Sends commands to the leader in order, and repeats the unanswered ones to each new leader. */
+final class CommandSender {
+  /** A command that waits for its result. */
+  final class Request implements Cancellable {
+    private final long id = ++lastRequestId;
+    private final Command command;
+    private final Consumer<CommandResult> callback;
+    private int transmissionCount;
+
+    private Request(Command command, Consumer<CommandResult> callback) {
+      this.command = command;
+      this.callback = callback;
+    }
+
+    int getTransmissionCount() {
+      return transmissionCount;
+    }
+
+    boolean isPending() {
+      return unsent.containsKey(id) || unanswered.containsKey(id);
+    }
+
+    @Override
+    public void cancel() {
+      unsent.remove(id);
+      unanswered.remove(id);
+    }
+  }
+
+  private final CertifierLinks links;
+  private final Map<Long, Request> unanswered = new LinkedHashMap<>();
+  private final TreeMap<Long, Request> unsent = new TreeMap<>();
+  private long lastRequestId;
+
+  CommandSender(CertifierLinks links) {
+    this.links = links;
+  }
+
+  Request submit(Command command, Consumer<CommandResult> callback) {
+    Request request = new Request(command, callback);
+    unsent.put(request.id, request);
+    sendRequests();
+    return request;
+  }
+
+  void sendRequests() {
+    Peer leader = links.getLeader();
+    while (leader != null && !unsent.isEmpty() && leader.isWritable()) {
+      Request request = unsent.pollFirstEntry().getValue();
+      unanswered.put(request.id, request);
+      request.transmissionCount++;
+      leader.send(new CertifierRequest.Submit(links.getLeaderTerm(), request.id, request.command));
+    }
+  }
+
+  void onLeaderChange() {
+    unsent.putAll(unanswered);
+    unanswered.clear();
+    sendRequests();
+  }
+
+  void onApplied(CertifierResponse.Applied applied) {
+    Request request = unanswered.getOrDefault(applied.requestId(), unsent.get(applied.requestId()));
+    if (request != null) {
+      request.cancel();
+      request.callback.accept(applied.result());
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package io.lazyrep.core.certification.client;
+
+import io.lazyrep.core.certification.message.LogCursor;
+import io.lazyrep.core.certification.message.LogRecord;
+import io.lazyrep.core.certification.message.StreamRequest;
+import io.lazyrep.core.certification.message.StreamResponse;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.runtime.Reactor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives consecutive {@link LogRecord}s from whichever certifier serves them best.
+ *
+ * <p>It prefers the leader, which learns of each commit first. It stays connected to the other
+ * nodes, whose progress reports reveal a source that is stalled, so a switch needs no handshake.
+ */
+public final class RecordStream implements CertifierClient.Subscription {
+  /** A source that owes records for this many ticks in a row is replaced. */
+  private static final int MAX_STALLED_TICKS = 3;
+
+  /** A source that failed is not chosen again for this many ticks, unless all others failed too. */
+  private static final int PENALTY_TICKS = 50;
+
+  private static final int MAX_SILENT_TICKS = 150;
+
+  /** Receives the events of the stream. Each method may cancel it. */
+  public interface Listener {
+    void onRecords(List<LogRecord> records);
+
+    /** Some source has reported {@code committedVersion}. */
+    default void onProgress(long committedVersion) {}
+
+    /** The next record was truncated. The listener must cancel the stream or call {@link #seek}. */
+    void onTruncated(long retainedVersion);
+  }
+
+  private final class Source implements LinkHandler<StreamResponse, StreamRequest> {
+    private @Nullable Link<StreamRequest> link;
+    private long committedVersion = -1;
+    private long leaderTerm = -1;
+    private long lastMessageTick;
+    private long penaltyEndTick;
+
+    void send(StreamRequest request) {
+      if (link != null) {
+        link.send(request);
+      }
+    }
+
+    @Override
+    public void onOpen(Link<StreamRequest> openedLink) {
+      link = openedLink;
+      lastMessageTick = tick;
+    }
+
+    @Override
+    public void onMessage(Link<StreamRequest> origin, StreamResponse response) {
+      lastMessageTick = tick;
+      if (response instanceof StreamResponse.Progress progress) {
+        committedVersion = progress.committedVersion();
+        leaderTerm = progress.leaderTerm();
+        selectSource();
+        listener.onProgress(committedVersion);
+      } else if (response instanceof StreamResponse.Records records) {
+        if (records.subscriptionId() == subscriptionId) {
+          onRecords(records);
+        }
+      } else if (response instanceof StreamResponse.Compressed compressed) {
+        onMessage(origin, compressed.decompress());
+      } else if (response instanceof StreamResponse.Missing missing
+          && missing.subscriptionId() == subscriptionId) {
+        source = null;
+        if (cursor.version() < missing.retainedVersion()) {
+          listener.onTruncated(missing.retainedVersion());
+        } else {
+          penaltyEndTick = tick + PENALTY_TICKS;
+          selectSource();
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Link<StreamRequest> origin) {
+      link = null;
+      committedVersion = -1;
+      if (source == this) {
+        source = null;
+        selectSource();
+      }
+    }
+  }
+
+  private final List<Source> sources = new ArrayList<>();
+  private final List<Cancellable> resources = new ArrayList<>();
+  private final boolean notificationsOnly;
+  private final Listener listener;
+  private @Nullable Source source;
+  private LogCursor cursor;
+  private long subscriptionId;
+  private int unacknowledgedBytes;
+  private long tick;
+  private int stalledTicks;
+  private boolean isPaused;
+  private boolean isDeferred;
+
+  public RecordStream(
+      Reactor reactor,
+      List<String> nodeIds,
+      LogCursor cursor,
+      boolean notificationsOnly,
+      Listener listener) {
+    this.cursor = cursor;
+    this.notificationsOnly = notificationsOnly;
+    this.listener = listener;
+    for (String nodeId : nodeIds) {
+      Source node = new Source();
+      sources.add(node);
+      resources.add(reactor.connect(StreamRequest.PROTOCOL, nodeId, node));
+    }
+    resources.add(reactor.scheduleRepeating(StreamResponse.PROGRESS_INTERVAL, this::onTick));
+  }
+
+  /** Continues at {@code newCursor}. */
+  public void seek(LogCursor newCursor) {
+    cursor = newCursor;
+    if (source != null) {
+      subscribe(source);
+    } else {
+      selectSource();
+    }
+  }
+
+  private void onRecords(StreamResponse.Records message) {
+    cursor = message.nextCursor();
+    stalledTicks = 0;
+    for (LogRecord record : message.records()) {
+      unacknowledgedBytes += record.payload().length;
+    }
+    listener.onRecords(message.records());
+    acknowledgeBytes();
+  }
+
+  private void acknowledgeBytes() {
+    if (!isPaused && source != null && unacknowledgedBytes >= StreamRequest.WINDOW_BYTES / 4) {
+      source.send(new StreamRequest.Acknowledge(unacknowledgedBytes));
+      unacknowledgedBytes = 0;
+    }
+  }
+
+  private void onTick() {
+    if (source != null && !isPaused && isStalled(source)) {
+      if (++stalledTicks >= MAX_STALLED_TICKS) {
+        source.penaltyEndTick = tick + PENALTY_TICKS;
+      }
+    } else {
+      stalledTicks = 0;
+    }
+    tick++;
+    for (Source node : sources) {
+      if (node.link != null && tick - node.lastMessageTick > MAX_SILENT_TICKS) {
+        node.link.close();
+      }
+    }
+    selectSource();
+  }
+
+  /** Whether another node has the next record, while {@code node} is silent or lacks it. */
+  private boolean isStalled(Source node) {
+    return (node.lastMessageTick < tick || node.committedVersion < cursor.version())
+        && sources.stream()
+            .anyMatch(other -> other != node && other.committedVersion >= cursor.version());
+  }
+
+  private void selectSource() {
+    Source best = source != null && source.penaltyEndTick <= tick ? source : null;
+    for (Source node : sources) {
+      if (node.committedVersion >= 0 && node.penaltyEndTick <= tick && isBetter(node, best)) {
+        best = node;
+      }
+    }
+    if (best != null && best != source) {
+      subscribe(best);
+    }
+  }
+
+  private boolean isBetter(Source node, @Nullable Source best) {
+    if (best == null) {
+      return true;
+    }
+    if (node.leaderTerm > best.leaderTerm) {
+      // A leader that is paused or cut off keeps its last report.
+      return node.lastMessageTick == tick && node.committedVersion >= best.committedVersion;
+    }
+    return best != source
+        && best.committedVersion < cursor.version()
+        && node.committedVersion >= cursor.version();
+  }
+
+  private void subscribe(Source node) {
+    if (source != null) {
+      source.send(new StreamRequest.Unsubscribe());
+    }
+    source = node;
+    stalledTicks = 0;
+    unacknowledgedBytes = 0;
+    node.send(new StreamRequest.Subscribe(++subscriptionId, cursor, notificationsOnly));
+    if (isDeferred) {
+      node.send(new StreamRequest.Defer(true));
+    }
+  }
+
+  @Override
+  public void setDeferred(boolean deferred) {
+    if (deferred != isDeferred && source != null) {
+      source.send(new StreamRequest.Defer(deferred));
+    }
+    isDeferred = deferred;
+  }
+
+  @Override
+  public void setPaused(boolean paused) {
+    isPaused = paused;
+    acknowledgeBytes();
+  }
+
+  @Override
+  public void cancel() {
+    resources.forEach(Cancellable::cancel);
+  }
+}

@@ -1,0 +1,26 @@
+package io.lazyrep.core.certification.message;
+
+import io.lazyrep.core.scope.ScopeChanges;
+import java.util.Map;
+
+/**
+ * The versions that were committed at some instant after a barrier was requested.
+ *
+ * @param schemaVersion the version of the last schema change
+ * @param tableVersions every table whose version exceeds both the request's {@code knownVersion}
+ *     and {@code schemaVersion}
+ */
+public record Barrier(
+    long committedVersion,
+    long schemaVersion,
+    Map<String, Long> tableVersions,
+    ScopeChanges scopes) {
+  /** Creates a barrier that tells nothing about scopes. */
+  public Barrier(long committedVersion, long schemaVersion, Map<String, Long> tableVersions) {
+    this(
+        committedVersion,
+        schemaVersion,
+        tableVersions,
+        new ScopeChanges(committedVersion, new long[0]));
+  }
+}

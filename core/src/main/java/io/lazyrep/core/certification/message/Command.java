@@ -1,0 +1,120 @@
+package io.lazyrep.core.certification.message;
+
+import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.codec.Tag;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.List;
+
+/**
+ * A change of the certifier's replicated state. Each one may be applied more than once, because
+ * clients repeat it after a leader change.
+ */
+public sealed interface Command {
+  /** As in {@link CertifierClient#certify}. */
+  @Tag(0xaf4b)
+  record Certify(
+      TransactionId id, Writeset writeset, SessionId session, List<LockName> requiredLocks)
+      implements Command {}
+
+  /** Aborts {@code id} with {@code cause}, unless it has a verdict already. */
+  @Tag(0x5d74)
+  record Abort(TransactionId id, Verdict.Cause cause) implements Command {}
+
+  /** As in {@link CertifierClient#tryLock}. */
+  @Tag(0xeebe)
+  record Lock(SessionId session, LockName name, boolean shared) implements Command {}
+
+  /** As in {@link CertifierClient#unlock}. */
+  @Tag(0x2010)
+  record Unlock(SessionId session, LockName name, boolean shared) implements Command {}
+
+  /** Counts draws from a sequence. Only logs of format 1 contain it. */
+  @Tag(0x0057)
+  record ReserveBlock(String name, long count) implements Command {}
+
+  /** A part of an encoded {@link Certify} that is too large for one log entry. */
+  @Tag(0x4a36)
+  record Fragment(TransactionId id, int offset, int totalBytes, byte[] bytes) implements Command {}
+
+  /** Discards the locks and the incomplete uploads of a silent client. Only leaders issue it. */
+  @Tag(0x2c28)
+  record RevokeClient(long clientId) implements Command {}
+
+  /** Discards the fragments of an abandoned upload. */
+  @Tag(0x87aa)
+  record CancelUpload(TransactionId id) implements Command {}
+
+  /**
+   * The first command of each leader. It puts the parameters of the conflict window in the log, so
+   * that nodes with different settings reach the same verdicts.
+   */
+  @Tag(0x540c)
+  record BeginTerm(int generationKeys, int generationCount, int certifierCount)
+      implements Command {}
+
+  /** Updates are refused while fewer than a quorum of certifiers have enough free disk space. */
+  @Tag(0x3b4c)
+  record ReportDiskSpace(String nodeId, boolean isLow) implements Command {}
+
+  /**
+   * A certifier has durably stored {@code backup}. The first report makes the others fetch it, and
+   * the report of a quorum lets them truncate the log below it.
+   */
+  @Tag(0x8300)
+  record ReportBackup(String nodeId, BackupInfo backup) implements Command {}
+
+  /**
+   * Makes {@code backup}, which a quorum has stored, the state of a cluster that has committed
+   * nothing. The result is 1 if the cluster starts from that backup, and otherwise 0.
+   */
+  @Tag(0x2bfd)
+  record Seed(BackupInfo backup) implements Command {}
+
+  /** Returns the stored fields of every sequence counter. */
+  @Tag(0x2e6d)
+  record ReadCounters() implements Command {}
+
+  /** Makes the field {@code name} of {@link ReadCounters} at least {@code value}. */
+  @Tag(0x642f)
+  record RaiseCounter(String name, long value) implements Command {}
+
+  /**
+   * Draws up to {@code count} consecutive values, and returns a {@link CommandResult.Grant}.
+   *
+   * @param isCached whether the replica keeps some of them for later transactions
+   */
+  @Tag(0x5e01)
+  record DrawValues(SequenceDefinition sequence, long count, boolean isCached, SessionId session)
+      implements Command {}
+
+  /** Shortens the grant with {@code changeNumber}, unless the counter has changed since. */
+  @Tag(0x5e02)
+  record ReturnValues(String counterName, long changeNumber, long lastUsedValue)
+      implements Command {}
+
+  /**
+   * Implements {@code setval}, and returns the {@link CommandResult.Position}.
+   *
+   * @param token identifies a repetition of the command, which has no effect
+   */
+  @Tag(0x5e03)
+  record SetValue(SequenceDefinition sequence, long value, boolean isCalled, long token)
+      implements Command {}
+
+  /** Returns the {@link CommandResult.Position} of a sequence. */
+  @Tag(0x5e04)
+  record ReadPosition(SequenceDefinition sequence) implements Command {}
+
+  /** Frees the counters of sequences whose drop or restart has committed. */
+  @Tag(0x5e05)
+  record DropCounters(List<String> counterNames) implements Command {}
+
+  /**
+   * Makes each counter continue after the furthest position that it has had. A restore to an
+   * earlier version needs that, because a later {@link SetValue} may have moved the counter back.
+   */
+  @Tag(0x5e06)
+  record ResumeCounters() implements Command {}
+}

@@ -1,0 +1,46 @@
+package io.lazyrep.core.certification.message;
+
+import java.util.Map;
+
+/** The outcome of a {@link Command}. */
+public sealed interface CommandResult {
+  record Decided(Verdict verdict, long committedVersion) implements CommandResult {}
+
+  /** The version of a lock grant (-1 if refused), or the first number of a block. */
+  record Value(long value) implements CommandResult {}
+
+  /** The command was applied and has no value. */
+  record Done() implements CommandResult {}
+
+  /** The fragment was dropped, and the upload must start again at offset 0. */
+  record UploadRejected() implements CommandResult {}
+
+  /** The fields of all sequence counters, by key. */
+  record Counters(Map<String, Long> values) implements CommandResult {}
+
+  /**
+   * Consecutive values of a sequence. {@code count} is 0 if it is exhausted.
+   *
+   * @param epoch as in {@link Position}
+   * @param followsOtherSession whether the previous grant went to another session
+   * @param followsWithoutCommit whether nothing has committed since the previous grant
+   */
+  record Grant(
+      long firstValue,
+      long count,
+      long changeNumber,
+      long epoch,
+      boolean followsOtherSession,
+      boolean followsWithoutCommit)
+      implements CommandResult {}
+
+  /**
+   * The state of a sequence counter.
+   *
+   * @param epoch rises with every {@code setval}
+   * @param hasCaches whether a replica has cached values since the last {@link SequenceCaches}
+   *     invalidation for this counter
+   */
+  record Position(long value, boolean isCalled, long epoch, boolean hasCaches)
+      implements CommandResult {}
+}

@@ -1,0 +1,21 @@
+package io.lazyrep.core.certification.message;
+
+import io.lazyrep.core.codec.Tag;
+
+/** A cluster-wide lock. */
+public sealed interface LockName {
+  /**
+   * A PostgreSQL advisory lock.
+   *
+   * @param isPair whether {@code key} packs two 32-bit keys, which is a separate key space
+   */
+  @Tag(0x2af7)
+  record Advisory(long key, boolean isPair) implements LockName {}
+
+  /**
+   * While a session holds it, other sessions' writesets that access a table with this name, in any
+   * schema, abort with {@code FENCED}. It lets DDL on a busy table commit. Safety never needs it.
+   */
+  @Tag(0x8165)
+  record Fence(String unqualifiedTable) implements LockName {}
+}

@@ -1,0 +1,39 @@
+package io.lazyrep.core.certification.message;
+
+import io.lazyrep.core.codec.Tag;
+
+/** The certifier's decision on a transaction id. */
+public sealed interface Verdict {
+  /** Durable on a majority of certifiers. */
+  @Tag(0x13f1)
+  record Committed(long version) implements Verdict {}
+
+  /**
+   * This id can never commit.
+   *
+   * @param retryVersion the least snapshot version at which a retry avoids this cause
+   * @param table the table of the conflict or fence, or empty
+   * @param key the conflicting key, or 0
+   */
+  @Tag(0x0a91)
+  record Aborted(Cause cause, long retryVersion, String table, long key) implements Verdict {}
+
+  /** The id is older than the certifier's window. This submission did not commit it. */
+  @Tag(0xfd75)
+  record Expired() implements Verdict {}
+
+  /** Why a transaction aborted. */
+  enum Cause {
+    CONFLICT,
+    SCHEMA_CHANGED,
+    SNAPSHOT_TOO_OLD,
+    /** Another session holds a fence on a table that it accessed. */
+    FENCED,
+    /** A lock that its session relied on was revoked. */
+    LOCK_LOST,
+    /** A status query found no commit and recorded the abort. */
+    RESOLVED,
+    /** The certifier refuses updates, for example because its disk is almost full. */
+    REFUSED
+  }
+}

@@ -1,0 +1,148 @@
+package io.lazyrep.dispatcher.contention;
+
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.Watchdog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A permit of a semaphore that all dispatchers find on the same replica, by rendezvous hashing. It
+ * only avoids conflicts, so its holder proceeds without it if no replica grants it in time.
+ */
+public final class Permit implements Watchdog.Watched, Cancellable {
+  private static final long MAX_WAIT_NANOS = 2_000_000_000L;
+
+  private final ClusterAccess cluster;
+  private final long key;
+  private final int capacity;
+  private final int maxWaiterCount;
+  private final long deadlineNanos;
+  private @Nullable Runnable callback;
+  private @Nullable ReplicaConnection replica;
+  private Cancellable request = () -> {};
+  private long requestId;
+  private long version;
+  private boolean hasWaited;
+  private boolean isRefused;
+
+  private Permit(
+      ClusterAccess cluster, long key, int capacity, int maxWaiterCount, Runnable callback) {
+    this.cluster = cluster;
+    this.key = key;
+    this.capacity = capacity;
+    this.maxWaiterCount = maxWaiterCount;
+    this.callback = callback;
+    deadlineNanos = cluster.getNanoTime() + MAX_WAIT_NANOS;
+  }
+
+  /**
+   * Runs {@code callback} after this call, once fewer than {@code capacity} permits of {@code key}
+   * are held.
+   */
+  public static Permit acquire(ClusterAccess cluster, long key, int capacity, Runnable callback) {
+    return acquire(cluster, key, capacity, Integer.MAX_VALUE, callback);
+  }
+
+  /** Also runs {@code callback}, with a refusal, if {@code maxWaiterCount} others already wait. */
+  public static Permit acquire(
+      ClusterAccess cluster, long key, int capacity, int maxWaiterCount, Runnable callback) {
+    Permit permit = new Permit(cluster, key, capacity, maxWaiterCount, callback);
+    permit.sendRequest(cluster.getNanoTime());
+    cluster.watchdog().add(permit);
+    return permit;
+  }
+
+  /** Returns the replica of the semaphore, unless it has failed or fallen behind. */
+  public @Nullable ReplicaConnection findReplica(long nowNanos) {
+    return replica != null && replica.isHealthy(nowNanos) ? replica : null;
+  }
+
+  /** Whether it was granted only after another holder had released it. */
+  public boolean hasWaited() {
+    return hasWaited;
+  }
+
+  public boolean isRefused() {
+    return isRefused;
+  }
+
+  /** The highest committed version that holders have recorded, or 0. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Passes {@code committedVersion} to the next holder. */
+  public void recordVersion(long committedVersion) {
+    version = Math.max(version, committedVersion);
+  }
+
+  @Override
+  public void check(long nowNanos) {
+    if (callback == null) {
+      return;
+    }
+    if (findReplica(nowNanos) == null) {
+      sendRelease();
+      sendRequest(nowNanos);
+    }
+    if (replica == null || nowNanos - deadlineNanos >= 0) {
+      endWait();
+    }
+  }
+
+  /** Withdraws the request or releases the permit. Idempotent. */
+  @Override
+  public void cancel() {
+    stopWaiting();
+    sendRelease();
+  }
+
+  /** Drops the callback, but keeps the permit until {@link #cancel}. */
+  public void stopWaiting() {
+    callback = null;
+    cluster.watchdog().remove(this);
+  }
+
+  private void sendRequest(long nowNanos) {
+    replica = cluster.replicas().chooseByHash(key, nowNanos);
+    if (replica != null) {
+      request =
+          replica.lookUp(
+              id -> {
+                requestId = id;
+                return new ReplicaRequest.AcquirePermit(id, key, capacity, maxWaiterCount);
+              },
+              this::onReply);
+    }
+  }
+
+  private void onReply(ReplicaResponse reply) {
+    if (reply instanceof ReplicaResponse.PermitGranted granted) {
+      hasWaited = granted.hasWaited();
+      recordVersion(granted.version());
+    } else {
+      isRefused = true;
+      replica = null;
+    }
+    endWait();
+  }
+
+  private void sendRelease() {
+    if (replica != null) {
+      request.cancel();
+      replica.send(new ReplicaRequest.ReleasePermit(requestId, version));
+      replica = null;
+    }
+  }
+
+  private void endWait() {
+    Runnable waiter = callback;
+    stopWaiting();
+    if (waiter != null) {
+      waiter.run();
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.lazyrep.dispatcher.contention;
+
+import io.lazyrep.dispatcher.transaction.Batch;
+import io.lazyrep.dispatcher.transaction.ResultListener;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+
+/**
+ * The first batch of a transaction, while {@link ContentionControl} delays it.
+ *
+ * @param runAlone continues the batch's own execution
+ * @param shed fails it, because the queue of its row is full
+ * @param endExecution ends that execution, before {@code listener} gets the result of a group
+ */
+public record QueuedBatch(
+    SessionContext session,
+    Transaction transaction,
+    Batch batch,
+    boolean finish,
+    ResultListener listener,
+    Runnable runAlone,
+    Runnable shed,
+    Runnable endExecution) {}

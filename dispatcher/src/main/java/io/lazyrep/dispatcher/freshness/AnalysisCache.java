@@ -1,0 +1,100 @@
+package io.lazyrep.dispatcher.freshness;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.routing.ReplicaPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The engines' analyses by statement shape, name resolution context and schema version. */
+public final class AnalysisCache {
+  private static final long MAX_WEIGHT_BYTES = 16 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int MAX_PENDING_REQUESTS = 64;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Key(String shape, List<Integer> parameterTypes, String resolutionContext) {
+    int getWeight() {
+      return ENTRY_OVERHEAD_BYTES
+          + shape.length()
+          + 8 * parameterTypes.size()
+          + resolutionContext.length();
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final ReplicaPool replicas;
+  private final VersionVector versions;
+  private final Cache<Key, ShapeProfile> profiles =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_WEIGHT_BYTES)
+          .weigher((Key key, ShapeProfile profile) -> key.getWeight())
+          .build();
+  private int pendingCount;
+
+  public AnalysisCache(Scheduler scheduler, ReplicaPool replicas, VersionVector versions) {
+    this.scheduler = scheduler;
+    this.replicas = replicas;
+    this.versions = versions;
+  }
+
+  /**
+   * Returns the shared profile of a statement.
+   *
+   * @param resolutionContext equal only for sessions that resolve names and privileges alike
+   */
+  public ShapeProfile getProfile(
+      String shape, List<Integer> parameterTypes, String resolutionContext) {
+    return profiles.get(
+        new Key(shape, parameterTypes, resolutionContext), key -> new ShapeProfile());
+  }
+
+  /**
+   * Returns the analysis for the current schema version. If there is none yet, it requests one in
+   * the background and returns null.
+   */
+  public @Nullable Analysis findAnalysis(
+      ShapeProfile profile, SessionState state, Statement statement) {
+    Analysis analysis = profile.getAnalysis(versions.getSchemaVersion());
+    if (analysis == null && !profile.isAnalysisPending && pendingCount < MAX_PENDING_REQUESTS) {
+      requestAnalysis(profile, state, statement);
+    }
+    return analysis;
+  }
+
+  private void requestAnalysis(ShapeProfile profile, SessionState state, Statement statement) {
+    long schemaVersion = versions.getSchemaVersion();
+    List<Cancellable> pending = new ArrayList<>(2);
+    Runnable endRequest =
+        () -> {
+          pending.forEach(Cancellable::cancel);
+          profile.isAnalysisPending = false;
+          pendingCount--;
+        };
+    profile.isAnalysisPending = true;
+    pendingCount++;
+    pending.add(scheduler.schedule(REQUEST_TIMEOUT, endRequest));
+    pending.add(
+        replicas.lookUp(
+            schemaVersion,
+            requestId -> new ReplicaRequest.Analyze(requestId, schemaVersion, state, statement),
+            ReplicaResponse.Analyzed.class,
+            reply -> {
+              endRequest.run();
+              // A replica that has applied a later schema change may describe either schema.
+              profile.setAnalysis(
+                  reply.schemaVersion() <= schemaVersion ? reply.analysis() : Analysis.UNKNOWN,
+                  schemaVersion);
+            }));
+  }
+}

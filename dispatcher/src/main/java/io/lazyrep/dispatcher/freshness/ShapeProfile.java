@@ -1,0 +1,37 @@
+package io.lazyrep.dispatcher.freshness;
+
+import io.lazyrep.core.execution.Analysis;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an event loop has learned about the statements of one shape in one name resolution context.
+ */
+public final class ShapeProfile {
+  /** The schema version of a profile without an analysis. */
+  private static final long NO_VERSION = -1;
+
+  private Analysis analysis = Analysis.UNKNOWN;
+  private long schemaVersion = NO_VERSION;
+  private long usualLatencyNanos;
+  boolean isAnalysisPending;
+
+  /** Returns the analysis if it was made for exactly {@code currentSchemaVersion}. */
+  @Nullable Analysis getAnalysis(long currentSchemaVersion) {
+    return schemaVersion == currentSchemaVersion ? analysis : null;
+  }
+
+  void setAnalysis(Analysis newAnalysis, long newSchemaVersion) {
+    analysis = newAnalysis;
+    schemaVersion = newSchemaVersion;
+  }
+
+  /** A moving average of the execution time, or 0 before the first execution. */
+  public long getUsualLatencyNanos() {
+    return usualLatencyNanos;
+  }
+
+  public void recordLatency(long latencyNanos) {
+    usualLatencyNanos +=
+        usualLatencyNanos == 0 ? latencyNanos : (latencyNanos - usualLatencyNanos) / 8;
+  }
+}

@@ -1,0 +1,91 @@
+package io.lazyrep.dispatcher.freshness;
+
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.scope.ScopeChanges;
+import io.lazyrep.core.scope.ScopeKey;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+
+/** The latest committed version of each table and scope, as of the newest merged barrier. */
+public final class VersionVector {
+  private static final int SCOPE_SLOT_COUNT = 1 << 18;
+
+  private final Object2LongOpenHashMap<String> tableVersions = new Object2LongOpenHashMap<>();
+  private final Object2LongOpenHashMap<String> unqualifiedVersions = new Object2LongOpenHashMap<>();
+
+  /** Scopes share a slot by their low bits, so each has an upper bound of its version. */
+  private final long[] scopeVersions = new long[SCOPE_SLOT_COUNT];
+
+  /** Any scope may have changed up to this version, because barriers did not reach further back. */
+  private long unknownScopesVersion;
+
+  private long committedVersion;
+  private long schemaVersion;
+
+  /** Removes the schema from {@code schema.name}. */
+  public static String getUnqualifiedName(String table) {
+    return table.substring(table.indexOf('.') + 1);
+  }
+
+  /** Barriers may be merged in any order. */
+  void merge(Barrier barrier) {
+    if (barrier.committedVersion() <= committedVersion) {
+      return;
+    }
+    mergeScopes(barrier.scopes());
+    committedVersion = barrier.committedVersion();
+    if (barrier.schemaVersion() > schemaVersion) {
+      schemaVersion = barrier.schemaVersion();
+      // Entries that the schema version covers are redundant, and may name dropped tables.
+      tableVersions.values().removeIf((long version) -> version <= schemaVersion);
+      unqualifiedVersions.values().removeIf((long version) -> version <= schemaVersion);
+    }
+    barrier
+        .tableVersions()
+        .forEach(
+            (table, version) -> {
+              tableVersions.put(table, version.longValue());
+              unqualifiedVersions.mergeLong(getUnqualifiedName(table), version, Math::max);
+            });
+  }
+
+  private void mergeScopes(ScopeChanges changes) {
+    if (changes.sinceVersion() > committedVersion) {
+      unknownScopesVersion = changes.sinceVersion();
+    }
+    for (int index = 0; index < changes.entries().length; index++) {
+      int slot = toSlot(changes.getScope(index));
+      scopeVersions[slot] = Math.max(scopeVersions[slot], changes.getVersion(index));
+    }
+  }
+
+  /** The least version at which the schema and {@code scope} of {@code table} are current. */
+  public long getScopeVersion(String table, long scope) {
+    long changedVersion =
+        Math.max(scopeVersions[toSlot(scope)], scopeVersions[toSlot(ScopeKey.hashTable(table))]);
+    return Math.min(
+        getTableVersion(table),
+        Math.max(Math.max(schemaVersion, unknownScopesVersion), changedVersion));
+  }
+
+  private static int toSlot(long scope) {
+    return (int) scope & (SCOPE_SLOT_COUNT - 1);
+  }
+
+  public long getCommittedVersion() {
+    return committedVersion;
+  }
+
+  public long getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** The least version at which the schema and the table {@code schema.name} are current. */
+  public long getTableVersion(String table) {
+    return Math.max(schemaVersion, tableVersions.getLong(table));
+  }
+
+  /** The least version at which the tables with this name in all schemas are current. */
+  public long getUnqualifiedTableVersion(String name) {
+    return Math.max(schemaVersion, unqualifiedVersions.getLong(name));
+  }
+}

@@ -1,0 +1,212 @@
+package io.lazyrep.dispatcher.routing;
+
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a transaction on one replica. */
+public final class Attempt {
+  /** Receives the replies to the request in flight. */
+  public interface Listener {
+    /** The listener must acknowledge {@code messages} once it has consumed them. */
+    void onOutput(Attempt attempt, byte[] messages);
+
+    void onLockCall(Attempt attempt, LockCall call);
+
+    /** Also reports the loss of the link, as an abort with 40001. */
+    void onDone(Attempt attempt, byte[] messages, Completion completion);
+  }
+
+  private final ReplicaConnection replica;
+  private final long id;
+  private @Nullable Listener listener;
+  private @Nullable OfferedResponse offer;
+  private long sentNanos;
+  private long startVersion;
+  private long requiredVersion;
+  private boolean isFinishing;
+  private boolean hasEnded;
+
+  Attempt(ReplicaConnection replica, long id) {
+    this.replica = replica;
+    this.id = id;
+  }
+
+  public ReplicaConnection getReplica() {
+    return replica;
+  }
+
+  /** When the latest request was sent. */
+  public long getSentNanos() {
+    return sentNanos;
+  }
+
+  /** The version that the replica had applied before the attempt began. */
+  public long getStartVersion() {
+    return startVersion;
+  }
+
+  public boolean hasEnded() {
+    return hasEnded;
+  }
+
+  /** Whether the replica has yet to report the version that the request in flight needs. */
+  public boolean isHeldBack() {
+    return replica.getAppliedVersion() < requiredVersion;
+  }
+
+  /**
+   * Whether the replica has been silent for {@code timeoutNanos} and for as long as the transaction
+   * had run before, which includes {@code earlierRunNanos}. Long transactions are costly to repeat,
+   * and a replica can be silent while it sends a large writeset.
+   */
+  public boolean hasTimedOut(long nowNanos, long timeoutNanos, long earlierRunNanos) {
+    long overdueNanos = replica.getOverdueNanos(nowNanos);
+    return overdueNanos > timeoutNanos
+        && overdueNanos > earlierRunNanos + (nowNanos - sentNanos - overdueNanos);
+  }
+
+  /** Whether the latest Run was to end the transaction. */
+  public boolean isFinishing() {
+    return isFinishing;
+  }
+
+  /**
+   * Sends a Run. The attempt must not have ended.
+   *
+   * @param laterRequiredVersion as {@code Run.requiredVersion}
+   */
+  public void run(
+      @Nullable TransactionStart start,
+      long laterRequiredVersion,
+      List<Operation> operations,
+      boolean finish,
+      Listener runListener) {
+    requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
+    startVersion = start == null ? startVersion : requiredVersion;
+    isFinishing = finish;
+    sendRequest(
+        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish), runListener);
+  }
+
+  /** Tells an attempt that awaits its verdict that it committed. */
+  public void resolve(long version, Listener resolveListener) {
+    requiredVersion = 0;
+    sendRequest(new ReplicaRequest.Resolve(id, version), resolveListener);
+  }
+
+  public void acknowledge(int byteCount) {
+    sendIfOpen(new ReplicaRequest.Acknowledge(id, byteCount));
+  }
+
+  public void answerLockCall(boolean result) {
+    sendIfOpen(new ReplicaRequest.LockResult(id, result));
+  }
+
+  public void cancel() {
+    sendIfOpen(new ReplicaRequest.Cancel(id));
+  }
+
+  public void abortBlockers() {
+    sendIfOpen(new ReplicaRequest.AbortBlockers(id));
+  }
+
+  /** Idempotent. The listener gets no further call. */
+  public void abort() {
+    sendIfOpen(new ReplicaRequest.Abort(id));
+    takeListener();
+    end();
+    takeOfferedMemory().cancel();
+  }
+
+  /**
+   * Keeps the memory of the response that is being delivered reserved, until the result is
+   * cancelled.
+   */
+  public Cancellable takeOfferedMemory() {
+    OfferedResponse taken = offer;
+    offer = null;
+    return taken == null ? () -> {} : taken;
+  }
+
+  void deliverOffer(OfferedResponse offered) {
+    offer = offered;
+    offered.reserveMemory(
+        () -> sendIfOpen(new ReplicaRequest.Accept(id)),
+        refusal -> {
+          sendIfOpen(new ReplicaRequest.Abort(id));
+          deliverDone(new byte[0], Completion.of(new Outcome.Aborted(refusal), 0));
+        });
+  }
+
+  void deliverOutput(byte[] messages) {
+    if (listener != null) {
+      listener.onOutput(this, messages);
+    }
+    takeOfferedMemory().cancel();
+  }
+
+  void deliverLockCall(LockCall call) {
+    if (listener != null) {
+      listener.onLockCall(this, call);
+    }
+  }
+
+  void deliverDone(byte[] messages, Completion completion) {
+    Listener receiver = takeListener();
+    if (!continuesAfter(completion.outcome())) {
+      end();
+    }
+    if (receiver != null) {
+      receiver.onDone(this, messages, completion);
+    }
+    takeOfferedMemory().cancel();
+  }
+
+  private boolean continuesAfter(Outcome outcome) {
+    if (outcome instanceof Outcome.Finished finished) {
+      return finished.awaitsVerdict();
+    }
+    if (outcome instanceof Outcome.Failed) {
+      return !isFinishing;
+    }
+    return outcome instanceof Outcome.Open || outcome instanceof Outcome.CopyIn;
+  }
+
+  private void sendRequest(ReplicaRequest request, Listener requestListener) {
+    if (hasEnded || listener != null) {
+      throw new IllegalStateException("attempt " + id + " has ended or has a request in flight");
+    }
+    listener = requestListener;
+    sentNanos = replica.onRequestStarted();
+    replica.send(request);
+  }
+
+  private void sendIfOpen(ReplicaRequest request) {
+    if (!hasEnded) {
+      replica.send(request);
+    }
+  }
+
+  private @Nullable Listener takeListener() {
+    Listener current = listener;
+    if (current != null) {
+      listener = null;
+      replica.onRequestEnded();
+    }
+    return current;
+  }
+
+  private void end() {
+    if (!hasEnded) {
+      hasEnded = true;
+      replica.removeAttempt(id);
+    }
+  }
+}

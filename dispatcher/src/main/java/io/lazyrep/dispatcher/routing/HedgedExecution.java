@@ -1,0 +1,309 @@
+package io.lazyrep.dispatcher.routing;
+
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.ShapeProfile;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
+import io.lazyrep.dispatcher.transaction.Batch;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the first Run of a transaction, and sends it to a second replica if the first is silent,
+ * behind or slow. Nothing has an effect before certification, so the attempt that replies first
+ * wins and the other one is aborted.
+ */
+public final class HedgedExecution implements Attempt.Listener {
+  /** A report that arrives sooner after a Run may have been sent before the Run arrived. */
+  private static final long REPORT_MARGIN_NANOS = 1_000_000;
+
+  /** A replica that is silent for longer has stopped, so its attempts move without a permit. */
+  private static final long STOPPED_NANOS = 50_000_000;
+
+  private static final long NANOS_PER_BYTE = 50;
+  private static final int MAX_DELAY_DOUBLINGS = 8;
+  private static final int SHORT_ROUND_TRIPS = 4;
+
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final Freshness freshness;
+  private final Batch batch;
+  private final boolean finish;
+  private final long minimumVersion;
+  private final Attempt.Listener listener;
+  private final @Nullable ShapeProfile profile;
+  private long requiredVersion = Long.MAX_VALUE;
+  private @Nullable Attempt newer;
+  private @Nullable Attempt older;
+  private int resendCount;
+  private boolean isDecided;
+
+  /** {@code listener} gets the replies of the winner only. */
+  public HedgedExecution(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Freshness freshness,
+      Batch batch,
+      boolean finish,
+      long minimumVersion,
+      Attempt.Listener listener) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.freshness = freshness;
+    this.batch = batch;
+    this.finish = finish;
+    this.minimumVersion = minimumVersion;
+    this.listener = listener;
+    profile =
+        batch.getStatements().size() == 1
+            ? freshness.findProfile(batch.getStatements().get(0))
+            : null;
+  }
+
+  /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
+  public void start(@Nullable ReplicaConnection avoided) {
+    updateRequiredVersion();
+    ReplicaConnection permitReplica = findPermitReplica(cluster.getNanoTime());
+    if (permitReplica != null) {
+      launch(permitReplica);
+      return;
+    }
+    ReplicaConnection preferred = session.getPreferredReplica();
+    if (preferred != null
+        && session.getPinnedReplica() == null
+        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
+        && preferred.isServing()) {
+      launch(preferred);
+      return;
+    }
+    ReplicaConnection replica = chooseReplica(avoided);
+    launch(replica == null ? chooseReplica(null) : replica);
+  }
+
+  /** Starts another attempt if one is needed. */
+  public void check(long nowNanos) {
+    Attempt current = newer;
+    if (current == null) {
+      start(null);
+      return;
+    }
+    ReplicaConnection replica = current.getReplica();
+    if (replica == findPermitReplica(nowNanos)) {
+      return;
+    }
+    boolean isBehind =
+        current.isHeldBack()
+            && replica.getLastMessageNanos() - current.getSentNanos() > REPORT_MARGIN_NANOS;
+    if (isBehind) {
+      updateRequiredVersion();
+      if (requiredVersion <= replica.getAppliedVersion()) {
+        // An analysis has shown that this replica is fresh enough after all.
+        abort();
+        start(null);
+        return;
+      }
+    }
+    long ageNanos = nowNanos - current.getSentNanos();
+    ResendPolicy policy = cluster.resendPolicy();
+    // Receiving a large batch can itself silence a replica, and so can every one that follows.
+    if (ageNanos
+        < (policy.getDelayNanos(0) + batch.getByteCount() * NANOS_PER_BYTE)
+            << Math.min(resendCount, MAX_DELAY_DOUBLINGS)) {
+      return;
+    }
+    long overdueNanos = replica.getOverdueNanos(nowNanos);
+    // The longer an attempt has run, the more a short silence is worth waiting for.
+    boolean isSilent = overdueNanos > 0 && overdueNanos >= (ageNanos - overdueNanos) / 4;
+    long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
+    boolean isSlow = older == null && usualNanos > 0 && ageNanos > policy.getDelayNanos(usualNanos);
+    // A session with object ids keeps its replica, which will abort an idle transaction for it.
+    if (!finish
+        && older == null
+        && replica.isFull()
+        && replica != session.getPreferredReplica()
+        && resendIfOtherHasCapacity(replica, nowNanos)) {
+      return;
+    }
+    if (replica == session.getPreferredReplica()) {
+      // Only a statement with object ids can get another result elsewhere.
+      long timeoutNanos =
+          batch.getStatements().stream().anyMatch(ParsedStatement::usesObjectIds)
+              ? cluster.timeouts().replicaNanos()
+              : STOPPED_NANOS;
+      if ((isBehind && ageNanos > timeoutNanos) || (isSilent && overdueNanos > timeoutNanos)) {
+        resend(replica, nowNanos, true);
+      }
+    } else if (isBehind || isSilent || isSlow) {
+      resend(
+          replica,
+          nowNanos,
+          (isSilent && overdueNanos > STOPPED_NANOS) || (isBehind && ageNanos > STOPPED_NANOS));
+    }
+  }
+
+  /** Whether an attempt is executing on a replica that answers. */
+  public boolean isProgressing(long nowNanos) {
+    return isProgressing(newer, nowNanos) || isProgressing(older, nowNanos);
+  }
+
+  public void abortBlockers() {
+    if (newer != null) {
+      newer.abortBlockers();
+    }
+  }
+
+  /** Aborts the attempts of an undecided race. */
+  public void abort() {
+    discard(newer);
+    discard(older);
+    newer = null;
+    older = null;
+  }
+
+  @Override
+  public void onOutput(Attempt attempt, byte[] messages) {
+    declareWinner(attempt);
+    listener.onOutput(attempt, messages);
+  }
+
+  @Override
+  public void onLockCall(Attempt attempt, LockCall call) {
+    declareWinner(attempt);
+    listener.onLockCall(attempt, call);
+  }
+
+  @Override
+  public void onDone(Attempt attempt, byte[] messages, Completion completion) {
+    if (!isDecided && completion.outcome() instanceof Outcome.Aborted) {
+      if (older != null) {
+        newer = attempt == newer ? older : newer;
+        older = null;
+        return;
+      }
+    } else if (!isDecided) {
+      long latencyNanos = attempt.getReplica().getLastMessageNanos() - attempt.getSentNanos();
+      cluster.resendPolicy().recordLatency(latencyNanos);
+      if (profile != null) {
+        profile.recordLatency(latencyNanos);
+      }
+    }
+    declareWinner(attempt);
+    listener.onDone(attempt, messages, completion);
+  }
+
+  private boolean isProgressing(@Nullable Attempt attempt, long nowNanos) {
+    return attempt != null
+        && !attempt.isHeldBack()
+        && !attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0);
+  }
+
+  /** Returns whether another replica has a free connection. */
+  private boolean resendIfOtherHasCapacity(ReplicaConnection full, long nowNanos) {
+    ReplicaConnection candidate = chooseReplica(full);
+    boolean hasCapacity = candidate != null && !candidate.isFull();
+    if (hasCapacity) {
+      resend(full, nowNanos, true);
+    }
+    return hasCapacity;
+  }
+
+  private void resend(ReplicaConnection suspect, long nowNanos, boolean needsNoPermit) {
+    ReplicaConnection candidate = chooseReplica(suspect);
+    if (candidate == null
+        || (older != null && candidate == older.getReplica())
+        || candidate.getOverdueNanos(nowNanos) > 0
+        || candidate.getAppliedVersion() < requiredVersion) {
+      return;
+    }
+    if (needsNoPermit || cluster.resendPolicy().tryAcquirePermit()) {
+      cluster.metrics().recordResend();
+      resendCount++;
+      discard(older);
+      older = newer;
+      launch(candidate);
+    }
+  }
+
+  /** Returns the healthy replica on which the holders of the transaction's permit meet. */
+  private @Nullable ReplicaConnection findPermitReplica(long nowNanos) {
+    return transaction.followsPermit && transaction.permit != null
+        ? transaction.permit.findReplica(nowNanos)
+        : null;
+  }
+
+  private void updateRequiredVersion() {
+    requiredVersion =
+        Math.max(
+            minimumVersion, Math.min(requiredVersion, freshness.computeRequiredVersion(batch)));
+  }
+
+  private @Nullable ReplicaConnection chooseReplica(@Nullable ReplicaConnection excluded) {
+    ReplicaConnection fixed = session.getPinnedReplica();
+    if (fixed == null) {
+      String forcedId = session.getSetting(TrackedSetting.REPLICA);
+      if (forcedId.isEmpty()) {
+        return cluster.replicas().choose(requiredVersion, excluded, isShort());
+      }
+      fixed = cluster.replicas().find(forcedId);
+    }
+    return fixed != null && fixed != excluded && fixed.isServing() ? fixed : null;
+  }
+
+  /** Whether the network accounts for much of the statement's usual latency. */
+  private boolean isShort() {
+    long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
+    return usualNanos > 0
+        && usualNanos <= SHORT_ROUND_TRIPS * cluster.barriers().getRoundTripNanos();
+  }
+
+  private void launch(@Nullable ReplicaConnection replica) {
+    if (replica == null) {
+      return;
+    }
+    TransactionStart first = transaction.hasStarted() ? transaction.firstStart : null;
+    TransactionStart start =
+        new TransactionStart(
+            session.getId(),
+            first == null ? session.getState() : first.state(),
+            requiredVersion,
+            transaction.isExplicit(),
+            first == null ? isReadOnly() : first.isReadOnly(),
+            session.getPinnedReplica() != null,
+            transaction.mode);
+    transaction.firstStart = start;
+    newer = replica.createAttempt();
+    newer.run(start, 0, batch.getOperations(), finish, this);
+  }
+
+  private boolean isReadOnly() {
+    Boolean chosenMode = transaction.getReadOnly();
+    return chosenMode == null
+        ? session.getParameters().get("default_transaction_read_only").equals("on")
+        : chosenMode;
+  }
+
+  private void declareWinner(Attempt winner) {
+    if (!isDecided && older != null) {
+      if (winner == newer) {
+        older.getReplica().addPenalty(cluster.getNanoTime() - older.getSentNanos());
+      }
+      discard(winner == newer ? older : newer);
+    }
+    isDecided = true;
+  }
+
+  private void discard(@Nullable Attempt attempt) {
+    if (attempt != null) {
+      session.discardAttempt(attempt);
+    }
+  }
+}

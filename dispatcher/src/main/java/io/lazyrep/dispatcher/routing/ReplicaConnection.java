@@ -1,0 +1,318 @@
+package io.lazyrep.dispatcher.routing;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.freshness.CommitHistory;
+import io.lazyrep.dispatcher.transaction.ClusterErrors;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The link of one event loop to one replica, and what that loop knows of the replica's state. */
+public final class ReplicaConnection implements LinkHandler<ReplicaResponse, ReplicaRequest> {
+  /** The delay that each queued attempt is assumed to add. */
+  private static final long SERVICE_NANOS = 100_000;
+
+  /** A running replica sends a message at least this often. */
+  private static final long EXPECTED_SILENCE_NANOS =
+      ReplicaResponse.HEARTBEAT_INTERVAL.toNanos() * 3 / 2;
+
+  /** Limits the effect on routing of one long statement on an otherwise idle replica. */
+  private static final long MAX_STALL_NANOS = 2_000_000;
+
+  /** Requests that follow each other within this time usually leave in one packet. */
+  private static final long SAME_PACKET_NANOS = 300_000;
+
+  private static final long MAX_PENALTY_NANOS = 50_000_000;
+
+  /** The expected wait for a connection of a full replica. */
+  private static final long FULL_WAIT_NANOS = 250_000_000;
+
+  private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
+  private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
+
+  private final String id;
+  private final long historyId;
+  private final Scheduler scheduler;
+  private final CommitHistory history;
+  private final Runnable servingListener;
+  private final Long2ObjectOpenHashMap<Attempt> attempts = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Consumer<ReplicaResponse>> lookups =
+      new Long2ObjectOpenHashMap<>();
+  private @Nullable Link<ReplicaRequest> link;
+  private long nextId = 1;
+  private boolean isServing;
+  private boolean isFull;
+  private boolean isUnused;
+  private long servingSinceNanos;
+  private long appliedVersion;
+  private long schemaVersion;
+  private int inFlightCount;
+  private int silentCheckCount;
+  private int foreignQueueLength;
+  private long lagNanos;
+  private long penaltyNanos;
+  private long lastMessageNanos;
+  private long lastProgressNanos;
+  private long lastRequestNanos;
+
+  ReplicaConnection(
+      String id,
+      long historyId,
+      Scheduler scheduler,
+      CommitHistory history,
+      Runnable servingListener) {
+    this.id = id;
+    this.historyId = historyId;
+    this.scheduler = scheduler;
+    this.history = history;
+    this.servingListener = servingListener;
+  }
+
+  /** The abort of a transaction whose replica no longer answers. */
+  public Completion createFailure() {
+    return Completion.of(new Outcome.Aborted(createFailureError()), 0);
+  }
+
+  public SqlError createFailureError() {
+    return ClusterErrors.createConflict(
+        "the failure of " + id + ", which ran the transaction", null);
+  }
+
+  public long getLastMessageNanos() {
+    return lastMessageNanos;
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public boolean isServing() {
+    return isServing;
+  }
+
+  /** Whether it has served without interruption since {@code timeNanos}, and so was not rebuilt. */
+  public boolean hasServedSince(long timeNanos) {
+    return isServing && timeNanos - servingSinceNanos >= 0;
+  }
+
+  public long getAppliedVersion() {
+    return appliedVersion;
+  }
+
+  /** The newest schema change that the latest result can reflect. */
+  public long getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** The smoothed time by which the replica trails the commits. */
+  public long getLagNanos() {
+    return lagNanos;
+  }
+
+  /** Whether no dispatcher has recently sent it a transaction, so that it delays its apply. */
+  boolean isUnused() {
+    return isUnused;
+  }
+
+  /** How long the next message has been overdue, or 0. */
+  public long getOverdueNanos(long nowNanos) {
+    return Math.max(0, nowNanos - lastMessageNanos - EXPECTED_SILENCE_NANOS);
+  }
+
+  /** Whether work that must meet on one replica should stay on this one. */
+  public boolean isHealthy(long nowNanos) {
+    return isServing
+        && getOverdueNanos(nowNanos) <= MAX_HEALTHY_OVERDUE_NANOS
+        && lagNanos <= MAX_HEALTHY_LAG_NANOS;
+  }
+
+  /** Whether an interactive transaction would wait for one of its connections. */
+  public boolean isFull() {
+    return isFull;
+  }
+
+  /** Diverts new transactions after another replica overtook an attempt. The effect decays. */
+  public void addPenalty(long delayNanos) {
+    penaltyNanos = Math.min(MAX_PENALTY_NANOS, penaltyNanos + delayNanos / 8);
+  }
+
+  /** The replica must be serving. */
+  public Attempt createAttempt() {
+    Attempt attempt = new Attempt(this, nextId);
+    attempts.put(nextId++, attempt);
+    return attempt;
+  }
+
+  public void closeSession(SessionId session) {
+    send(new ReplicaRequest.CloseSession(session));
+  }
+
+  /** Whether it lacks {@code requiredVersion}, and another replica has recently overtaken it. */
+  boolean isFallingBehind(long requiredVersion) {
+    return appliedVersion < requiredVersion && penaltyNanos > SERVICE_NANOS;
+  }
+
+  /** Whether a further request would probably share the packet of the last one. */
+  boolean hasUnflushedRequest(long nowNanos) {
+    return inFlightCount > 0 && nowNanos - lastRequestNanos < SAME_PACKET_NANOS;
+  }
+
+  long estimateWaitNanos(long requiredVersion, long nowNanos) {
+    long waitNanos =
+        (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS
+            + penaltyNanos
+            + (isFull ? FULL_WAIT_NANOS : 0)
+            + getOverdueNanos(nowNanos);
+    if (inFlightCount > 0) {
+      waitNanos += Math.min(MAX_STALL_NANOS, (nowNanos - lastProgressNanos) / 4);
+    }
+    return appliedVersion < requiredVersion ? waitNanos + SERVICE_NANOS + lagNanos : waitNanos;
+  }
+
+  /** Sends the request that {@code requestFactory} creates from an id. The reply may never come. */
+  public Cancellable lookUp(
+      LongFunction<ReplicaRequest> requestFactory, Consumer<ReplicaResponse> callback) {
+    long requestId = nextId++;
+    lookups.put(requestId, callback);
+    send(requestFactory.apply(requestId));
+    return () -> lookups.remove(requestId);
+  }
+
+  boolean isIdle() {
+    return attempts.isEmpty();
+  }
+
+  /**
+   * Forces a reconnection once {@code maxSilentChecks} calls have passed without a heartbeat.
+   * Counting calls instead of time keeps a pause of this process from closing healthy links.
+   */
+  void checkLink(long maxSilentChecks) {
+    if (link != null && ++silentCheckCount >= maxSilentChecks) {
+      silentCheckCount = 0;
+      link.close();
+    }
+  }
+
+  /** Stops all use of a connection that will not be opened again. */
+  void disconnect() {
+    link = null;
+    isServing = false;
+  }
+
+  public void send(ReplicaRequest request) {
+    if (link != null) {
+      link.send(request);
+    }
+  }
+
+  /** Returns the current time. */
+  long onRequestStarted() {
+    long nowNanos = scheduler.getNanoTime();
+    lastRequestNanos = nowNanos;
+    if (inFlightCount++ == 0) {
+      lastProgressNanos = nowNanos;
+    }
+    return nowNanos;
+  }
+
+  void onRequestEnded() {
+    inFlightCount--;
+  }
+
+  void removeAttempt(long attemptId) {
+    attempts.remove(attemptId);
+  }
+
+  @Override
+  public void onOpen(Link<ReplicaRequest> openedLink) {
+    link = openedLink;
+    silentCheckCount = 0;
+    lastMessageNanos = scheduler.getNanoTime();
+  }
+
+  @Override
+  public void onMessage(Link<ReplicaRequest> source, ReplicaResponse message) {
+    lastMessageNanos = scheduler.getNanoTime();
+    if (message instanceof ReplicaResponse.Done done) {
+      lastProgressNanos = lastMessageNanos;
+      appliedVersion = done.appliedVersion();
+      schemaVersion = done.schemaVersion();
+      Attempt attempt = attempts.get(done.attemptId());
+      if (attempt != null) {
+        attempt.deliverDone(done.messages(), done.completion());
+      }
+    } else if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
+      onHeartbeat(heartbeat);
+    } else if (message instanceof ReplicaResponse.Output output) {
+      Attempt attempt = attempts.get(output.attemptId());
+      if (attempt != null) {
+        attempt.deliverOutput(output.messages());
+      }
+    } else if (message instanceof ReplicaResponse.Offer offer) {
+      Attempt attempt = attempts.get(offer.attemptId());
+      if (attempt != null) {
+        attempt.deliverOffer(new OfferedResponse(scheduler, offer.byteCount()));
+      }
+    } else if (message instanceof ReplicaResponse.LockCalled lockCalled) {
+      Attempt attempt = attempts.get(lockCalled.attemptId());
+      if (attempt != null) {
+        attempt.deliverLockCall(lockCalled.call());
+      }
+    } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
+      completeLookup(analyzed.requestId(), message);
+    } else if (message instanceof ReplicaResponse.Verifier verifier) {
+      completeLookup(verifier.requestId(), message);
+    } else if (message instanceof ReplicaResponse.PermitGranted granted) {
+      completeLookup(granted.requestId(), message);
+    } else if (message instanceof ReplicaResponse.Unavailable unavailable) {
+      completeLookup(unavailable.requestId(), message);
+    }
+  }
+
+  @Override
+  public void onClose(Link<ReplicaRequest> closedLink) {
+    disconnect();
+    lookups.clear();
+    for (Attempt attempt : List.copyOf(attempts.values())) {
+      attempt.deliverDone(new byte[0], createFailure());
+    }
+  }
+
+  private void onHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
+    boolean wasServing = isServing;
+    silentCheckCount = 0;
+    isServing = heartbeat.isServing() && heartbeat.historyId() == historyId;
+    isUnused = heartbeat.idleDelayNanos() > 0;
+    if (!wasServing) {
+      servingSinceNanos = scheduler.getNanoTime();
+    }
+    appliedVersion = heartbeat.appliedVersion();
+    isFull = heartbeat.isFull();
+    foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
+    long sampleNanos =
+        history.getLagNanos(appliedVersion, lastMessageNanos) - heartbeat.idleDelayNanos();
+    lagNanos = (lagNanos + Math.max(0, sampleNanos)) / 2;
+    penaltyNanos = penaltyNanos * 7 / 8;
+    if (isServing && !wasServing) {
+      servingListener.run();
+    }
+  }
+
+  private void completeLookup(long requestId, ReplicaResponse response) {
+    Consumer<ReplicaResponse> callback = lookups.remove(requestId);
+    if (callback != null) {
+      callback.accept(response);
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.lazyrep.dispatcher.routing;
+
+import io.lazyrep.core.Hashing;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.dispatcher.freshness.CommitHistory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of one event loop, and the choice among them by expected wait. */
+public final class ReplicaPool {
+  /** A link that is silent for this long is closed, which also ends its pinned sessions. */
+  public static final Duration LINK_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
+  private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
+  private static final long SHARED_PACKET_NANOS = 3_000_000;
+
+  private final Reactor reactor;
+  private final long historyId;
+  private final Cancellable maintenanceTimer;
+  private final CommitHistory history;
+  private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
+  private ReplicaConnection[] members = new ReplicaConnection[0];
+  private final long packingNanos;
+
+  /** What is added to the expected wait of each member, by its rank among those on its host. */
+  private long[] routingBiasNanos = new long[0];
+
+  private boolean hasOneReplicaPerHost;
+  private int rotation;
+  private volatile boolean hasServingReplica;
+
+  /** Uses only replicas whose versions belong to the history {@code historyId}. */
+  public ReplicaPool(Reactor reactor, long historyId, CommitHistory history, long packingNanos) {
+    this.packingNanos = packingNanos;
+    this.reactor = reactor;
+    this.historyId = historyId;
+    this.history = history;
+    maintenanceTimer = reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
+  }
+
+  /** Closes all links. No session may use the pool any more. */
+  public void close() {
+    maintenanceTimer.cancel();
+    connections.values().forEach(Cancellable::cancel);
+    connections.keySet().forEach(ReplicaConnection::disconnect);
+  }
+
+  /** A replica that is no longer listed gets no new transaction, and its open ones finish. */
+  public void setMembers(List<NodeConfig> replicas) {
+    Map<String, Integer> countsByHost = new HashMap<>();
+    routingBiasNanos =
+        replicas.stream()
+            .mapToInt(replica -> countsByHost.merge(replica.host(), 1, Integer::sum) - 1)
+            .mapToLong(rank -> (long) (packingNanos * Math.sqrt(rank)))
+            .toArray();
+    hasOneReplicaPerHost = countsByHost.size() == replicas.size();
+    members =
+        replicas.stream()
+            .map(NodeConfig::id)
+            .map(
+                id -> {
+                  ReplicaConnection member = find(id);
+                  return member == null ? connect(id) : member;
+                })
+            .toArray(ReplicaConnection[]::new);
+  }
+
+  /** May be called from any thread. */
+  public boolean hasServingReplica() {
+    return hasServingReplica;
+  }
+
+  public List<ReplicaConnection> listServing() {
+    return Arrays.stream(members).filter(ReplicaConnection::isServing).toList();
+  }
+
+  public @Nullable ReplicaConnection find(String replicaId) {
+    for (ReplicaConnection member : members) {
+      if (member.getId().equals(replicaId)) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the serving replica with the least expected wait. Among replicas that share a host it
+   * prefers the first ones, because a few busy replicas use less CPU than many that each wake for
+   * one transaction. Ties go round-robin.
+   */
+  public @Nullable ReplicaConnection choose(
+      long requiredVersion, @Nullable ReplicaConnection excluded) {
+    return choose(requiredVersion, excluded, false);
+  }
+
+  /**
+   * Between hosts, a statement that {@code isShort} costs less than its packets and wake-ups, so it
+   * prefers a replica to which a request is about to be flushed.
+   */
+  public @Nullable ReplicaConnection choose(
+      long requiredVersion, @Nullable ReplicaConnection excluded, boolean isShort) {
+    long nowNanos = reactor.getNanoTime();
+    ReplicaConnection best = null;
+    long bestWaitNanos = Long.MAX_VALUE;
+    rotation = rotation + 1 >= members.length ? 0 : rotation + 1;
+    for (int offset = 0; offset < members.length; offset++) {
+      int index = rotation + offset;
+      int rank = index < members.length ? index : index - members.length;
+      ReplicaConnection member = members[rank];
+      if (member.isServing() && member != excluded) {
+        long waitNanos =
+            member.estimateWaitNanos(requiredVersion, nowNanos) + routingBiasNanos[rank];
+        if (member.isFallingBehind(requiredVersion)) {
+          // Its measured lag rises only with the next heartbeats, so it loses its preference now.
+          waitNanos += packingNanos;
+        }
+        if (isShort && hasOneReplicaPerHost && member.hasUnflushedRequest(nowNanos)) {
+          waitNanos -= SHARED_PACKET_NANOS;
+        }
+        if (waitNanos < bestWaitNanos) {
+          best = member;
+          bestWaitNanos = waitNanos;
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. The
+   * first replicas of each host are preferred, as in {@link #choose}, because the others are cold.
+   */
+  public @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
+    ReplicaConnection best = null;
+    long bestScore = Long.MIN_VALUE;
+    for (int index = 0; index < members.length; index++) {
+      long hash = Hashing.combine(key, members[index].getId().hashCode());
+      long score =
+          routingBiasNanos[index] < 2 * packingNanos
+              ? hash & Long.MAX_VALUE
+              : hash | Long.MIN_VALUE;
+      if (score >= bestScore && members[index].isHealthy(nowNanos)) {
+        best = members[index];
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Returns the responsive replica at the first quartile of lag. Slower replicas do not matter,
+   * because routing avoids them, and neither do unused ones, whose lag is deliberate.
+   */
+  @Nullable ReplicaConnection findLagReference() {
+    long nowNanos = reactor.getNanoTime();
+    List<ReplicaConnection> responsive =
+        Arrays.stream(members)
+            .filter(member -> member.isServing() && member.getOverdueNanos(nowNanos) == 0)
+            .sorted(Comparator.comparingLong(ReplicaConnection::getLagNanos))
+            .toList();
+    List<ReplicaConnection> used =
+        responsive.stream().filter(member -> !member.isUnused()).toList();
+    List<ReplicaConnection> candidates = used.isEmpty() ? responsive : used;
+    return candidates.isEmpty() ? null : candidates.get(candidates.size() / 4);
+  }
+
+  /**
+   * Asks one replica after another until one replies with a {@code replyType}, or until cancelled.
+   */
+  public <R extends ReplicaResponse> Cancellable lookUp(
+      long requiredVersion,
+      LongFunction<ReplicaRequest> requestFactory,
+      Class<R> replyType,
+      Consumer<R> callback) {
+    Lookup<R> lookup = new Lookup<>(requiredVersion, requestFactory, replyType, callback);
+    lookup.askReplica(null, FIRST_LOOKUP_TIMEOUT);
+    return lookup;
+  }
+
+  private ReplicaConnection connect(String replicaId) {
+    ReplicaConnection connection =
+        new ReplicaConnection(
+            replicaId, historyId, reactor, history, () -> hasServingReplica = true);
+    connections.put(connection, reactor.connect(ReplicaRequest.PROTOCOL, replicaId, connection));
+    return connection;
+  }
+
+  private void maintainLinks() {
+    hasServingReplica = Arrays.stream(members).anyMatch(ReplicaConnection::isServing);
+    for (ReplicaConnection connection : List.copyOf(connections.keySet())) {
+      if (connection.isIdle() && find(connection.getId()) != connection) {
+        Objects.requireNonNull(connections.remove(connection)).cancel();
+        connection.disconnect();
+      } else {
+        connection.checkLink(LINK_TIMEOUT.dividedBy(MAINTENANCE_INTERVAL));
+      }
+    }
+  }
+
+  /** Earlier requests stay valid, so that a slow reply is not lost to a retry. */
+  private final class Lookup<R extends ReplicaResponse> implements Cancellable {
+    private final long requiredVersion;
+    private final LongFunction<ReplicaRequest> requestFactory;
+    private final Class<R> replyType;
+    private final Consumer<R> callback;
+    private final List<Cancellable> pending = new ArrayList<>();
+
+    Lookup(
+        long requiredVersion,
+        LongFunction<ReplicaRequest> requestFactory,
+        Class<R> replyType,
+        Consumer<R> callback) {
+      this.requiredVersion = requiredVersion;
+      this.requestFactory = requestFactory;
+      this.replyType = replyType;
+      this.callback = callback;
+    }
+
+    void askReplica(@Nullable ReplicaConnection previous, Duration timeout) {
+      ReplicaConnection replica = choose(requiredVersion, previous);
+      if (replica != null) {
+        pending.add(replica.lookUp(requestFactory, this::onReply));
+      }
+      Duration nextTimeout = Collections.min(List.of(timeout.multipliedBy(2), MAX_LOOKUP_TIMEOUT));
+      pending.add(reactor.schedule(timeout, () -> askReplica(replica, nextTimeout)));
+    }
+
+    private void onReply(ReplicaResponse reply) {
+      if (replyType.isInstance(reply)) {
+        cancel();
+        callback.accept(replyType.cast(reply));
+      }
+    }
+
+    @Override
+    public void cancel() {
+      pending.forEach(Cancellable::cancel);
+      pending.clear();
+    }
+  }
+}

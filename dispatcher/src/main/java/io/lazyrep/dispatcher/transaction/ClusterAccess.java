@@ -1,0 +1,100 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.freshness.AnalysisCache;
+import io.lazyrep.dispatcher.freshness.BarrierBatcher;
+import io.lazyrep.dispatcher.freshness.CommitHistory;
+import io.lazyrep.dispatcher.freshness.ResultCache;
+import io.lazyrep.dispatcher.freshness.VersionVector;
+import io.lazyrep.dispatcher.routing.AdmissionControl;
+import io.lazyrep.dispatcher.routing.ReplicaPool;
+import io.lazyrep.dispatcher.routing.ResendPolicy;
+import io.lazyrep.dispatcher.session.NotificationHub;
+import io.lazyrep.dispatcher.session.VerifierCache;
+import java.time.Duration;
+import java.util.Random;
+
+/** Everything through which the sessions of one event loop reach the rest of the cluster. */
+public record ClusterAccess(
+    Scheduler scheduler,
+    Random random,
+    Timeouts timeouts,
+    DispatcherMetrics metrics,
+    CertifierClient certifier,
+    VersionVector versions,
+    BarrierBatcher barriers,
+    ReplicaPool replicas,
+    AnalysisCache analyses,
+    VerifierCache verifiers,
+    AdmissionControl admission,
+    ResendPolicy resendPolicy,
+    Watchdog watchdog,
+    NotificationHub notifications,
+    TransactionIds ids,
+    ResultCache results,
+    boolean tracksScopes) {
+
+  /**
+   * Connects to the replicas. Call it on {@code reactor}.
+   *
+   * @param issuer unique among all event loops and process starts
+   */
+  public static ClusterAccess create(
+      ClusterConfig config,
+      Reactor reactor,
+      CertifierClient certifier,
+      DispatcherMetrics metrics,
+      ResultCache results,
+      long issuer) {
+    VersionVector versions = new VersionVector();
+    CommitHistory history = new CommitHistory();
+    BarrierBatcher barriers = new BarrierBatcher(reactor, certifier, versions, history);
+    ReplicaPool replicas =
+        new ReplicaPool(
+            reactor,
+            certifier.getHistoryId(),
+            history,
+            1000L * config.get(DispatcherSettings.PACKING_MICROS));
+    ClusterAccess access =
+        new ClusterAccess(
+            reactor,
+            new Random(issuer),
+            Timeouts.of(config),
+            metrics,
+            certifier,
+            versions,
+            barriers,
+            replicas,
+            new AnalysisCache(reactor, replicas, versions),
+            new VerifierCache(replicas, versions, barriers),
+            new AdmissionControl(
+                reactor, replicas, versions, barriers, config.get(DispatcherSettings.TARGET_LAG)),
+            new ResendPolicy(),
+            new Watchdog(reactor),
+            new NotificationHub(certifier),
+            new TransactionIds(issuer, versions, config.secret()),
+            results,
+            config.get(DispatcherSettings.SCOPE_VERSIONS));
+    access.updateReplicas(config);
+    return access;
+  }
+
+  public void updateReplicas(ClusterConfig config) {
+    replicas.setMembers(config.getNodes(Role.REPLICA));
+  }
+
+  public long getNanoTime() {
+    return scheduler.getNanoTime();
+  }
+
+  /** A random delay whose bound doubles with {@code failureCount}, up to {@code maxDelay}. */
+  public Duration computeBackoff(int failureCount, Duration maxDelay) {
+    long boundNanos = Math.min(maxDelay.toNanos(), 500_000L << Math.min(failureCount, 20));
+    return Duration.ofNanos(boundNanos / 2 + random.nextLong(boundNanos / 2));
+  }
+}

@@ -1,0 +1,82 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** The errors with which the dispatcher reports the state of the cluster. */
+public final class ClusterErrors {
+  public static final SqlError NO_QUORUM =
+      createUnavailable("no quorum of certifiers answered in time");
+  public static final SqlError NO_FRESH_REPLICA =
+      createUnavailable("no replica was fresh enough in time");
+  public static final SqlError OVERLOADED =
+      createUnavailable("updates arrive faster than the replicas can apply them");
+  public static final SqlError SCHEMA_CHANGED = createConflict("a concurrent schema change", null);
+  public static final SqlError ROW_QUEUE_FULL =
+      createConflict(
+          "concurrent update",
+          "Too many transactions were already waiting to change the same row.");
+  public static final SqlError STALE_LOCK_HOLDER =
+      createConflict(
+          "a commit of the previous holder of an advisory lock",
+          "The transaction took its snapshot before that commit.");
+  public static final SqlError REPLAY_DIFFERS =
+      createConflict(
+          "concurrent update",
+          "The transaction needs a newer snapshot, in which its earlier statements have other results.");
+  public static final SqlError CANCELED =
+      SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
+
+  private ClusterErrors() {}
+
+  /** The error for a writeset that the certifier aborted. */
+  public static SqlError describeAbort(Verdict.Aborted abort) {
+    String table = abort.table().isEmpty() ? "" : " of table " + abort.table();
+    return switch (abort.cause()) {
+      case CONFLICT ->
+          createConflict(
+              "concurrent update",
+              "Another transaction committed a conflicting change" + table + " first.");
+      case SCHEMA_CHANGED -> SCHEMA_CHANGED;
+      case SNAPSHOT_TOO_OLD ->
+          createConflict("a snapshot that is older than the certifier's conflict window", null);
+      case FENCED -> createConflict("a concurrent schema change or lock" + table, null);
+      case LOCK_LOST ->
+          createConflict(
+              "the loss of an advisory lock",
+              "The certifier revoked the lock while this dispatcher was unreachable.");
+      case RESOLVED ->
+          createConflict("a call of lazyrep.transaction_status before the commit", null);
+      case REFUSED ->
+          createUnavailable(
+              "the certifiers refuse updates, for example because a log disk is almost full");
+    };
+  }
+
+  public static SqlError createLostTableLock(String table) {
+    return createConflict(
+        "concurrent update", "Another transaction has used table " + table + " since its lock.");
+  }
+
+  public static SqlError createUnknownOutcome(String transactionId) {
+    return new SqlError(
+        SqlError.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the outcome of the commit is unknown",
+        "Transaction id: " + transactionId,
+        "SELECT lazyrep.transaction_status('" + transactionId + "') gives the final outcome.");
+  }
+
+  public static SqlError createConflict(String cause, @Nullable String detail) {
+    return new SqlError(
+        SqlError.SERIALIZATION_FAILURE,
+        "could not serialize access due to " + cause,
+        detail,
+        "Retry the transaction.");
+  }
+
+  private static SqlError createUnavailable(String message) {
+    return new SqlError(
+        SqlError.CANNOT_CONNECT_NOW, message, null, "Nothing was committed. Retry with backoff.");
+  }
+}

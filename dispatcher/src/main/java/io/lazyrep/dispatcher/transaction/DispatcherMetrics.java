@@ -1,0 +1,151 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** The meters of a dispatcher, which all of its event loops share. */
+public final class DispatcherMetrics {
+  /** How a client's transaction ended. */
+  public enum TransactionOutcome {
+    /** Committed without a writeset. */
+    READ,
+    /** Committed with a version. */
+    UPDATE,
+    /** Rolled back on request or after an error of the engine. */
+    ROLLED_BACK,
+    /** Failed with 40001. */
+    ABORTED,
+    /** Failed with 57P03. */
+    REFUSED,
+    /** Ended with 08007. */
+    UNKNOWN;
+
+    public static TransactionOutcome ofError(String sqlState) {
+      return switch (sqlState) {
+        case SqlError.SERIALIZATION_FAILURE -> ABORTED;
+        case SqlError.CANNOT_CONNECT_NOW -> REFUSED;
+        case SqlError.TRANSACTION_RESOLUTION_UNKNOWN -> UNKNOWN;
+        default -> ROLLED_BACK;
+      };
+    }
+
+    public boolean isCommitted() {
+      return this == READ || this == UPDATE;
+    }
+  }
+
+  private static final String PREFIX = "lazyrep.dispatcher.";
+  private static final int MAX_CONFLICT_TABLES = 1000;
+
+  private final MeterRegistry registry;
+  private final Map<TransactionOutcome, Counter> transactions =
+      new EnumMap<>(TransactionOutcome.class);
+  private final Map<String, Counter> conflicts = new ConcurrentHashMap<>();
+  private final Timer startDelay;
+  private final Counter retries;
+  private final Counter queuedTransactions;
+  private final Counter shedTransactions;
+  private final Counter groups;
+  private final Counter groupedStatements;
+  private final Counter resends;
+  private final Counter cachedReads;
+  private final Counter delayedUpdates;
+
+  public DispatcherMetrics(MeterRegistry registry) {
+    this.registry = registry;
+    for (TransactionOutcome outcome : TransactionOutcome.values()) {
+      transactions.put(
+          outcome,
+          Counter.builder(PREFIX + "transactions")
+              .description("Ended client transactions")
+              .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
+              .register(registry));
+    }
+    startDelay =
+        Timer.builder(PREFIX + "start_delay")
+            .description("Time from the arrival of a transaction until it is sent to a replica")
+            .serviceLevelObjectives(
+                LongStream.of(250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 100_000, 1_000_000)
+                    .mapToObj(micros -> Duration.ofNanos(micros * 1000))
+                    .toArray(Duration[]::new))
+            .register(registry);
+    retries = createCounter("retries", "Transactions that were run again after an abort");
+    shedTransactions =
+        createCounter(
+            "shed_transactions", "Writers that got 40001 because their row's queue was full");
+    queuedTransactions =
+        createCounter("queued_transactions", "Contended transactions that waited for a permit");
+    groups = createCounter("groups", "Committed groups of contended autocommit updates");
+    groupedStatements = createCounter("grouped_statements", "The statements of those groups");
+    cachedReads = createCounter("cached_reads", "Reads that the result cache answered");
+    resends = createCounter("resends", "Duplicate attempts after a slow or silent replica");
+    delayedUpdates = createCounter("delayed_updates", "Updates that waited for admission");
+  }
+
+  public void recordTransaction(TransactionOutcome outcome) {
+    Objects.requireNonNull(transactions.get(outcome)).increment();
+  }
+
+  public void recordStartDelay(long delayNanos) {
+    startDelay.record(delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  public void recordConflict(String table) {
+    String tag =
+        conflicts.size() < MAX_CONFLICT_TABLES || conflicts.containsKey(table) ? table : "other";
+    conflicts
+        .computeIfAbsent(
+            tag,
+            key ->
+                Counter.builder(PREFIX + "conflicts")
+                    .description("Writesets that lost certification")
+                    .tag("table", key)
+                    .register(registry))
+        .increment();
+  }
+
+  public void recordRetry() {
+    retries.increment();
+  }
+
+  public void recordQueuedTransaction() {
+    queuedTransactions.increment();
+  }
+
+  public void recordShedTransaction() {
+    shedTransactions.increment();
+  }
+
+  public void recordGroup(int statementCount) {
+    groups.increment();
+    groupedStatements.increment(statementCount);
+  }
+
+  /** Also counts the transaction, which no replica has started. */
+  public void recordCachedRead() {
+    cachedReads.increment();
+    recordTransaction(TransactionOutcome.READ);
+  }
+
+  public void recordResend() {
+    resends.increment();
+  }
+
+  public void recordDelayedUpdate() {
+    delayedUpdates.increment();
+  }
+
+  private Counter createCounter(String name, String description) {
+    return Counter.builder(PREFIX + name).description(description).register(registry);
+  }
+}

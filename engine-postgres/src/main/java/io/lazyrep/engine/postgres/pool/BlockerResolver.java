@@ -1,0 +1,114 @@
+package io.lazyrep.engine.postgres.pool;
+
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.engine.postgres.ReplicatedDatabase;
+import io.lazyrep.engine.postgres.execution.ExecutionErrors;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Aborts the local transactions whose locks the applier waits for. */
+public final class BlockerResolver {
+  /** Most batches are applied within this time, and then cost no poll. */
+  private static final Duration FIRST_POLL_DELAY = Duration.ofMillis(2);
+
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(16);
+
+  /** Without a local transaction, only a rare blocker such as autovacuum is possible. */
+  private static final Duration IDLE_POLL_DELAY = Duration.ofMillis(100);
+
+  /** A statement that ignores cancellation for this long loses its backend. */
+  private static final long TERMINATION_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final ReplicatedDatabase database;
+  private final BackendPool pool;
+  private final ServerMonitor monitor;
+  private final Scheduler scheduler;
+  private final Counter aborts;
+
+  /** When each current blocker was first seen, by process id. */
+  private final Map<Integer, Long> blockerNanos = new HashMap<>();
+
+  private long busySinceNanos;
+  private boolean isWatching;
+  private boolean isClosed;
+
+  public BlockerResolver(
+      ReplicatedDatabase database,
+      BackendPool pool,
+      ServerMonitor monitor,
+      Scheduler scheduler,
+      MeterRegistry metrics) {
+    this.database = database;
+    this.pool = pool;
+    this.monitor = monitor;
+    this.scheduler = scheduler;
+    aborts = metrics.counter("lazyrep.postgres.applier_blockers_aborted");
+    database.setApplierBusyListener(this::onApplierBusy);
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  private void onApplierBusy() {
+    busySinceNanos = scheduler.getNanoTime();
+    blockerNanos.clear();
+    if (!isWatching) {
+      isWatching = true;
+      scheduler.schedule(FIRST_POLL_DELAY, this::poll);
+    }
+  }
+
+  private void poll() {
+    if (isClosed || !database.isApplierBusy()) {
+      isWatching = false;
+      return;
+    }
+    long startNanos = scheduler.getNanoTime();
+    Duration busyTime = Duration.ofNanos(startNanos - busySinceNanos);
+    if (busyTime.compareTo(FIRST_POLL_DELAY) < 0) {
+      scheduler.schedule(FIRST_POLL_DELAY.minus(busyTime), this::poll);
+      return;
+    }
+    if (busyTime.compareTo(IDLE_POLL_DELAY) < 0 && !pool.hasBusyBackend()) {
+      schedulePoll(busyTime);
+      return;
+    }
+    monitor
+        .findBlockers(database.getApplierProcessId())
+        .thenAccept(
+            blockers -> {
+              blockerNanos.keySet().retainAll(blockers);
+              blockers.forEach(processId -> resolveBlocker(processId, startNanos));
+              schedulePoll(blockers.isEmpty() ? busyTime.dividedBy(2) : Duration.ofMillis(1));
+            });
+  }
+
+  private void schedulePoll(Duration delay) {
+    scheduler.schedule(Collections.min(List.of(delay, MAX_POLL_DELAY)), this::poll);
+  }
+
+  private void resolveBlocker(int processId, long pollNanos) {
+    PooledBackend backend = pool.findBackend(processId);
+    // A backend that has changed its owner since the poll was sent no longer holds that lock.
+    if (backend == null || backend.ownerChangeNanos - pollNanos > 0) {
+      return;
+    }
+    long firstSeenNanos = blockerNanos.computeIfAbsent(processId, key -> pollNanos);
+    if (backend.borrower != null) {
+      aborts.increment();
+      blockerNanos.put(processId, pollNanos);
+      if (!backend.connection.isIdle()) {
+        backend.startCancelling();
+      }
+      backend.borrower.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+    } else if (pollNanos - firstSeenNanos > TERMINATION_NANOS) {
+      backend.terminate();
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.lazyrep.engine.postgres.pool;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.engine.postgres.session.ClientSettings;
+import org.jspecify.annotations.Nullable;
+
+/** A user of a {@link PooledBackend}. */
+public interface Borrower {
+  ClientSettings getSettings();
+
+  /** The session for which it can run user code, or null if it runs none. */
+  default @Nullable SessionId getSession() {
+    return null;
+  }
+
+  /** Whether it may keep its backend while it waits for its client. */
+  boolean isInteractive();
+
+  /** Whether its session would not notice that the custom parameter {@code name} is defined. */
+  boolean acceptsCustomSetting(String name);
+
+  /** The borrower must call {@link PooledBackend#release} later, exactly once. */
+  void onAcquired(PooledBackend backend);
+
+  /** Ends the borrower with {@code error}, whether it waits for a backend or has one. */
+  void abortWith(SqlError error);
+}

@@ -1,0 +1,96 @@
+package io.lazyrep.engine.postgres.pool;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Signals backends and detects a dead or paused server, on a superuser's connection. */
+public final class ServerMonitor {
+  /** Dispatchers keep sending transactions to a paused server for up to two of these. */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(25);
+
+  private static final Duration TIMEOUT_STEP = Duration.ofMillis(250);
+
+  private final BackendConnection connection;
+  private final Cancellable probeTimer;
+  private final Duration responseTimeout;
+  private final Consumer<Throwable> failureHandler;
+
+  private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
+  private long missedProbeCount;
+
+  public ServerMonitor(
+      BackendConnection connection,
+      Scheduler scheduler,
+      Duration responseTimeout,
+      Consumer<Throwable> failureHandler) {
+    this.connection = connection;
+    this.failureHandler = failureHandler;
+    this.responseTimeout = responseTimeout;
+    probeTimer = scheduler.scheduleRepeating(PROBE_INTERVAL, this::probe);
+    connection.getCloseFuture().thenAccept(failureHandler);
+  }
+
+  /** Once the future completes, the signal cannot hit a statement that is sent later. */
+  CompletableFuture<?> cancelStatement(int processId) {
+    return connection.query("SELECT lazyrep_pg_cancel_backend($1::int4)", processId);
+  }
+
+  void terminateBackend(int processId) {
+    connection.query("SELECT lazyrep_pg_terminate_backend($1::int4, 0)", processId);
+  }
+
+  /** Returns the backends that block {@code processId}, and cancels an autovacuum among them. */
+  CompletableFuture<List<Integer>> findBlockers(int processId) {
+    return connection
+        .query(
+            """
+            SELECT blocker,
+                   (SELECT lazyrep_pg_cancel_backend(pid) FROM pg_stat_get_activity(blocker)
+                    WHERE backend_type = 'autovacuum worker')
+            FROM unnest(pg_blocking_pids($1::int4)) AS blocker
+            """,
+            processId)
+        .thenApply(result -> result.rows().stream().map(row -> row.getInt(0)).toList());
+  }
+
+  /** Like {@link Scheduler#schedule}, but a pause of the agent itself does not count. */
+  static Cancellable scheduleTimeout(Scheduler scheduler, Duration timeout, Runnable task) {
+    long[] remainingIntervals = {Math.max(2, timeout.dividedBy(TIMEOUT_STEP))};
+    return scheduler.scheduleRepeating(
+        TIMEOUT_STEP,
+        () -> {
+          if (--remainingIntervals[0] == 0) {
+            task.run();
+          }
+        });
+  }
+
+  /** False while a probe has been unanswered for a whole interval. */
+  public boolean isResponsive() {
+    return missedProbeCount == 0 || lastProbe.isDone();
+  }
+
+  public void close() {
+    probeTimer.cancel();
+  }
+
+  private void probe() {
+    if (lastProbe.isDone()) {
+      missedProbeCount = 0;
+      lastProbe = connection.query("SELECT");
+    } else if (++missedProbeCount == Math.max(2, responseTimeout.dividedBy(PROBE_INTERVAL))) {
+      reportTimeout();
+    }
+  }
+
+  private void reportTimeout() {
+    failureHandler.accept(
+        new IOException("PostgreSQL did not respond for " + responseTimeout.toMillis() + " ms"));
+  }
+}

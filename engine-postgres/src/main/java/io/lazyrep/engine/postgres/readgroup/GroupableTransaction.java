@@ -1,0 +1,126 @@
+package io.lazyrep.engine.postgres.readgroup;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.execution.ExecutionErrors;
+import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt that joins a {@link ReadGroup} if it is one short read, and otherwise runs alone. A
+ * read has no effect, so it also runs alone after anything unusual has happened to its group.
+ */
+public final class GroupableTransaction implements EngineTransaction {
+  final TransactionStart start;
+  List<Operation> operations = List.of();
+  ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
+
+  private final TransactionExecutor executor;
+  private final TransactionListener listener;
+  private @Nullable PostgresTransaction soloTransaction;
+  private boolean isGrouped;
+
+  public GroupableTransaction(
+      TransactionExecutor executor, TransactionStart start, TransactionListener listener) {
+    this.executor = executor;
+    this.start = start;
+    this.listener = listener;
+  }
+
+  @Override
+  public void run(List<Operation> runOperations, boolean finish) {
+    if (soloTransaction != null || !finish || start.isPinned()) {
+      getSoloTransaction().run(runOperations, finish);
+      return;
+    }
+    operations = runOperations;
+    isGrouped = true;
+    try {
+      entries = executor.getProfiles().findEntries(operations);
+    } catch (SqlErrorException exception) {
+      refuse(exception.getError());
+      return;
+    }
+    if (!executor.getReadGrouper().tryAdd(this)) {
+      runAlone();
+    }
+  }
+
+  void refuse(SqlError error) {
+    if (isGrouped) {
+      isGrouped = false;
+      listener.onComplete(ReplyCollector.NO_MESSAGES, Completion.of(new Outcome.Aborted(error), 0));
+    }
+  }
+
+  /** Whether it still waits for its group. */
+  boolean isGrouped() {
+    return isGrouped;
+  }
+
+  void complete(byte[] messages, long snapshotVersion) {
+    if (isGrouped) {
+      isGrouped = false;
+      listener.onComplete(
+          messages, Completion.of(new Outcome.Finished(null, null, false, false), snapshotVersion));
+    }
+  }
+
+  void runAlone() {
+    if (isGrouped) {
+      isGrouped = false;
+      getSoloTransaction().run(operations, entries, true);
+    }
+  }
+
+  @Override
+  public void resolve(long version) {
+    getSoloTransaction().resolve(version);
+  }
+
+  @Override
+  public void cancel() {
+    if (isGrouped) {
+      refuse(ExecutionErrors.CANCELED);
+    } else if (soloTransaction != null) {
+      soloTransaction.cancel();
+    }
+  }
+
+  @Override
+  public void abortBlockers() {
+    if (soloTransaction != null) {
+      executor.getLockWaitResolver().abortBlockers(soloTransaction);
+    }
+  }
+
+  @Override
+  public void abort() {
+    isGrouped = false;
+    if (soloTransaction != null) {
+      soloTransaction.abort();
+    }
+  }
+
+  @Override
+  public void setOutputPaused(boolean paused) {
+    getSoloTransaction().setOutputPaused(paused);
+  }
+
+  private PostgresTransaction getSoloTransaction() {
+    if (soloTransaction == null) {
+      soloTransaction = new PostgresTransaction(executor, start, listener);
+    }
+    return soloTransaction;
+  }
+}

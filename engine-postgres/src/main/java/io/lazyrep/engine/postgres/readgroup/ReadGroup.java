@@ -1,0 +1,174 @@
+package io.lazyrep.engine.postgres.readgroup;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.execution.AnalysisContext;
+import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.pool.Borrower;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.session.SessionVariables;
+import io.lazyrep.engine.postgres.session.SettingTracker;
+import io.lazyrep.engine.postgres.transaction.OperationWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Short plain reads of several sessions in one pipeline segment: one write, one snapshot and one
+ * reply. Each member's required version was applied before the group was sent.
+ *
+ * <p>After an error, a notice, a large result or a timeout, all members run again alone, which
+ * gives each its own outcome.
+ */
+final class ReadGroup implements Borrower, ReplyCollector.Listener {
+  /** A statement that is usually short can be slow for other parameters. */
+  private static final Duration TIMEOUT = Duration.ofMillis(100);
+
+  private record Execution(
+      GroupableTransaction read, OperationWriter writer, ReplyCollector replies) {}
+
+  private final TransactionExecutor executor;
+  private final ClientSettings settings;
+  private final List<GroupableTransaction> members;
+  private final Runnable endCallback;
+  private final List<Execution> executions = new ArrayList<>();
+  private @Nullable PooledBackend backend;
+  private Cancellable timeout = () -> {};
+  private long snapshotVersion;
+  private boolean isEnded;
+
+  ReadGroup(
+      TransactionExecutor executor,
+      ClientSettings settings,
+      List<GroupableTransaction> members,
+      Runnable endCallback) {
+    this.executor = executor;
+    this.settings = settings;
+    this.members = members;
+    this.endCallback = endCallback;
+  }
+
+  @Override
+  public void onAcquired(PooledBackend acquired) {
+    backend = acquired;
+    timeout = executor.getScheduler().schedule(TIMEOUT, this::runIndividuallyAsSlow);
+    if (acquired.settings == settings) {
+      writeMembers(acquired);
+      return;
+    }
+    acquired
+        .applySettings(settings)
+        .whenComplete(
+            (applied, failure) -> {
+              if (failure != null) {
+                runIndividually();
+              } else if (!isEnded) {
+                writeMembers(acquired);
+              }
+            });
+  }
+
+  private void writeMembers(PooledBackend acquired) {
+    AnalysisContext context = new AnalysisContext(settings, executor.getPool());
+    snapshotVersion = executor.getAppliedVersion();
+    acquired.runsUnwrappedReads = true;
+    acquired.connection.setNoticeListener(notice -> runIndividuallyAsSlow());
+    for (GroupableTransaction read : members) {
+      if (read.isGrouped() && executor.getReadGrouper().canJoinGroup(read, context)) {
+        ReplyCollector replies = new ReplyCollector(this);
+        OperationWriter writer =
+            new OperationWriter(
+                executor,
+                read.start,
+                context,
+                acquired,
+                replies,
+                new SessionVariables(read.start.state().variables()));
+        writer.writeOperations(read.operations, read.entries);
+        executions.add(new Execution(read, writer, replies));
+      }
+    }
+    ReplyHandler syncHandler = (type, message) -> completeMembers();
+    acquired.connection.writeSync(syncHandler);
+    acquired.connection.flush();
+  }
+
+  private void completeMembers() {
+    if (isEnded) {
+      return;
+    }
+    for (Execution execution : executions) {
+      if (execution.replies().getError() == null
+          && !execution.writer().hasTypeMismatch()
+          && execution.writer().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
+        execution.read().complete(execution.replies().takeOutput(), snapshotVersion);
+      }
+    }
+    runIndividually();
+  }
+
+  /** It is unknown which member is the cause, so each statement must prove its speed again. */
+  private void runIndividuallyAsSlow() {
+    for (GroupableTransaction read : members) {
+      for (ProfileCache.Entry entry : read.entries) {
+        if (entry != null && !isEnded) {
+          entry.speed.reset();
+        }
+      }
+    }
+    runIndividually();
+  }
+
+  /** Releases the backend, and runs the members that have no result. */
+  private void runIndividually() {
+    if (isEnded) {
+      return;
+    }
+    isEnded = true;
+    timeout.cancel();
+    if (backend != null) {
+      backend.release();
+    }
+    members.forEach(GroupableTransaction::runAlone);
+    endCallback.run();
+  }
+
+  @Override
+  public void onChunk(byte[] messages) {
+    runIndividuallyAsSlow();
+  }
+
+  @Override
+  public void onCopyDecided(boolean hasStarted) {
+    throw new IllegalStateException("a plain read cannot start a copy");
+  }
+
+  @Override
+  public void abortWith(SqlError error) {
+    if (backend == null) {
+      // The pool has refused a backend, and would refuse each read too.
+      members.forEach(read -> read.refuse(error));
+    }
+    runIndividually();
+  }
+
+  @Override
+  public ClientSettings getSettings() {
+    return settings;
+  }
+
+  @Override
+  public boolean isInteractive() {
+    return false;
+  }
+
+  @Override
+  public boolean acceptsCustomSetting(String name) {
+    return members.stream().allMatch(read -> SettingTracker.hasDefined(read.start.state(), name));
+  }
+}

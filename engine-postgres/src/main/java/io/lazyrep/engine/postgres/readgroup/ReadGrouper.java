@@ -1,0 +1,139 @@
+package io.lazyrep.engine.postgres.readgroup;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.engine.postgres.execution.AnalysisContext;
+import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.transaction.SignatureWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Collects short reads with equal settings into groups. Waking a backend and refilling its caches
+ * costs several times as much as such a read. See journal/batching.md.
+ *
+ * <p>A group starts at the end of the event loop iteration if no other is running, so an idle
+ * replica adds no delay. Otherwise it grows until that one ends or it is full.
+ */
+public final class ReadGrouper {
+  /** A group that has run for longer no longer delays the next one. */
+  private static final long OVERTAKE_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** The reads of one {@link ClientSettings}. */
+  private static final class Lane {
+    List<GroupableTransaction> waiting = new ArrayList<>();
+    int runningCount;
+    long lastStartNanos;
+    boolean isStartScheduled;
+  }
+
+  private final TransactionExecutor executor;
+  private final int maxGroupSize;
+  private final Map<ClientSettings, Lane> lanes = new HashMap<>();
+
+  public ReadGrouper(TransactionExecutor executor, int maxGroupSize) {
+    this.executor = executor;
+    this.maxGroupSize = maxGroupSize;
+  }
+
+  /** Returns false if {@code read} must run alone. */
+  boolean tryAdd(GroupableTransaction read) {
+    if (maxGroupSize == 1 || !isOneExecution(read.operations)) {
+      return false;
+    }
+
+    SessionState state = read.start.state();
+    ClientSettings settings = executor.findSettings(state, state.settings());
+    if (!canJoinGroup(read, new AnalysisContext(settings, executor.getPool()))) {
+      return false;
+    }
+    Lane lane = lanes.computeIfAbsent(settings, key -> new Lane());
+    lane.waiting.add(read);
+    if (lane.waiting.size() >= maxGroupSize) {
+      startGroup(settings, lane);
+    } else if (lane.runningCount == 0
+        || executor.getScheduler().getNanoTime() - lane.lastStartNanos > OVERTAKE_NANOS) {
+      scheduleStart(settings, lane);
+    }
+    return true;
+  }
+
+  /** The answer can change with the schema, so a group asks again before it writes. */
+  boolean canJoinGroup(GroupableTransaction read, AnalysisContext context) {
+    for (ProfileCache.Entry entry : read.entries) {
+      if (entry != null
+          && !(entry.speed.isShort()
+              && SignatureWriter.acceptsSettings(entry.profile.statement(), context.settings())
+              && executor.getAnalyzer().findFacts(entry.profile, context).isPlainRead())) {
+        return false;
+      }
+    }
+    return !executor.isSchemaChanging();
+  }
+
+  /**
+   * Whether {@code operations} run one statement to its end, and reach no other member's portal.
+   */
+  private static boolean isOneExecution(List<Operation> operations) {
+    int executionCount = 0;
+    boolean isBound = false;
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Bind bind && bind.portal().isEmpty()) {
+        isBound = true;
+      } else if (operation instanceof Operation.Query
+          || (operation instanceof Operation.Execute execute
+              && isBound
+              && execute.maxRows() == 0)) {
+        executionCount++;
+        isBound = false;
+      } else if (!(operation instanceof Operation.Parse
+          || operation instanceof Operation.Echo
+          || (operation instanceof Operation.DescribePortal && isBound))) {
+        return false;
+      }
+    }
+    return executionCount == 1;
+  }
+
+  private void scheduleStart(ClientSettings settings, Lane lane) {
+    if (!lane.isStartScheduled) {
+      lane.isStartScheduled = true;
+      executor
+          .getScheduler()
+          .execute(
+              () -> {
+                lane.isStartScheduled = false;
+                startGroup(settings, lane);
+              });
+    }
+  }
+
+  private void startGroup(ClientSettings settings, Lane lane) {
+    List<GroupableTransaction> members = lane.waiting;
+    if (members.isEmpty()) {
+      if (lane.runningCount == 0) {
+        lanes.remove(settings, lane);
+      }
+      return;
+    }
+    lane.waiting = new ArrayList<>();
+    lane.runningCount++;
+    lane.lastStartNanos = executor.getScheduler().getNanoTime();
+    executor
+        .getPool()
+        .acquire(
+            new ReadGroup(
+                executor,
+                settings,
+                members,
+                () -> {
+                  lane.runningCount--;
+                  scheduleStart(settings, lane);
+                }));
+  }
+}

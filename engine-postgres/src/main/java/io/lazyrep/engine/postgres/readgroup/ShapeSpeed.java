@@ -1,0 +1,31 @@
+package io.lazyrep.engine.postgres.readgroup;
+
+import java.time.Duration;
+
+/**
+ * Whether the statements of one shape are short enough to delay a group. A busy machine makes many
+ * short runs look slow, so only a very slow run counts against it.
+ */
+public final class ShapeSpeed {
+  private static final long SHORT_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long SLOW_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int REQUIRED_SHORT_RUNS = 8;
+
+  private int shortRunCount;
+
+  public void recordRun(long durationNanos, boolean isOutputLarge) {
+    if (isOutputLarge || durationNanos > SLOW_NANOS) {
+      reset();
+    } else if (durationNanos < SHORT_NANOS && !isShort()) {
+      shortRunCount++;
+    }
+  }
+
+  void reset() {
+    shortRunCount = 0;
+  }
+
+  boolean isShort() {
+    return shortRunCount >= REQUIRED_SHORT_RUNS;
+  }
+}

@@ -1,0 +1,107 @@
+package io.lazyrep.engine.postgres.session;
+
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.engine.postgres.analysis.SettingChange;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The role and the run-time parameters of a client session. Equal settings share one instance while
+ * it is cached, so that backends are matched by reference.
+ */
+public final class ClientSettings {
+  static final String ROLE = "role";
+  private static final String DEFAULT_ISOLATION = "default_transaction_isolation";
+
+  /** Parameters that belong to one transaction, or that clients cannot change. */
+  private static final Set<String> TRANSIENT_NAMES =
+      Set.of(
+          "transaction_isolation",
+          DEFAULT_ISOLATION,
+          "transaction_read_only",
+          "transaction_deferrable",
+          "session_authorization",
+          "seed");
+
+  /** What a backend fixes when it starts. See {@link SessionState#defaults}. */
+  public record Login(String user, Map<String, String> defaults) {}
+
+  /** The values of {@link LiteralSettings}, once a backend has had these settings. */
+  public @Nullable String literalSettings;
+
+  private final Login login;
+  private final Set<String> definedNames;
+  private final Map<String, String> values;
+  private final String parsingKey;
+
+  public ClientSettings(
+      Login login,
+      Map<String, String> startupParameters,
+      Map<String, String> settings,
+      Set<String> definedNames) {
+    this.login = login;
+    this.definedNames = definedNames;
+    // A role may lack the right to set a parameter that the session set before it took that role.
+    values =
+        new TreeMap<>(
+            Comparator.comparing((String name) -> name.equals(ROLE)).thenComparing(name -> name));
+    values.putAll(startupParameters);
+    values.putAll(settings);
+    values.keySet().removeIf(ClientSettings::isTransient);
+    StringBuilder key = new StringBuilder(login.user());
+    Map<String, String> effectiveValues = new TreeMap<>(login.defaults());
+    effectiveValues.putAll(values);
+    effectiveValues.forEach(
+        (name, value) -> {
+          if (SettingChange.affectsParsing(name)) {
+            key.append('\0').append(name).append('\0').append(value);
+          }
+        });
+    parsingKey = key.toString();
+  }
+
+  static boolean isTransient(String name) {
+    String lowerCaseName = name.toLowerCase(Locale.ROOT);
+    return TRANSIENT_NAMES.contains(lowerCaseName) || lowerCaseName.startsWith("lazyrep_internal.");
+  }
+
+  public Login getLogin() {
+    return login;
+  }
+
+  /** The custom parameters that the session has assigned before, which stay defined. */
+  public Set<String> getDefinedNames() {
+    return definedNames;
+  }
+
+  /** The values in the order of assignment, one char for each UTF-8 byte. */
+  public Map<String, String> getValues() {
+    return values;
+  }
+
+  public String getParsingKey() {
+    return parsingKey;
+  }
+
+  /**
+   * These settings for a command that the server commits itself. On PostgreSQL 15 a function can
+   * leave read-only mode, but it cannot reach the isolation level that the capture triggers
+   * require.
+   */
+  public ClientSettings toReadOnly() {
+    ClientSettings readOnly =
+        new ClientSettings(
+            login, values, Map.of("default_transaction_read_only", "on"), definedNames);
+    readOnly.values.put(DEFAULT_ISOLATION, "read committed");
+    return readOnly;
+  }
+
+  /** Whether {@link #toReadOnly} returned these settings. The row triggers must then fire. */
+  public boolean isForMaintenance() {
+    return values.containsKey(DEFAULT_ISOLATION);
+  }
+}

@@ -1,0 +1,423 @@
+package io.lazyrep.engine.postgres.session;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.engine.postgres.analysis.RoutineFacts;
+import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
+import io.lazyrep.engine.postgres.analysis.SessionEffects;
+import io.lazyrep.engine.postgres.analysis.SettingChange;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.transaction.RoutineCalls;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.sql.StatementKind;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the session-level effects of a transaction that will be rolled back. See session.sql. */
+public final class SettingTracker {
+  /**
+   * What a transaction leaves in its session.
+   *
+   * @param settings the new settings, or null if they are unchanged
+   * @param localObjects identifies its temporary objects and held cursors; empty if there are none
+   * @param wroteTemporaryTable whether it changed the rows or the definition of a temporary table
+   */
+  public record SessionChanges(
+      @Nullable Map<String, String> settings, String localObjects, boolean wroteTemporaryTable) {}
+
+  /** They travel with each transaction of the session. */
+  private static final int MAX_SETTINGS_BYTES = 1 << 20;
+
+  private static final String CUSTOM_SETTING_PREFIX = "setting:";
+  private static final String ASSIGNMENT_SQL_STATE = "LZ101";
+  private static final String GET_STATE = "SELECT * FROM pg_catalog.lazyrep_get_session_state($1)";
+  private static final String RECORD_SETTING =
+      "SELECT pg_catalog.lazyrep_record_setting(pg_catalog.convert_from($1, 'UTF8'), $2, $3)";
+  private static final String RESTORE_SETTING =
+      "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'),"
+          + " pg_catalog.convert_from($2, 'UTF8'), $3)";
+
+  private final SessionState state;
+  private final SessionVariables variables;
+  private final PooledBackend backend;
+
+  /** The parameters that a routine may assign with {@code SET}, and their earlier values. */
+  private final Map<String, CompletableFuture<QueryResult>> baselines = new HashMap<>();
+
+  private final Set<String> nestedLocalNames = new HashSet<>();
+
+  /** The effects of the statements' own text, such as DO blocks. */
+  private SessionEffects statementEffects = SessionEffects.NONE;
+
+  private @Nullable RoutineFacts routines;
+
+  /** Present if a routine can assign a parameter, to tell whether that routine has run. */
+  private @Nullable CompletableFuture<RoutineCalls> firstCalls;
+
+  private @Nullable CompletableFuture<RoutineCalls> lastCalls;
+
+  /** The custom parameters that occur in the code which the transaction can reach. */
+  private final Set<String> uncertainNames = new HashSet<>();
+
+  private boolean mayDefineAnyName;
+  private boolean isProbed;
+
+  public SettingTracker(SessionState state, SessionVariables variables, PooledBackend backend) {
+    this.state = state;
+    this.variables = variables;
+    this.backend = backend;
+  }
+
+  /** Whether the session has assigned the custom parameter {@code name}, even if only locally. */
+  public static boolean hasDefined(SessionState state, String name) {
+    return state.variables().containsKey(CUSTOM_SETTING_PREFIX + name)
+        || state.settings().containsKey(name)
+        || state.startupParameters().containsKey(name);
+  }
+
+  /** Whether {@code notice} reports a top-level {@code SET} or a call of {@code set_config}. */
+  public static boolean isAssignment(ErrorFields notice) {
+    return notice.getSqlState().equals(ASSIGNMENT_SQL_STATE)
+        && notice.fields().getOrDefault('W', "").contains("lazyrep_record_setting(");
+  }
+
+  /** Whether {@code notice} reports a call of {@code set_config} without a value. */
+  public static boolean isReset(ErrorFields notice) {
+    return notice.getSqlState().equals(ASSIGNMENT_SQL_STATE)
+        && notice.fields().getOrDefault('W', "").contains("lazyrep_report_reset(");
+  }
+
+  /** Returns null if a routine can reset the parameter {@code name}. */
+  public @Nullable SqlError findResetRefusal(String name) {
+    return state.startupParameters().containsKey(name) && !ClientSettings.isTransient(name)
+        ? SqlError.ofUnsupported(
+            "a routine cannot reset \""
+                + name
+                + "\", because it is a startup parameter of the session",
+            "Send RESET as a statement of its own, or give the routine a SET clause.")
+        : null;
+  }
+
+  public static String readAssignedName(ErrorFields notice) {
+    byte[] name = HexFormat.of().parseHex(notice.fields().getOrDefault('M', ""));
+    return new String(name, StandardCharsets.ISO_8859_1);
+  }
+
+  /** Prepares for a statement that is not known to be safe. */
+  public void beforeStatement(StatementProfile profile, RoutineFacts currentRoutines) {
+    watchNestedChanges(profile.effects());
+    if (profile.kind() == StatementKind.DDL) {
+      backend.customSettingNames.addAll(profile.effects().getCustomSettingNames());
+    } else {
+      statementEffects = statementEffects.mergeWith(profile.effects());
+      backend.isSeeded |= profile.effects().seedsRandom();
+    }
+    // The probe of the routines' parameters takes the snapshot, which SET and LOCK must not.
+    if ((routines == null || routines.effects() != currentRoutines.effects())
+        && profile.canRunCode()) {
+      routines = currentRoutines;
+      watchNestedChanges(currentRoutines.effects());
+      watchNestedChanges(backend.code.privateEffects);
+    }
+  }
+
+  private void watchNestedChanges(SessionEffects effects) {
+    backend.isRetired |= effects.mayPrepare() || effects.seedsRandom();
+    mayDefineAnyName |= effects.computesSettingName() || effects.hasDynamicSql();
+    uncertainNames.addAll(effects.getCustomSettingNames());
+    List<String> names = new ArrayList<>();
+    for (SettingChange change : effects.getNestedChanges()) {
+      if (firstCalls == null) {
+        firstCalls = RoutineCalls.enqueueQuery(backend.connection);
+      }
+      if (change.isLocal()) {
+        nestedLocalNames.add(change.name());
+      } else if (!baselines.containsKey(change.name())) {
+        names.add(change.name());
+      }
+    }
+    if (!names.isEmpty()) {
+      CompletableFuture<QueryResult> baseline = enqueueProbe(names);
+      names.forEach(name -> baselines.put(name, baseline));
+    }
+  }
+
+  /** Takes the server's report that the parameter {@code name} is assigned. */
+  public void onAssignment(String name) {
+    if (name.equals("seed")) {
+      backend.isSeeded = true;
+      backend.isRetired = true;
+    }
+    if (SettingChange.isCustom(name)) {
+      addCustomName(name);
+    }
+  }
+
+  /** Returns false if the probe would miss {@code change}, which a routine is about to execute. */
+  public boolean acceptNestedChange(SettingChange change) {
+    if (change.isLocal()) {
+      nestedLocalNames.add(change.name());
+    }
+    return !resetsStartupParameter(change)
+        && (change.isLocal()
+            || baselines.containsKey(change.name())
+            || ClientSettings.isTransient(change.name()));
+  }
+
+  /** The backend would reset it to its own default, and not to the client's startup value. */
+  private boolean resetsStartupParameter(SettingChange change) {
+    return change.isReset()
+        && state.startupParameters().containsKey(change.name())
+        && !ClientSettings.isTransient(change.name());
+  }
+
+  /** Keeps the backend from the sessions that would notice a parameter which was not reported. */
+  public void close() {
+    boolean hasUnreadNotices = !backend.connection.isIdle();
+    backend.isRetired |= hasUnreadNotices && mayDefineAnyName;
+    if (hasUnreadNotices) {
+      backend.customSettingNames.addAll(uncertainNames);
+    } else if (!isProbed) {
+      Stream.concat(baselines.keySet().stream(), nestedLocalNames.stream())
+          .filter(SettingChange::isCustom)
+          .forEach(backend.customSettingNames::add);
+    }
+  }
+
+  /** Writes the statements that journal {@code change}, right behind its command. */
+  public void writeRecord(SettingChange change, ReplyHandler handler) {
+    if (ClientSettings.isTransient(change.name())) {
+      return;
+    }
+    boolean resetsAll = change.name().equals(SettingChange.ALL);
+    // The backend resets to its own defaults, and the client expects its startup parameters.
+    state
+        .startupParameters()
+        .forEach(
+            (name, value) -> {
+              boolean isAffected =
+                  resetsAll ? !name.equals(ClientSettings.ROLE) : name.equals(change.name());
+              if (change.isReset() && isAffected && !ClientSettings.isTransient(name)) {
+                writeCall(
+                    RESTORE_SETTING, handler, name, PooledBackend.toBytes(value), change.isLocal());
+              }
+            });
+    writeCall(RECORD_SETTING, handler, change.name(), change.isLocal(), change.isReset());
+    if (resetsAll) {
+      // RESET ALL keeps the role, but it has erased the journal.
+      writeCall(RECORD_SETTING, handler, ClientSettings.ROLE, false, false);
+    }
+  }
+
+  private void writeCall(
+      String sql, ReplyHandler handler, String name, Object second, Object third) {
+    backend.connection.writeInternalStatement(
+        sql, handler, PooledBackend.toBytes(name), second, third);
+  }
+
+  /** Adds the query whose result {@link #interpretProbe} reads. */
+  public CompletableFuture<QueryResult> enqueueProbe() {
+    if (firstCalls != null) {
+      lastCalls = RoutineCalls.enqueueQuery(backend.connection);
+    }
+    Set<String> names = new HashSet<>(baselines.keySet());
+    names.addAll(nestedLocalNames);
+    return enqueueProbe(names);
+  }
+
+  /** Returns {@link SessionChanges#localObjects} of a backend outside a transaction. */
+  public CompletableFuture<String> findLocalObjects() {
+    return backend
+        .connection
+        .query(GET_STATE, (Object) new byte[0])
+        .thenApply(result -> listLocalObjects(readEntries(result)));
+  }
+
+  private CompletableFuture<QueryResult> enqueueProbe(Collection<String> names) {
+    return backend.connection.enqueue(
+        GET_STATE, (Object) PooledBackend.toBytes(String.join(",", names)));
+  }
+
+  /** Throws {@link SqlErrorException} if the transaction must not commit. */
+  public SessionChanges interpretProbe(QueryResult result) {
+    Map<String, @Nullable String> entries = readEntries(result);
+    if (entries.containsKey("I")) {
+      throw new SqlErrorException(
+          SqlError.ofUnsupported(
+              "a routine lowered the isolation level", "Do not reset transaction_isolation."));
+    }
+    if (entries.containsKey("N")) {
+      throw new SqlErrorException(RoutineRefusals.NOTIFY);
+    }
+    Set<String> assignedNames = listNestedAssignments();
+    Map<String, String> settings = new HashMap<>(state.settings());
+    if (entries.containsKey("S" + SettingChange.ALL)) {
+      settings.clear();
+    }
+    entries.forEach(
+        (key, value) -> {
+          String name = key.substring(1);
+          if (key.startsWith("S")) {
+            assign(settings, name, value);
+          } else if (key.startsWith("C") && value != null) {
+            onAssignment(name);
+          }
+        });
+    isProbed = true;
+    baselines.forEach((name, baseline) -> applyNestedChange(name, baseline, entries, settings));
+    entries.keySet().stream()
+        .filter(key -> key.startsWith("X"))
+        .forEach(key -> applyExtensionChange(key.substring(1), entries, settings));
+    for (String name : assignedNames) {
+      if (hasLocalValue(name, entries)
+          && Objects.equals(entries.get("L" + name), entries.get("C" + name))) {
+        throw createScopeError(name);
+      }
+    }
+    settings.remove(
+        ClientSettings.ROLE, state.startupParameters().getOrDefault(ClientSettings.ROLE, "none"));
+    if (SessionState.countBytes(settings) > MAX_SETTINGS_BYTES) {
+      throw new SqlErrorException(
+          SqlError.PROGRAM_LIMIT_EXCEEDED,
+          "the settings of a session can take at most " + MAX_SETTINGS_BYTES + " bytes");
+    }
+    return new SessionChanges(
+        settings.equals(state.settings()) ? null : settings,
+        listLocalObjects(entries),
+        entries.containsKey("T"));
+  }
+
+  /** Returns the parameters that the code which has run can assign with a session-level SET. */
+  private Set<String> listNestedAssignments() {
+    SessionEffects effects = statementEffects;
+    if (firstCalls != null
+        && lastCalls != null
+        && routines != null
+        && !firstCalls.isCompletedExceptionally()) {
+      effects =
+          effects.mergeWith(
+              lastCalls
+                  .join()
+                  .findEffectsSince(firstCalls.join(), routines, backend.code.privateEffects));
+    }
+    Set<String> names = new HashSet<>();
+    for (SettingChange change : effects.getNestedChanges()) {
+      if (resetsStartupParameter(change)) {
+        throw new SqlErrorException(Objects.requireNonNull(findResetRefusal(change.name())));
+      } else if (!change.isLocal()) {
+        names.add(change.name());
+      }
+    }
+    return names;
+  }
+
+  /** Whether the last journaled assignment of {@code name} ends with the transaction. */
+  private static boolean hasLocalValue(String name, Map<String, @Nullable String> entries) {
+    return entries.containsKey("L" + name)
+        && (!entries.containsKey("S" + name)
+            || (entries.get("S" + name) != null
+                && !Objects.equals(entries.get("S" + name), entries.get("L" + name))));
+  }
+
+  /** A value that neither the journal nor the session explains comes from an extension's C code. */
+  private void applyExtensionChange(
+      String name, Map<String, @Nullable String> entries, Map<String, String> settings) {
+    String current = entries.get("X" + name);
+    String expected =
+        entries.getOrDefault(
+            "L" + name, settings.getOrDefault(name, state.startupParameters().get(name)));
+    if (!Objects.equals(current, expected)) {
+      if (nestedLocalNames.contains(name) || hasLocalValue(name, entries)) {
+        throw createScopeError(name);
+      }
+      assign(settings, name, current);
+    }
+  }
+
+  private static SqlErrorException createScopeError(String name) {
+    return new SqlErrorException(
+        SqlError.ofUnsupported(
+            "\""
+                + name
+                + "\" is assigned both for the session and locally, and one is inside a routine",
+            "Use set_config() in the routine."));
+  }
+
+  /** A value that neither the journal nor the baseline explains comes from a routine's SET. */
+  private void applyNestedChange(
+      String name,
+      CompletableFuture<QueryResult> baseline,
+      Map<String, @Nullable String> entries,
+      Map<String, String> settings) {
+    String current = entries.get("C" + name);
+    String expected;
+    if (entries.containsKey("L" + name)) {
+      expected = entries.get("L" + name);
+    } else if (baseline.isCompletedExceptionally()
+        || entries.containsKey("S" + SettingChange.ALL)) {
+      return;
+    } else {
+      expected = readEntries(baseline.join()).get("C" + name);
+    }
+    if (current == null || current.equals(Objects.requireNonNullElse(expected, ""))) {
+      return;
+    }
+    if (nestedLocalNames.contains(name)) {
+      throw createScopeError(name);
+    }
+    assign(settings, name, current);
+  }
+
+  /** A seeded random generator cannot move to another backend, so it pins its session too. */
+  private String listLocalObjects(Map<String, @Nullable String> entries) {
+    return Objects.requireNonNullElse(entries.get("P"), "") + (backend.isSeeded ? " seed" : "");
+  }
+
+  private void assign(Map<String, String> settings, String name, @Nullable String value) {
+    if (value == null) {
+      settings.remove(name);
+    } else if (!ClientSettings.isTransient(name)) {
+      settings.put(name, value);
+      if (SettingChange.isCustom(name)) {
+        addCustomName(name);
+      }
+    }
+  }
+
+  private void addCustomName(String name) {
+    if (ClientSettings.isTransient(name)) {
+      return;
+    }
+    backend.customSettingNames.add(name);
+    String key = CUSTOM_SETTING_PREFIX + name;
+    if (!variables.getAll().containsKey(key) && variables.hasCapacity(key.length())) {
+      variables.update(-1, map -> map.put(key, ""));
+    }
+  }
+
+  private static Map<String, @Nullable String> readEntries(QueryResult result) {
+    Map<String, @Nullable String> entries = new HashMap<>();
+    for (Row row : result.rows()) {
+      entries.put(
+          new String(row.getBytes(0), StandardCharsets.ISO_8859_1),
+          row.isNull(1) ? null : new String(row.getBytes(1), StandardCharsets.ISO_8859_1));
+    }
+    return entries;
+  }
+}

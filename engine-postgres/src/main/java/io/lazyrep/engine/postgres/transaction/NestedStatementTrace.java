@@ -1,0 +1,234 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.engine.postgres.analysis.RoutineFacts;
+import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
+import io.lazyrep.engine.postgres.analysis.SessionEffects;
+import io.lazyrep.engine.postgres.analysis.SettingChange;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.analysis.TokenLimit;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.Token;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the dynamic SQL that routines execute. {@code NOTIFY}, {@code LISTEN} and {@code SET} fire
+ * no trigger, so the local rollback would lose them unnoticed. See trace.sql and
+ * journal/backend-isolation.md.
+ *
+ * <p>A routine can suppress the trace with {@code client_min_messages}. A statement that can do so
+ * is watched: it is refused if the call counts show both that and dynamic SQL.
+ */
+final class NestedStatementTrace {
+  private static final String CONTEXT_PREFIX = "SQL statement \"";
+  private static final String CONTEXT_SUFFIX = "\"\nPL/";
+  private static final SqlError SUPPRESSED =
+      SqlError.ofUnsupported(
+          "a statement that uses client_min_messages cannot also run dynamic SQL",
+          "Send SET client_min_messages as a statement of its own.");
+
+  /** The severities that {@code client_min_messages} can hide, in ascending order. */
+  private static final List<String> SEVERITIES = List.of("LOG", "NOTICE", "WARNING", "ERROR");
+
+  /** The call counts before a statement, and the effects of its own text. */
+  private record Watch(CompletableFuture<RoutineCalls> calls, SessionEffects effects) {}
+
+  private final PooledBackend backend;
+  private Consumer<SqlError> refusalHandler = refusal -> {};
+
+  /** Null unless the transaction can reach dynamic SQL. */
+  private @Nullable RoutineFacts routines;
+
+  private boolean isStarted;
+  private @Nullable Watch watch;
+
+  /** The index in {@link #SEVERITIES} below which the agent must drop notices, or -1. */
+  private int minSeverityIndex = -1;
+
+  /** Whether the statement whose replies arrive is watched, and has assigned the message level. */
+  private boolean isReplyWatched;
+
+  private boolean hasAssignedLevel;
+
+  /** A text with several statements is reported once for each. */
+  private String lastText = "";
+
+  NestedStatementTrace(PooledBackend backend) {
+    this.backend = backend;
+  }
+
+  void setRefusalHandler(Consumer<SqlError> handler) {
+    refusalHandler = handler;
+  }
+
+  void require(RoutineFacts currentRoutines) {
+    routines = currentRoutines;
+  }
+
+  /**
+   * Must precede each statement, so that no savepoint or {@code SHOW} sees the trace's settings.
+   */
+  void beforeStatement(StatementProfile profile, boolean isOpaque) {
+    if (routines == null) {
+      return;
+    }
+    if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      // It undoes the watched statement, and a failed transaction refuses any other statement.
+      watch = null;
+      return;
+    }
+    // SET CONSTRAINTS runs deferred triggers.
+    boolean runsCode =
+        profile.kind() == StatementKind.SET
+            ? profile.settingChange() == null
+            : isOpaque && profile.kind() != StatementKind.MAINTENANCE && profile.canRunCode();
+    // A definition does not run its body.
+    SessionEffects effects =
+        profile.kind() == StatementKind.DDL ? SessionEffects.NONE : profile.effects();
+    if (!runsCode) {
+      stop();
+    } else if (profile.kind() == StatementKind.QUERY && effects.namesMessageLevel()) {
+      // It must read the client's own value.
+      stop();
+      beginWatch(effects);
+    } else {
+      start(effects);
+    }
+  }
+
+  /** Must precede the Execute of a named portal, after whose Bind the trace may have stopped. */
+  void resume() {
+    if (!isStarted && watch == null) {
+      start();
+    }
+  }
+
+  /** Does nothing unless {@link #require} was called. */
+  void start() {
+    start(SessionEffects.NONE);
+  }
+
+  private void start(SessionEffects effects) {
+    if (routines == null) {
+      return;
+    }
+    endWatch();
+    isStarted = true;
+    backend
+        .connection
+        .enqueue("SELECT pg_catalog.upper(lazyrep_internal.start_trace())")
+        .thenAccept(
+            result -> minSeverityIndex = SEVERITIES.indexOf(result.getOnlyRow().getString(0)));
+    if (effects.mayAssignMessageLevel()
+        || routines.effects().mayAssignMessageLevel()
+        || backend.code.privateEffects.mayAssignMessageLevel()) {
+      beginWatch(effects);
+    }
+  }
+
+  void stop() {
+    endWatch();
+    if (isStarted) {
+      isStarted = false;
+      backend
+          .connection
+          .enqueue("SELECT lazyrep_internal.stop_trace()")
+          .whenComplete((result, failure) -> minSeverityIndex = -1);
+    }
+  }
+
+  private void beginWatch(SessionEffects effects) {
+    watch = new Watch(RoutineCalls.enqueueQuery(backend.connection), effects);
+    watch
+        .calls()
+        .thenRun(
+            () -> {
+              isReplyWatched = true;
+              hasAssignedLevel = false;
+            });
+  }
+
+  private void endWatch() {
+    Watch ended = watch;
+    RoutineFacts facts = routines;
+    watch = null;
+    if (ended == null || facts == null) {
+      return;
+    }
+    RoutineCalls.enqueueQuery(backend.connection)
+        .thenAcceptBoth(
+            ended.calls(),
+            (after, before) -> {
+              isReplyWatched = false;
+              SessionEffects effects =
+                  ended
+                      .effects()
+                      .mergeWith(
+                          after.findEffectsSince(before, facts, backend.code.privateEffects));
+              if (effects.hasDynamicSql() && (hasAssignedLevel || effects.namesMessageLevel())) {
+                refusalHandler.accept(SUPPRESSED);
+              }
+            });
+  }
+
+  /** Takes the server's report that the parameter {@code name} is assigned. */
+  void onAssignment(String name) {
+    if (name.equals(SettingChange.MESSAGE_LEVEL)) {
+      hasAssignedLevel = true;
+      if (minSeverityIndex >= 0 && !isReplyWatched) {
+        refusalHandler.accept(SUPPRESSED);
+      }
+    }
+  }
+
+  /** Whether the server has sent {@code notice} only because the trace lowered its threshold. */
+  boolean hidesNotice(ErrorFields notice) {
+    int severityIndex = SEVERITIES.indexOf(notice.getSeverity());
+    return severityIndex >= 0 && severityIndex < minSeverityIndex;
+  }
+
+  /**
+   * Checks the statement that {@code notice} reports, if it reports one.
+   *
+   * @param acceptsChange whether the session will get the effect of a {@code SET} or {@code RESET}
+   */
+  void checkStatement(ErrorFields notice, Predicate<SettingChange> acceptsChange) {
+    String context = notice.fields().getOrDefault('W', "");
+    if (!"ShowUsage".equals(notice.fields().get('R')) || !context.startsWith(CONTEXT_PREFIX)) {
+      return;
+    }
+    int end = context.indexOf(CONTEXT_SUFFIX, CONTEXT_PREFIX.length());
+    String text = context.substring(CONTEXT_PREFIX.length(), end < 0 ? context.length() : end);
+    if (text.equals(lastText)) {
+      return;
+    }
+    lastText = text;
+    SqlError sizeRefusal = TokenLimit.findRefusal(text);
+    if (sizeRefusal != null) {
+      refusalHandler.accept(sizeRefusal);
+      return;
+    }
+    List<Token> tokens = SqlLexer.tokenize(text);
+    int start = 0;
+    for (int index = 0; index <= tokens.size(); index++) {
+      if (index == tokens.size() || tokens.get(index).isSymbol(";")) {
+        List<Token> statement = tokens.subList(start, index);
+        start = index + 1;
+        backend.code.addDynamicStatement(statement);
+        backend.isRetired |= !statement.isEmpty() && statement.get(0).isWord("prepare");
+        SqlError refusal = RoutineRefusals.findNestedRefusal(statement, acceptsChange);
+        if (refusal != null) {
+          refusalHandler.accept(refusal);
+          return;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.engine.postgres.calls.AgentCalls;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.execution.ExecutionErrors;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.session.SessionVariables;
+import io.lazyrep.engine.postgres.session.SettingTracker;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.pgwire.WireFormat;
+import io.netty.buffer.ByteBuf;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the notices of one transaction's backend to the client, or answers them as agent calls.
+ */
+final class NoticeHandler implements TransactionCalls.Listener {
+  private final PostgresTransaction transaction;
+  private final AgentCalls agentCalls;
+  private final int processId;
+  private final SessionId session;
+  private final TransactionEffects effects;
+  private final ReplyCollector replies;
+  private final SessionVariables variables;
+  private @Nullable TransactionCalls calls;
+  private boolean isClosed;
+
+  NoticeHandler(
+      PostgresTransaction transaction,
+      AgentCalls agentCalls,
+      int processId,
+      SessionId session,
+      TransactionEffects effects,
+      ReplyCollector replies,
+      SessionVariables variables) {
+    this.transaction = transaction;
+    this.agentCalls = agentCalls;
+    this.processId = processId;
+    this.session = session;
+    this.effects = effects;
+    this.replies = replies;
+    this.variables = variables;
+    effects.getTrace().setRefusalHandler(this::refuse);
+  }
+
+  /** Drops the server's debug output, which shows the engine's statements and their parameters. */
+  void onNotice(ByteBuf message) {
+    ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
+    boolean isDebugOutput =
+        (notice.getSeverity().equals("DEBUG") || notice.getSeverity().equals("LOG"))
+            && !"exec_stmt_raise".equals(notice.fields().get('R'));
+    if (TransactionCalls.isCall(notice)) {
+      handleCall(notice);
+    } else if (SettingTracker.isReset(notice)) {
+      SqlError refusal =
+          effects.getSettingTracker().findResetRefusal(SettingTracker.readAssignedName(notice));
+      if (refusal != null) {
+        refuse(refusal);
+      }
+    } else if (SettingTracker.isAssignment(notice)) {
+      effects.onAssignment(SettingTracker.readAssignedName(notice));
+    } else if (isDebugOutput) {
+      effects.getTrace().checkStatement(notice, effects::acceptNestedChange);
+    } else if (!effects.getTrace().hidesNotice(notice)) {
+      replies.addNotice(message);
+    }
+  }
+
+  private void refuse(SqlError refusal) {
+    if (!isClosed) {
+      transaction.abortWith(refusal);
+    }
+  }
+
+  private void handleCall(ErrorFields notice) {
+    if (isClosed) {
+      return;
+    }
+    TransactionCapture capture = effects.getCapture();
+    if (capture == null) {
+      transaction.abortWith(ExecutionErrors.SCHEMA_CHANGED);
+      return;
+    }
+    if (calls == null) {
+      calls =
+          new TransactionCalls(
+              agentCalls, processId, session, capture.getCallEffects(), variables::getAll, this);
+    }
+    calls.handleCall(notice);
+  }
+
+  @Override
+  public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+    transaction.onLockCall(call, resultCallback);
+  }
+
+  @Override
+  public void onCallFailure(SqlError error) {
+    transaction.abortWith(error);
+  }
+
+  /** Returns null unless the run must wait until its unused sequence values are returned. */
+  @Nullable CompletableFuture<Void> releaseSequenceLeases() {
+    CompletableFuture<Void> release = calls == null ? null : calls.releaseLeases();
+    return release == null || release.isDone() ? null : release;
+  }
+
+  /** Stores the session variables that the calls of a run with {@code operationCount} have set. */
+  void endRun(int operationCount) {
+    if (calls != null) {
+      Map<String, String> newVariables = calls.takeNewVariables();
+      variables.update(operationCount, all -> all.putAll(newVariables));
+    }
+  }
+
+  /** Must precede the release of the backend. */
+  void close() {
+    isClosed = true;
+    if (effects.hasSessionEffects()) {
+      effects.getSettingTracker().close();
+    }
+    if (calls != null) {
+      calls.close();
+    }
+  }
+}

@@ -1,0 +1,493 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Signature;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
+import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.calls.NotifyStatements;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.engine.postgres.capture.BulkCopy;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.ddl.DdlRewriter;
+import io.lazyrep.engine.postgres.execution.AnalysisContext;
+import io.lazyrep.engine.postgres.execution.LaterDefaults;
+import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.reply.ReplyCollector.Filter;
+import io.lazyrep.engine.postgres.reply.ReturnedRowFilter;
+import io.lazyrep.engine.postgres.session.SessionVariables;
+import io.lazyrep.engine.postgres.session.SqlPreparedStatements;
+import io.lazyrep.pgwire.FrontendMessages;
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.StatementKind;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the operations of one transaction to its backend.
+ *
+ * <p>Every statement uses the extended protocol, whose Parse refuses a text with two commands. The
+ * leading words of a statement therefore tell reliably whether it could end the transaction.
+ */
+public final class OperationWriter {
+  /** The arguments of a Bind without parameters and with text results. */
+  public static final byte[] NO_ARGUMENTS = new byte[3 * Short.BYTES];
+
+  private static final String COMMAND_PORTAL = "lazyrep:command";
+
+  private record StatementKey(Statement statement, String parsingKey) {}
+
+  private final TransactionExecutor executor;
+  private final TransactionStart start;
+  private final AnalysisContext context;
+  private final PooledBackend backend;
+  private final BackendConnection connection;
+  private final ReplyCollector replies;
+  private final SessionVariables variables;
+
+  private final TransactionEffects effects;
+  private final Portals portals;
+  private final LaterDefaults laterDefaults;
+  private final SnapshotCheck snapshotCheck;
+  private final SignatureWriter signatures;
+  private List<Operation> operations = List.of();
+  private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
+  private int nextIndex;
+
+  /** The last execution in this run that may have changed how statements are parsed, or -1. */
+  private int alteringIndex;
+
+  private @Nullable SqlPreparedStatements sqlStatements;
+  private @Nullable Statement unnamedStatement;
+  private ReplyCollector.@Nullable OperationHandler copyHandler;
+  private @Nullable BulkCopy bulkCopy;
+  private boolean reportsAllParameters;
+
+  public OperationWriter(
+      TransactionExecutor executor,
+      TransactionStart start,
+      AnalysisContext context,
+      PooledBackend backend,
+      ReplyCollector replies,
+      SessionVariables variables) {
+    this.executor = executor;
+    this.start = start;
+    this.context = context;
+    this.backend = backend;
+    this.connection = backend.connection;
+    this.replies = replies;
+    this.variables = variables;
+    effects = new TransactionEffects(executor, start, backend, variables);
+    portals = new Portals();
+    laterDefaults =
+        new LaterDefaults(
+            context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
+    snapshotCheck = new SnapshotCheck(executor, context, backend);
+    signatures =
+        new SignatureWriter(executor.getUserTypes(), context.settings(), backend, effects, replies);
+  }
+
+  /** Begins the transaction block. A pooled backend's default isolation is REPEATABLE READ. */
+  void writeBegin() {
+    // A transaction mode is a parameter assignment, after which the ROLLBACK scans all parameters.
+    boolean isReadOnlyByDefault =
+        "on".equals(connection.getReportedParameters().get("default_transaction_read_only"));
+    String mode = start.isReadOnly() ? "BEGIN READ ONLY" : "BEGIN READ WRITE";
+    writeCommand(start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode, 0);
+    effects.beginBlock();
+  }
+
+  /** Writes a transaction command of the engine. It replaces the unnamed portal. */
+  void writeCommand(String command, int operationIndex) {
+    ReplyHandler handler = replies.createHandler(operationIndex, Filter.NONE);
+    String name = connection.prepare(command, command, List.of(), handler);
+    connection.writeBind("", name, NO_ARGUMENTS, handler);
+    connection.writeExecute("", 0, handler);
+  }
+
+  /** Writes a run, up to its end or until {@link #isPaused}. */
+  public void writeOperations(
+      List<Operation> runOperations, ProfileCache.@Nullable Entry[] runEntries) {
+    operations = runOperations;
+    entries = runEntries;
+    nextIndex = 0;
+    alteringIndex = -1;
+    signatures.beginRun();
+    snapshotCheck.beginRun();
+    unnamedStatement = null;
+    if (backend.schemaEpoch != executor.getSchemaEpoch()) {
+      backend.schemaEpoch = executor.getSchemaEpoch();
+      connection.clearStatementCache();
+    }
+    writeRemainingOperations();
+  }
+
+  /** Whether the rest of the run depends on the replies to its requests so far. */
+  boolean isPaused() {
+    return signatures.isPaused();
+  }
+
+  /** Continues once those replies have arrived. After an error it skips the rest of the run. */
+  void resume() {
+    Runnable continuation = signatures.takeContinuation();
+    if (continuation != null && replies.getError() == null) {
+      continuation.run();
+      writeRemainingOperations();
+    }
+  }
+
+  /** Whether a read outside a transaction block has run with other types than its Parse fixed. */
+  public boolean hasTypeMismatch() {
+    return signatures.hasMismatch();
+  }
+
+  private void writeRemainingOperations() {
+    while (nextIndex < entries.length && !isPaused()) {
+      int index = nextIndex++;
+      ProfileCache.Entry entry = entries[index];
+      Operation operation = operations.get(index);
+      if (entry == null) {
+        writeOtherOperation(index, operation);
+      } else if (!awaitParseResult(index, operation, entry)) {
+        writeStatementOperation(index, operation, entry);
+      }
+    }
+  }
+
+  private boolean awaitParseResult(int index, Operation operation, ProfileCache.Entry entry) {
+    return alteringIndex >= 0
+        && (operation instanceof Operation.Bind || operation instanceof Operation.DescribeStatement)
+        && signatures.awaitParseResult(
+            entry.profile.statement(),
+            alteringIndex,
+            fixed ->
+                writeStatementOperation(index, operation, executor.getProfiles().findEntry(fixed)));
+  }
+
+  private void writeStatementOperation(int index, Operation operation, ProfileCache.Entry entry) {
+    StatementProfile profile = entry.profile;
+    SqlError refusal = StatementRefusals.findRefusal(profile, variables);
+    if (refusal == null && !(operation instanceof Operation.Parse)) {
+      refusal = laterDefaults.findRefusal(profile);
+    }
+    if (refusal != null) {
+      StatementRefusals.writeError(refusal, connection, createHiddenHandler(index));
+    } else if (profile.preparedName() != null) {
+      unnamedStatement = null;
+      getSqlStatements()
+          .writeDefinition(
+              index,
+              profile,
+              profile.preparedName(),
+              () -> writeStatement(index, operation, entry));
+    } else {
+      writeStatement(index, operation, entry);
+    }
+  }
+
+  private void writeStatement(int index, Operation operation, ProfileCache.Entry entry) {
+    StatementProfile profile = entry.profile;
+    StatementFacts facts = findFacts(profile);
+    RowCaptureMode captureMode = effects.getCaptureMode();
+    ReturningClause clause =
+        captureMode == null
+            ? null
+            : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
+    effects.beforeParse(profile, facts, context.getParsingKey());
+    boolean isShared = effects.canSharePlan(facts) && !isRuleQuery(operation, profile, facts);
+    String name =
+        prepareStatement(
+            index, entry, isShared, clause == null ? null : entry.getReturningText(clause));
+    UnaryOperator<ReplyHandler> filter = handler -> Portals.hideColumn(clause, handler);
+    Signature signature = profile.statement().signature();
+    Runnable use = () -> writeStatementUse(index, operation, entry, facts, name, clause);
+    if (operation instanceof Operation.Parse) {
+      signatures.writeParseReply(index, profile, name, filter);
+    } else if (signatures.isVerified(signature, name)) {
+      use.run();
+    } else {
+      signatures.writeCheck(index, Objects.requireNonNull(signature), name, filter, use);
+    }
+  }
+
+  /** Describes, binds or runs the statement that the backend has as {@code name}. */
+  private void writeStatementUse(
+      int index,
+      Operation operation,
+      ProfileCache.Entry entry,
+      StatementFacts facts,
+      String name,
+      @Nullable ReturningClause clause) {
+    StatementProfile profile = entry.profile;
+    boolean isQuery = operation instanceof Operation.Query;
+    ReplyCollector.OperationHandler handler =
+        replies.createHandler(index, isQuery ? Filter.SIMPLE_QUERY : Filter.ALL);
+    if (operation instanceof Operation.DescribeStatement) {
+      connection.writeDescribe('S', name, Portals.hideColumn(clause, handler));
+      return;
+    }
+    snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
+    if (!facts.isPlainRead()) {
+      effects.addStatement(profile, findExecutedText(profile), facts, clause);
+    }
+    effects.getTrace().beforeStatement(profile, facts.isOpaque());
+    if (profile.kind() == StatementKind.COPY_IN) {
+      // COPY FREEZE fails while any other portal is open.
+      connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
+    }
+    if (operation instanceof Operation.Bind bind) {
+      portals.addPortal(bind.portal(), profile, clause);
+      connection.writeBind(
+          bind.portal(), name, Portals.adaptArguments(bind.arguments(), clause), handler);
+    } else if (isRuleQuery(operation, profile, facts)) {
+      unnamedStatement = null;
+      portals.addPortal("", profile, null);
+      RuleQuery.write(profile.statement().text(), connection, handler, createHiddenHandler(index));
+    } else {
+      // The dispatcher sends these as a Query also for a named portal, which keeps the unnamed one.
+      String portal =
+          switch (profile.kind()) {
+            case SAVEPOINT, RELEASE, ROLLBACK_TO, SET, DEALLOCATE -> COMMAND_PORTAL;
+            default -> "";
+          };
+      if (!portal.isEmpty()) {
+        // It remains after a failure inside a savepoint.
+        connection.writeClose('P', portal, handler);
+      }
+      portals.addPortal(portal, profile, clause);
+      byte[] arguments =
+          profile.kind() == StatementKind.FETCH
+              ? BinaryCursors.getBindArguments(profile.statement().text(), variables)
+              : NO_ARGUMENTS;
+      connection.writeBind(portal, name, Portals.adaptArguments(arguments, clause), handler);
+      connection.writeDescribe('P', portal, portals.filterReplies(portal, handler));
+      writeExecute(index, portal, 0, handler);
+      if (copyHandler == null) {
+        connection.writeClose('P', portal, handler);
+      }
+    }
+  }
+
+  private boolean isRuleQuery(Operation operation, StatementProfile profile, StatementFacts facts) {
+    return operation instanceof Operation.Query && effects.mayFireRule(profile, facts);
+  }
+
+  private void writeOtherOperation(int index, Operation operation) {
+    ReplyCollector.OperationHandler handler = replies.createHandler(index, Filter.ALL);
+    if (operation instanceof Operation.Execute execute) {
+      writeExecute(index, execute.portal(), execute.maxRows(), handler);
+    } else if (operation instanceof Operation.DescribePortal describe) {
+      connection.writeDescribe(
+          'P', describe.portal(), portals.filterReplies(describe.portal(), handler));
+    } else if (operation instanceof Operation.ClosePortal close) {
+      portals.removePortal(close.portal());
+      connection.writeClose('P', close.portal(), handler);
+    } else if (operation instanceof Operation.Echo echo) {
+      replies.addLocalReply(index, echo.messages());
+    } else if (operation instanceof Operation.ReportParameters) {
+      reportsAllParameters = true;
+      variables.update(index, map -> map.putAll(context.settings().getLogin().defaults()));
+    } else if (copyHandler != null) {
+      copyHandler.moveTo(index);
+      if (operation instanceof Operation.CopyData copyData) {
+        connection.writeWithoutReply(output -> WireFormat.writeCopyData(output, copyData.data()));
+      } else if (operation instanceof Operation.CopyFail copyFail) {
+        failCopy(copyFail.message());
+      } else {
+        connection.writeWithoutReply(FrontendMessages::writeCopyDone);
+        copyHandler = null;
+        if (bulkCopy != null) {
+          bulkCopy.writeEnd(connection, createHiddenHandler(index));
+        }
+      }
+    }
+  }
+
+  /** Returns the name under which the backend has the statement, after a Parse if it needs one. */
+  private String prepareStatement(
+      int index, ProfileCache.Entry entry, boolean isShared, @Nullable String rewrittenText) {
+    Statement original = entry.profile.statement();
+    Statement statement =
+        rewrittenText == null
+            ? original
+            : new Statement(rewrittenText, original.parameterTypes(), original.signature());
+    if (isShared
+        && entry.isWorthPreparing()
+        && !effects.isParsingAltered()
+        && !executor.isSchemaChanging()
+        && SignatureWriter.acceptsSettings(statement, context.settings())) {
+      return connection.prepare(
+          new StatementKey(statement, context.getParsingKey()),
+          statement.text(),
+          statement.parameterTypes(),
+          createHiddenHandler(index));
+    }
+    if (!statement.equals(unnamedStatement)) {
+      unnamedStatement = statement;
+      String text =
+          (entry.profile.kind() == StatementKind.DDL || entry.profile.runsOutsideTransaction())
+                  && !start.isExplicit()
+              ? DdlRewriter.removeConcurrently(statement.text())
+              : statement.text();
+      signatures.writeParse(
+          index,
+          statement,
+          () ->
+              connection.writeParse(
+                  "", text, statement.parameterTypes(), createHiddenHandler(index)));
+    }
+    return "";
+  }
+
+  /** For {@code EXECUTE}, the text of its {@code PREPARE}. */
+  private String findExecutedText(StatementProfile profile) {
+    String preparedText =
+        profile.kind() == StatementKind.EXECUTE && profile.preparedName() != null
+            ? getSqlStatements().findText(profile.preparedName())
+            : null;
+    return preparedText != null ? preparedText : profile.statement().text();
+  }
+
+  private void writeExecute(
+      int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
+    TransactionCapture capture = effects.getCapture();
+    StatementProfile profile = portals.findSpecialStatement(portal);
+    if (profile == null && !portal.isEmpty()) {
+      effects.getTrace().resume();
+    } else if (profile != null && profile.readsStandardInput()) {
+      beginCopy(index, portal, profile);
+    }
+    ReturningClause clause = portals.findReturningClause(portal);
+    if (clause != null && !clause.extendsResult() && !portals.markExecuted(portal)) {
+      // The server would accept it, because the added clause gives the portal a result.
+      StatementRefusals.writeError(
+          SqlError.of("55000", "portal \"" + portal + "\" cannot be run"),
+          connection,
+          createHiddenHandler(index));
+      return;
+    }
+    // A row limit has no effect on a statement without a result.
+    int rowLimit = clause == null || clause.extendsResult() ? maxRows : 0;
+    if (clause != null
+        && Objects.requireNonNull(effects.getCaptureMode())
+            .beforeExecute(rowLimit, createHiddenHandler(index))) {
+      TransactionCapture receiver = Objects.requireNonNull(capture);
+      connection.writeExecute(
+          portal,
+          rowLimit,
+          ReturnedRowFilter.create(
+              clause, handler, image -> receiver.onReturnedRow(clause, image)));
+    } else {
+      if (clause != null && clause.isLock()) {
+        Objects.requireNonNull(capture).trackRowLocks(connection);
+      }
+      connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
+    }
+    unnamedStatement = null;
+    alteringIndex = effects.isParsingAltered() ? index : alteringIndex;
+    if (profile == null) {
+      return;
+    }
+    if (profile.preparedName() != null) {
+      getSqlStatements().recordExecution(profile, profile.preparedName(), index);
+    }
+    if (profile.settingChange() != null) {
+      effects.getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
+    } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      effects.onSubtransactionRollback();
+    } else if (profile.kind() == StatementKind.DECLARE) {
+      BinaryCursors.recordDeclaration(profile.statement().text(), variables, index);
+    } else if (profile.kind() == StatementKind.NOTIFY) {
+      NotifyStatements.writeCapture(
+          profile.statement().text(), connection, createHiddenHandler(index));
+    } else if (profile.kind() == StatementKind.DISCARD
+        && SqlLexer.tokenize(profile.statement().text()).stream()
+            .anyMatch(token -> token.isWord("sequences"))) {
+      variables.update(index, TransactionCalls::discardSequences);
+    } else if (profile.readsStandardInput()) {
+      copyHandler = handler;
+      replies.awaitCopyStart();
+    } else if (profile.kind() == StatementKind.DDL && capture != null) {
+      capture.enqueueAfterStatement(connection);
+      // If those statements fail, the skipped Close attributes the error to this operation.
+      connection.writeClose('P', "lazyrep:none", createHiddenHandler(index));
+    }
+  }
+
+  private void beginCopy(int index, String portal, StatementProfile profile) {
+    TransactionCapture capture = effects.getCapture();
+    RowCaptureMode captureMode = effects.getCaptureMode();
+    // A cursor can take over the name of any other portal.
+    bulkCopy =
+        capture == null || captureMode == null || !portal.isEmpty()
+            ? null
+            : capture.findBulkCopy(profile.statement().text());
+    if (bulkCopy != null) {
+      bulkCopy.writeBegin(connection, createHiddenHandler(index));
+    }
+    // COPY FREEZE fails while any other portal is open.
+    connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
+  }
+
+  /** Whether the backend is in, or about to enter, {@code COPY FROM STDIN}. */
+  boolean isCopying() {
+    return copyHandler != null;
+  }
+
+  /** Ends the copy, if there is one, with an error. A backend that has left it ignores this. */
+  void failCopy(String message) {
+    if (copyHandler != null) {
+      copyHandler = null;
+      connection.writeWithoutReply(output -> FrontendMessages.writeCopyFail(output, message));
+    }
+  }
+
+  TransactionEffects getEffects() {
+    return effects;
+  }
+
+  public SnapshotCheck getSnapshotCheck() {
+    return snapshotCheck;
+  }
+
+  boolean reportsAllParameters() {
+    return reportsAllParameters;
+  }
+
+  /** Removes what a rollback leaves in the backend. */
+  void cleanUp() {
+    failCopy("the transaction was aborted");
+    effects.close();
+    if (sqlStatements != null) {
+      sqlStatements.discardDefinitions();
+    }
+  }
+
+  private StatementFacts findFacts(StatementProfile profile) {
+    return effects.isParsingAltered() && profile.shape() != null
+        ? StatementFacts.UNKNOWN
+        : executor.getAnalyzer().findFacts(profile, context);
+  }
+
+  private SqlPreparedStatements getSqlStatements() {
+    if (sqlStatements == null) {
+      sqlStatements = new SqlPreparedStatements(variables, connection, signatures, replies);
+    }
+    return sqlStatements;
+  }
+
+  private ReplyHandler createHiddenHandler(int index) {
+    return replies.createHandler(index, Filter.NONE);
+  }
+}

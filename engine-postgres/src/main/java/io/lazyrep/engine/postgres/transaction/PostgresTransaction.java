@@ -1,0 +1,556 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.calls.SequenceRefresher;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.execution.AnalysisContext;
+import io.lazyrep.engine.postgres.execution.ExecutionErrors;
+import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.pool.BackendPool;
+import io.lazyrep.engine.postgres.pool.Borrower;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.session.ParameterChanges;
+import io.lazyrep.engine.postgres.session.SessionVariables;
+import io.lazyrep.engine.postgres.session.SettingTracker;
+import io.lazyrep.pgwire.FrontendMessages;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a client transaction. Each run is one write to the backend and one reply.
+ *
+ * <p>{@code VACUUM} runs without {@code BEGIN}. All else runs in a transaction block, which {@link
+ * TransactionFinisher} ends.
+ */
+public final class PostgresTransaction
+    implements EngineTransaction, Borrower, ReplyCollector.Listener {
+  private enum State {
+    /** Waits for the next run. */
+    IDLE,
+    /** Waits for a backend and its settings, or for the positions of sequences. */
+    ACQUIRING,
+    RUNNING,
+    /** Has run its last statement, and builds its outcome. */
+    FINISHING,
+    AWAITING_VERDICT,
+    /** The backend commits, which nothing may interrupt. */
+    COMMITTING,
+    ENDED
+  }
+
+  private final TransactionExecutor executor;
+  private final TransactionStart start;
+  private final ReplyCollector replies = new ReplyCollector(this);
+  private final SessionVariables variables;
+  private @Nullable TransactionListener listener;
+  private ClientSettings settings;
+  private State state = State.IDLE;
+  private @Nullable PooledBackend backend;
+  private @Nullable OperationWriter writer;
+  private @Nullable NoticeHandler notices;
+  private long snapshotVersion;
+  private boolean isInteractive;
+  private boolean isMaintenance;
+  private boolean hasStreamedOutput;
+
+  /** Whether the agent waits for a completion. */
+  private boolean owesCompletion;
+
+  /** The outcome of an abort between two runs. */
+  private @Nullable Outcome pendingOutcome;
+
+  private @Nullable ParameterChanges parameterChanges;
+  private List<Operation> operations = List.of();
+  private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
+  private boolean finishes;
+  private @Nullable TransactionFinisher finisher;
+
+  public PostgresTransaction(
+      TransactionExecutor executor, TransactionStart start, TransactionListener listener) {
+    this.executor = executor;
+    this.start = start;
+    this.listener = listener;
+    variables = new SessionVariables(start.state().variables());
+    settings = executor.findSettings(start.state(), start.state().settings());
+    snapshotVersion = executor.getAppliedVersion();
+  }
+
+  @Override
+  public void run(List<Operation> runOperations, boolean finish) {
+    ProfileCache.@Nullable Entry[] runEntries = new ProfileCache.Entry[0];
+    try {
+      runEntries = executor.getProfiles().findEntries(runOperations);
+    } catch (SqlErrorException exception) {
+      abortWith(exception.getError());
+    }
+    run(runOperations, runEntries, finish);
+  }
+
+  public void run(
+      List<Operation> runOperations, ProfileCache.@Nullable Entry[] runEntries, boolean finish) {
+    owesCompletion = true;
+    if (pendingOutcome != null) {
+      reportAbort(pendingOutcome);
+      return;
+    }
+    operations = runOperations;
+    entries = runEntries;
+    finishes = finish;
+    SequenceRefresher refresher = executor.getAgentCalls().getSequenceRefresher();
+    Set<SequenceDefinition> readSequences = ProfileCache.findReadSequences(entries, refresher);
+    if (readSequences.isEmpty()) {
+      startRun();
+    } else {
+      state = State.ACQUIRING;
+      continueAfter(refresher.refresh(readSequences), refreshed -> startRun());
+    }
+  }
+
+  private void startRun() {
+    if (writer != null) {
+      sendOperations();
+    } else {
+      acquireBackend();
+    }
+  }
+
+  private void acquireBackend() {
+    state = State.ACQUIRING;
+    isInteractive = !finishes;
+    isMaintenance =
+        finishes && !start.isExplicit() && ProfileCache.isOneMaintenanceCommand(entries);
+    if (isMaintenance) {
+      settings = settings.toReadOnly();
+    }
+    BackendPool pool = executor.getPool();
+    if (!start.isPinned()) {
+      // An attempt whose outcome the dispatcher discarded may have pinned the session.
+      pool.unpinSession(start.session());
+      pool.acquire(this);
+    } else if (!pool.acquirePinned(start.session(), this)) {
+      abortWith(ExecutionErrors.ENGINE_FAILED);
+    }
+  }
+
+  @Override
+  public void onAcquired(PooledBackend acquired) {
+    backend = acquired;
+    if (acquired.settings == settings) {
+      beginTransaction(acquired);
+    } else {
+      continueAfter(acquired.applySettings(settings), ignored -> beginTransaction(acquired));
+    }
+  }
+
+  private void beginTransaction(PooledBackend acquired) {
+    AnalysisContext context = new AnalysisContext(settings, executor.getPool());
+    writer = new OperationWriter(executor, start, context, acquired, replies, variables);
+    // The server takes the snapshot later, so it includes at least this version.
+    snapshotVersion = executor.getAppliedVersion();
+    parameterChanges = new ParameterChanges(acquired.connection.getReportedParameters());
+    notices =
+        new NoticeHandler(
+            this,
+            executor.getAgentCalls(),
+            acquired.connection.getProcessId(),
+            start.session(),
+            writer.getEffects(),
+            replies,
+            variables);
+    acquired.connection.setNoticeListener(notices::onNotice);
+    if (!isMaintenance) {
+      writer.writeBegin();
+      if (start.mode() == TransactionStart.Mode.GROUP
+          && executor.getDatabase().getCatalog().hasDeferrableTriggers()) {
+        writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);
+      }
+    }
+    sendOperations();
+  }
+
+  private void sendOperations() {
+    state = State.RUNNING;
+    getBackend().busySinceNanos = executor.getScheduler().getNanoTime();
+    boolean wasCopying = getWriter().isCopying();
+    if (replies.getError() != null) {
+      // The copy failed between two runs.
+      onCopyDecided(false);
+      return;
+    }
+    getWriter().writeOperations(operations, entries);
+    sendRequests(wasCopying);
+  }
+
+  private void sendRequests(boolean wasCopying) {
+    BackendConnection connection = getBackend().connection;
+    if (getWriter().isPaused()) {
+      connection.writeSync(
+          replies.createSyncHandler(
+              operations.size() - 1,
+              () -> {
+                if (state == State.RUNNING) {
+                  getWriter().resume();
+                  sendRequests(false);
+                }
+              }));
+      connection.flush();
+    } else if (!getWriter().isCopying()) {
+      endSegment();
+    } else if (wasCopying && !replies.awaitsCopyStart()) {
+      connection.flushAndThen(() -> onCopyDecided(replies.getError() == null));
+    } else {
+      // A backend that copies ignores Sync, so the segment stays open until the copy ends.
+      connection.writeWithoutReply(FrontendMessages::writeFlush);
+      connection.flush();
+    }
+  }
+
+  @Override
+  public void onCopyDecided(boolean hasStarted) {
+    if (state != State.RUNNING) {
+      return;
+    }
+    if (hasStarted) {
+      continueWhenUncancelled(
+          () -> {
+            if (replies.getError() == null) {
+              completeRun(new Outcome.CopyIn());
+            } else {
+              state = State.RUNNING;
+              onCopyDecided(false);
+            }
+          });
+    } else {
+      getWriter().failCopy("the copy has failed");
+      endSegment();
+    }
+  }
+
+  private void recordCost() {
+    ProfileCache.recordRun(
+        entries,
+        executor.getScheduler().getNanoTime() - getBackend().busySinceNanos,
+        hasStreamedOutput);
+  }
+
+  private void endSegment() {
+    BackendConnection connection = getBackend().connection;
+    if (finishes && !isMaintenance) {
+      finisher =
+          new TransactionFinisher(
+              this, executor, start, getBackend(), getWriter(), snapshotVersion);
+      if (connection.isIdle()
+          && connection.getTransactionStatus() == 'T'
+          && !getWriter().getEffects().needsExtraction()) {
+        // The agent already has everything that a round trip could tell.
+        getBackend().allowDeferredRollback();
+        continueWhenUncancelled(this::onSegmentEnd);
+        return;
+      }
+      finisher.writeStatements(operations.size());
+    }
+    connection.writeSync(
+        replies.createSyncHandler(
+            finishes ? operations.size() : Math.max(0, operations.size() - 1),
+            () -> {
+              if (state == State.RUNNING) {
+                continueWhenUncancelled(this::onSegmentEnd);
+              }
+            }));
+    connection.flush();
+  }
+
+  private void continueWhenUncancelled(Runnable continuation) {
+    state = State.FINISHING;
+    getBackend()
+        .stopCancelling(
+            () -> {
+              if (state == State.FINISHING) {
+                continuation.run();
+              }
+            });
+  }
+
+  private void onSegmentEnd() {
+    CompletableFuture<Void> release = Objects.requireNonNull(notices).releaseSequenceLeases();
+    if (release != null) {
+      continueAfter(release, released -> onSegmentEnd());
+      return;
+    }
+    if (getWriter().getSnapshotCheck().needsAnalyses(snapshotVersion)) {
+      continueAfter(getWriter().getSnapshotCheck().completeAnalyses(), analyzed -> onSegmentEnd());
+      return;
+    }
+    BackendConnection connection = getBackend().connection;
+    recordCost();
+    PostgresException error = replies.getError();
+    if (!getWriter().getEffects().checkCaptureAfterRun()
+        || !getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else if (error != null && ExecutionErrors.isStaleStatement(error, connection)) {
+      connection.clearStatementCache();
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else if (error != null && ExecutionErrors.isStorageFailure(error)) {
+      abortWith(ExecutionErrors.createStorageFailure(error));
+    } else if (error != null && !finishes && connection.getTransactionStatus() == 'I') {
+      // BEGIN itself has failed, so a later run would be outside any transaction.
+      abortWith(error.toSqlError());
+    } else if (error != null) {
+      int index = Math.min(replies.getErrorIndex(), operations.size() - (finishes ? 0 : 1));
+      variables.undoFrom(index);
+      completeRun(ExecutionErrors.createFailed(Math.max(0, index), error, start.isExplicit()));
+    } else if (finisher != null) {
+      finisher.finish();
+    } else if (finishes) {
+      completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
+    } else {
+      completeRun(new Outcome.Open(getWriter().getEffects().getCapture() != null));
+    }
+  }
+
+  @Override
+  public void resolve(long version) {
+    owesCompletion = true;
+    if (pendingOutcome != null) {
+      reportAbort(pendingOutcome);
+    } else if (state == State.AWAITING_VERDICT) {
+      executor.getApplyCoordinator().resolvePendingCommit(this, version);
+    }
+  }
+
+  /** See {@link TransactionFinisher#commit}. */
+  public CompletableFuture<Void> commit(
+      Function<BackendConnection, CompletableFuture<Void>> action) {
+    return getFinisher().commit(action);
+  }
+
+  /** Defers aborts until the result is called, which returns false if the agent has aborted. */
+  BooleanSupplier beginCommit() {
+    State previous = state;
+    state = State.COMMITTING;
+    return () -> {
+      state = previous;
+      return listener != null;
+    };
+  }
+
+  /** See {@link SessionState#UNREPEATABLE_KEY}. */
+  void setUnrepeatable(boolean isUnrepeatable) {
+    variables.update(
+        -1,
+        map ->
+            map.compute(SessionState.UNREPEATABLE_KEY, (key, old) -> isUnrepeatable ? "" : null));
+  }
+
+  /** Whether the backend has reported a parameter since the transaction began. */
+  boolean hasChangedParameters() {
+    return !Objects.requireNonNull(parameterChanges)
+        .isInitial(getBackend().connection.getReportedParameters());
+  }
+
+  /** Continues with the result of {@code future}, unless the transaction has ended by then. */
+  <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
+    future
+        .thenAccept(
+            result -> {
+              if (state != State.ENDED) {
+                continuation.accept(result);
+              }
+            })
+        .exceptionally(
+            failure -> {
+              if (state != State.ENDED) {
+                abortWith(ExecutionErrors.convertFailure(failure));
+              }
+              return null;
+            });
+  }
+
+  void completeRun(Outcome outcome) {
+    completeRun(outcome, getBackend().connection.getReportedParameters());
+  }
+
+  /** Reports {@code outcome}, and those of {@code parameters} that the session does not know. */
+  void completeRun(Outcome outcome, Map<String, String> parameters) {
+    Map<String, String> changedParameters =
+        Objects.requireNonNull(parameterChanges)
+            .takeChanges(parameters, getWriter().reportsAllParameters());
+    byte[] output = replies.takeOutput();
+    replies.clearError();
+    Objects.requireNonNull(notices).endRun(operations.size());
+    operations = List.of();
+    if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
+      state = State.AWAITING_VERDICT;
+    } else if (finishes && !retainsLocks(outcome)) {
+      end();
+    } else {
+      state = State.IDLE;
+    }
+    owesCompletion = false;
+    if (listener != null) {
+      listener.onComplete(
+          output,
+          new Completion(outcome, snapshotVersion, changedParameters, variables.takeChanges()));
+    }
+  }
+
+  private boolean retainsLocks(Outcome outcome) {
+    return start.mode() == TransactionStart.Mode.RETAIN_LOCKS
+        && outcome instanceof Outcome.Finished finished
+        && finished.writeset() != null;
+  }
+
+  void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+    if (listener != null) {
+      listener.onLockCall(call, resultCallback);
+    }
+  }
+
+  @Override
+  public void onChunk(byte[] messages) {
+    if (state == State.ENDED || listener == null) {
+      return;
+    }
+    if (getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
+      hasStreamedOutput = true;
+      listener.onOutput(messages);
+    } else {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    }
+  }
+
+  @Override
+  public void setOutputPaused(boolean paused) {
+    if (backend != null) {
+      backend.connection.setReadingPaused(paused);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    if (state == State.ACQUIRING) {
+      abortWith(ExecutionErrors.CANCELED);
+    } else if (state == State.RUNNING) {
+      getBackend().startCancelling();
+    }
+  }
+
+  @Override
+  public void abort() {
+    listener = null;
+    if (state != State.COMMITTING) {
+      end();
+    }
+  }
+
+  @Override
+  public void abortWith(SqlError error) {
+    if (state == State.ENDED || state == State.COMMITTING) {
+      return;
+    }
+    // A transaction that awaits its verdict may commit, and then its temporary effects are lost.
+    boolean losesSession =
+        state == State.AWAITING_VERDICT
+            || (start.isPinned() && !executor.getPool().isPinned(start.session()));
+    if (state == State.RUNNING) {
+      recordCost();
+    }
+    pendingOutcome =
+        losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error);
+    end();
+    if (owesCompletion) {
+      reportAbort(pendingOutcome);
+    }
+  }
+
+  private void reportAbort(Outcome outcome) {
+    owesCompletion = false;
+    if (listener != null) {
+      listener.onComplete(ReplyCollector.NO_MESSAGES, Completion.of(outcome, snapshotVersion));
+    }
+  }
+
+  private void end() {
+    State previous = state;
+    state = State.ENDED;
+    TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
+    if (capture != null) {
+      capture.releaseMemory();
+    }
+    if (previous == State.ACQUIRING && backend == null) {
+      executor.getPool().withdraw(this);
+    } else if (previous == State.AWAITING_VERDICT) {
+      executor.getApplyCoordinator().removePendingCommit(this);
+    }
+    releaseBackend();
+  }
+
+  void releaseBackend() {
+    PooledBackend released = backend;
+    backend = null;
+    if (released != null) {
+      if (writer != null) {
+        writer.cleanUp();
+      }
+      if (notices != null) {
+        notices.close();
+      }
+      released.release();
+    }
+  }
+
+  @Override
+  public ClientSettings getSettings() {
+    return settings;
+  }
+
+  @Override
+  public SessionId getSession() {
+    return start.session();
+  }
+
+  @Override
+  public boolean isInteractive() {
+    return isInteractive;
+  }
+
+  @Override
+  public boolean acceptsCustomSetting(String name) {
+    return SettingTracker.hasDefined(start.state(), name);
+  }
+
+  private PooledBackend getBackend() {
+    return Objects.requireNonNull(backend);
+  }
+
+  private TransactionFinisher getFinisher() {
+    return Objects.requireNonNull(finisher);
+  }
+
+  private OperationWriter getWriter() {
+    return Objects.requireNonNull(writer);
+  }
+}

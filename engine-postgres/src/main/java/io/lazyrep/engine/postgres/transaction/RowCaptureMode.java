@@ -1,0 +1,97 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
+import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.sql.StatementKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how the rows that one transaction writes are captured.
+ *
+ * <p>A pooled backend starts each transaction with the row triggers suspended, and simple DML
+ * returns its row images. The triggers are resumed for good before any other statement that can
+ * write, and before a savepoint. So the returned images precede all other events, and no partial
+ * rollback can undo them.
+ */
+final class RowCaptureMode {
+  private enum State {
+    RETURNING,
+    /** {@code RESET ALL} may have resumed the triggers. No statement has needed them yet. */
+    UNKNOWN,
+    TRIGGERS
+  }
+
+  private final BackendConnection connection;
+  private State state = State.RETURNING;
+  private boolean runReliesOnAnalysis;
+  private boolean mayHaveMissedRows;
+
+  RowCaptureMode(BackendConnection connection) {
+    this.connection = connection;
+  }
+
+  /**
+   * Must precede the first request for a statement, because even a Parse can run client code.
+   * Returns the clause that the statement must get, if any.
+   */
+  @Nullable ReturningClause beforeStatement(
+      StatementKind kind, StatementFacts facts, ReplyHandler errorHandler) {
+    if (state == State.TRIGGERS || kind == StatementKind.LOCK) {
+      return null;
+    }
+    if (kind == StatementKind.SET) {
+      // Like LOCK, it runs no client code, and resuming the triggers would take the snapshot.
+      state = State.UNKNOWN;
+      return null;
+    }
+    boolean needsNoTriggers =
+        (facts.mayWriteRows() || facts.returningClause() != null)
+            ? facts.returningClause() != null
+                && state == State.RETURNING
+                && "UTF8".equals(connection.getReportedParameters().get("client_encoding"))
+            : kind != StatementKind.SAVEPOINT;
+    if (needsNoTriggers) {
+      runReliesOnAnalysis = true;
+      return facts.returningClause();
+    }
+    resumeTriggers(errorHandler);
+    return null;
+  }
+
+  /**
+   * Must precede the Execute of a statement that has the clause. Returns whether its images count,
+   * which they do not if a statement since its Bind has needed the triggers.
+   *
+   * @param rowLimit 0, or the limit after which the remaining images would stay in the portal
+   */
+  boolean beforeExecute(int rowLimit, ReplyHandler errorHandler) {
+    if (state == State.UNKNOWN || (state == State.RETURNING && rowLimit > 0)) {
+      resumeTriggers(errorHandler);
+    }
+    return state == State.RETURNING;
+  }
+
+  /**
+   * A schema change that overlaps a run can give its statements effects that their analysis lacks.
+   */
+  void afterRun(boolean hasSchemaChanged) {
+    mayHaveMissedRows |= runReliesOnAnalysis && hasSchemaChanged;
+    runReliesOnAnalysis = false;
+  }
+
+  boolean mayHaveMissedRows() {
+    return mayHaveMissedRows;
+  }
+
+  boolean usesTriggers() {
+    return state != State.RETURNING;
+  }
+
+  private void resumeTriggers(ReplyHandler errorHandler) {
+    state = State.TRIGGERS;
+    connection.writeInternalStatement(
+        "SELECT lazyrep_internal.resume_row_triggers()", errorHandler);
+  }
+}

@@ -1,0 +1,222 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.execution.ApplyCoordinator;
+import io.lazyrep.engine.postgres.execution.ExecutionErrors;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.session.SettingTracker.SessionChanges;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a transaction whose statements have succeeded, and builds its outcome.
+ *
+ * <p>The backend normally rolls it back. That would discard temporary tables and held cursors, so a
+ * transaction with only such effects commits locally. One that also has a writeset stays open, and
+ * {@link ApplyCoordinator} commits it as its version.
+ */
+final class TransactionFinisher {
+  /** Finds held cursors and temporary sequences, which a rollback does not move back. */
+  private static final String HAS_UNREPEATABLE_STATE =
+      """
+      SELECT EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
+        OR EXISTS (SELECT FROM pg_catalog.pg_sequence, pg_catalog.pg_class c
+                   WHERE c.oid OPERATOR(pg_catalog.=) seqrelid
+                     AND relnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema())
+      """;
+
+  private final PostgresTransaction transaction;
+  private final TransactionExecutor executor;
+  private final TransactionStart start;
+  private final PooledBackend backend;
+  private final OperationWriter writer;
+  private final TransactionEffects effects;
+  private final long snapshotVersion;
+  private @Nullable CompletableFuture<CapturedChanges> extraction;
+  private @Nullable CompletableFuture<QueryResult> sessionProbe;
+  private @Nullable Map<String, String> newSettings;
+
+  TransactionFinisher(
+      PostgresTransaction transaction,
+      TransactionExecutor executor,
+      TransactionStart start,
+      PooledBackend backend,
+      OperationWriter writer,
+      long snapshotVersion) {
+    this.transaction = transaction;
+    this.executor = executor;
+    this.start = start;
+    this.backend = backend;
+    this.writer = writer;
+    this.effects = writer.getEffects();
+    this.snapshotVersion = snapshotVersion;
+  }
+
+  /** Adds the extraction to the last segment, and the ROLLBACK too if nothing can prevent it. */
+  void writeStatements(int operationCount) {
+    TransactionCapture capture = effects.getCapture();
+    if (capture != null && effects.needsExtraction()) {
+      effects.getTrace().start();
+      capture.enqueueDeferredChecks(backend.connection);
+      effects.getTrace().stop();
+      extraction = capture.enqueueExtraction(backend.connection);
+    }
+    if (effects.hasSessionEffects()) {
+      sessionProbe = effects.getSettingTracker().enqueueProbe();
+    } else if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS) {
+      writer.writeCommand("ROLLBACK", operationCount);
+    }
+  }
+
+  /** Continues after that segment has succeeded. */
+  void finish() {
+    TransactionCapture capture = effects.getCapture();
+    if (extraction != null) {
+      transaction.continueAfter(extraction, this::finishWithChanges);
+    } else if (capture != null) {
+      transaction.continueAfter(
+          CompletableFuture.completedFuture(capture)
+              .thenApply(TransactionCapture::collectReturnedRows),
+          this::finishWithChanges);
+    } else {
+      transaction.completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
+    }
+  }
+
+  private void finishWithChanges(CapturedChanges changes) {
+    if (sessionProbe != null) {
+      SessionChanges session = effects.getSettingTracker().interpretProbe(sessionProbe.join());
+      newSettings = session.settings();
+      boolean changedLocalState =
+          session.wroteTemporaryTable() || !session.localObjects().equals(backend.localObjects);
+      if (changedLocalState || (start.isPinned() && changes.isEmpty())) {
+        keepLocalState(changes);
+        return;
+      }
+    }
+    Map<String, String> lookupSettings = mergeReportedSettings();
+    if (lookupSettings.equals(start.state().settings()) && !transaction.hasChangedParameters()) {
+      submitChanges(changes);
+      return;
+    }
+    // The values that the session has after the commit are those of a backend with its settings.
+    ClientSettings committed = executor.findSettings(start.state(), lookupSettings);
+    transaction.continueAfter(
+        backend.connection.executeScript("ROLLBACK"),
+        rolledBack ->
+            transaction.continueAfter(
+                backend.applySettings(committed), applied -> submitChanges(changes)));
+  }
+
+  /**
+   * Returns the old settings with the new values of those that ParameterStatus reports. Another new
+   * value, such as a role, may name an object that exists only once the writeset is applied.
+   */
+  private Map<String, String> mergeReportedSettings() {
+    if (newSettings == null) {
+      return start.state().settings();
+    }
+    Map<String, String> merged = new HashMap<>(start.state().settings());
+    for (String reportedName : backend.connection.getReportedParameters().keySet()) {
+      String name = reportedName.toLowerCase(Locale.ROOT);
+      String value = newSettings.get(name);
+      merged.compute(name, (key, previous) -> value);
+    }
+    return merged;
+  }
+
+  /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */
+  private void submitChanges(CapturedChanges changes) {
+    Map<String, String> parameters = backend.connection.getReportedParameters();
+    if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS || changes.changesSchema()) {
+      transaction.releaseBackend();
+    }
+    transaction.continueAfter(
+        changes.buildWriteset(snapshotVersion),
+        writeset ->
+            transaction.completeRun(
+                new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
+  }
+
+  private void keepLocalState(CapturedChanges changes) {
+    if (!start.isPinned() && !executor.getPool().canPinSession()) {
+      transaction.abortWith(ExecutionErrors.TOO_MANY_PINNED_SESSIONS);
+      return;
+    }
+    if (changes.changesSchema()) {
+      transaction.abortWith(ExecutionErrors.SCHEMA_CHANGE_WITH_LOCAL_STATE);
+      return;
+    }
+    transaction.continueAfter(
+        changes.buildWriteset(snapshotVersion),
+        writeset -> {
+          if (writeset == null) {
+            commit(executor.getDatabase()::commitLocally);
+          } else {
+            executor.getApplyCoordinator().addPendingCommit(transaction, writeset.changes());
+            transaction.completeRun(new Outcome.Finished(writeset, newSettings, true, true));
+          }
+        });
+  }
+
+  /** Commits in the backend with {@code action}, and returns the future of {@code action}. */
+  CompletableFuture<Void> commit(Function<BackendConnection, CompletableFuture<Void>> action) {
+    BooleanSupplier endCommit = transaction.beginCommit();
+    backend.settings = null;
+    backend.isRetired = true;
+    CompletableFuture<Void> committed = action.apply(backend.connection);
+    committed
+        .thenCompose(
+            ignored ->
+                backend
+                    .connection
+                    .enqueue(HAS_UNREPEATABLE_STATE)
+                    .thenCombine(
+                        effects.getSettingTracker().findLocalObjects(),
+                        (result, localObjects) -> {
+                          transaction.setUnrepeatable(
+                              backend.isSeeded || result.getOnlyRow().getBoolean(0));
+                          return localObjects;
+                        }))
+        .whenComplete(
+            (localObjects, failure) -> {
+              boolean isAwaited = endCommit.getAsBoolean();
+              if (failure == null && isAwaited) {
+                updatePin(localObjects);
+                transaction.completeRun(
+                    new Outcome.Finished(null, newSettings, !localObjects.isEmpty(), false));
+                return;
+              }
+              if (!committed.isCompletedExceptionally()) {
+                // The backend has effects of a transaction that the session takes for aborted.
+                updatePin("");
+              }
+              transaction.abortWith(
+                  failure == null
+                      ? ExecutionErrors.CANCELED
+                      : ExecutionErrors.convertFailure(failure));
+            });
+    return committed;
+  }
+
+  private void updatePin(String localObjects) {
+    backend.localObjects = localObjects;
+    if (localObjects.isEmpty()) {
+      executor.getPool().unpinSession(start.session());
+    } else {
+      executor.getPool().pinSession(start.session(), backend);
+    }
+  }
+}

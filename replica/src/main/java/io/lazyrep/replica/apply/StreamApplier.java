@@ -1,0 +1,322 @@
+package io.lazyrep.replica.apply;
+
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.SkippedVersions;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.contention.RetainedLocks;
+import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineSnapshot;
+import io.lazyrep.replica.rebuild.RebuildCause;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the writeset stream in order and in batches, during one run of the engine. After a
+ * failure it is stopped and replaced.
+ */
+public final class StreamApplier implements CertifierClient.StreamListener {
+  /** A batch is one local transaction, and readers wait for all of it. */
+  static final int MAX_BATCH_WRITESETS = 2000;
+
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** The stream is paused above this many queued bytes. */
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private static final int WRITESET_OVERHEAD_BYTES = 200;
+
+  /** The applier's events, for the agent. */
+  public interface Listener {
+    /** A schema change is about to become visible. */
+    void onSchemaChange(long version);
+
+    void onApplied(long version, int writesetCount);
+
+    void onCommittedVersion(long version);
+
+    void onFailure(Throwable cause);
+
+    /** The log cannot bring the engine's data up to date. */
+    void onUnavailable(RebuildCause cause);
+  }
+
+  /** An open snapshot and the state that it shows. */
+  public record Snapshot(EngineSnapshot engineSnapshot, LogPosition position) {}
+
+  private record SnapshotRequest(
+      long version, Supplier<CompletableFuture<Void>> action, CompletableFuture<Snapshot> result) {}
+
+  private final Scheduler scheduler;
+  private final Engine engine;
+  private final AppliedVersion appliedVersion;
+  private final RetainedLocks retainedLocks;
+  private final Collection<String> heldTables;
+  private final ApplyPacing pacing;
+  private final ApplyFailures failures;
+  private final Listener listener;
+  private final Deque<CommittedWriteset> queue = new ArrayDeque<>();
+  private final PriorityQueue<SnapshotRequest> snapshotRequests =
+      new PriorityQueue<>(Comparator.comparingLong(SnapshotRequest::version));
+  private CertifierClient.@Nullable Subscription subscription;
+  private @Nullable Cancellable intervalTimer;
+  private Cancellable skipRequest = () -> {};
+  private SkippedVersions skippedVersions = SkippedVersions.NONE;
+  private long queuedBytes;
+  private long receivedVersion;
+  private long startedVersion;
+  private long startedHash;
+  private long lastBatchNanoTime;
+  private boolean isStreamPaused;
+  private boolean isEngineBusy;
+  private boolean isStopped;
+
+  /** Apply stops before a writeset that changes one of {@code heldTables}, which is a live view. */
+  public StreamApplier(
+      Scheduler scheduler,
+      Engine engine,
+      AppliedVersion appliedVersion,
+      RetainedLocks retainedLocks,
+      Collection<String> heldTables,
+      ApplyPacing pacing,
+      ApplyFailures failures,
+      Listener listener) {
+    this.scheduler = scheduler;
+    this.engine = engine;
+    this.appliedVersion = appliedVersion;
+    this.retainedLocks = retainedLocks;
+    this.heldTables = heldTables;
+    this.pacing = pacing;
+    this.failures = failures;
+    this.listener = listener;
+    this.lastBatchNanoTime = scheduler.getNanoTime();
+  }
+
+  public void start(CertifierClient certifier, LogPosition position) {
+    receivedVersion = position.version();
+    startedVersion = position.version();
+    startedHash = position.hash();
+    // A version is skipped only while every replica fails at it, and so starts here again.
+    skipRequest =
+        certifier.readSkippedVersions(
+            skipped -> {
+              skippedVersions = skipped;
+              subscription = certifier.subscribe(position, this);
+            });
+  }
+
+  public void stop() {
+    isStopped = true;
+    skipRequest.cancel();
+    if (subscription != null) {
+      subscription.cancel();
+    }
+    snapshotRequests.forEach(
+        request ->
+            request
+                .result()
+                .completeExceptionally(new IllegalStateException("the engine stopped")));
+  }
+
+  /**
+   * Runs {@code action} and opens a snapshot at exactly {@code requestedVersion}, or if that is
+   * null after the current batch. Cancelling the result withdraws the request.
+   */
+  public CompletableFuture<Snapshot> openSnapshotAt(
+      @Nullable Long requestedVersion, Supplier<CompletableFuture<Void>> action) {
+    long version = requestedVersion == null ? startedVersion : requestedVersion;
+    if (version < startedVersion) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              "version " + version + " is older than the applied version " + startedVersion));
+    }
+    snapshotRequests.removeIf(request -> request.result().isDone());
+    SnapshotRequest request = new SnapshotRequest(version, action, new CompletableFuture<>());
+    snapshotRequests.add(request);
+    advance();
+    return request.result();
+  }
+
+  @Override
+  public void onWritesets(List<CommittedWriteset> writesets) {
+    for (CommittedWriteset writeset : writesets) {
+      if (writeset.version() != ++receivedVersion) {
+        throw new IllegalStateException(
+            "expectedVersion=" + receivedVersion + ", actualVersion=" + writeset.version());
+      }
+      if (skippedVersions.contains(writeset)) {
+        failures.recordSkip(writeset.version());
+      }
+      queue.add(skippedVersions.filterWriteset(writeset));
+      queuedBytes += getSize(queue.getLast());
+    }
+    listener.onCommittedVersion(receivedVersion);
+    advance();
+  }
+
+  @Override
+  public void onCommittedVersion(long version) {
+    listener.onCommittedVersion(version);
+  }
+
+  @Override
+  public void onUnavailable(String reason, boolean isOtherHistory) {
+    listener.onUnavailable(
+        new RebuildCause(
+            reason,
+            isOtherHistory ? RebuildCause.Kind.OTHER_HISTORY : RebuildCause.Kind.TRUNCATED));
+  }
+
+  /** Starts the next snapshot or batch if the engine is free and one is due. */
+  public void advance() {
+    if (isStopped) {
+      return;
+    }
+    if (!isEngineBusy) {
+      snapshotRequests.removeIf(request -> request.result().isDone());
+      if (getNextSnapshotVersion() == startedVersion) {
+        openSnapshot(snapshotRequests.remove());
+      } else if (!queue.isEmpty()) {
+        applyWhenDue();
+      }
+    }
+    if (subscription != null) {
+      subscription.setDeferred(pacing.isIdle() && !appliedVersion.hasWaiterUpTo(Long.MAX_VALUE));
+    }
+    if (subscription != null && isStreamPaused != queuedBytes > MAX_QUEUED_BYTES) {
+      isStreamPaused = !isStreamPaused;
+      subscription.setPaused(isStreamPaused);
+    }
+  }
+
+  private void applyWhenDue() {
+    long delayNanos = lastBatchNanoTime + pacing.getIntervalNanos() - scheduler.getNanoTime();
+    if (delayNanos <= 0
+        || queue.size() >= MAX_BATCH_WRITESETS
+        || queuedBytes >= MAX_BATCH_BYTES
+        || appliedVersion.hasWaiterUpTo(receivedVersion)) {
+      if (retainedLocks.tryBeginApply()) {
+        apply(takeBatch());
+      }
+    } else if (intervalTimer == null) {
+      intervalTimer =
+          scheduler.schedule(
+              Duration.ofNanos(delayNanos),
+              () -> {
+                intervalTimer = null;
+                advance();
+              });
+    }
+  }
+
+  private List<CommittedWriteset> takeBatch() {
+    List<CommittedWriteset> batch = new ArrayList<>();
+    long lastVersion = Math.min(getNextSnapshotVersion(), startedVersion + MAX_BATCH_WRITESETS);
+    lastVersion = Math.min(lastVersion, failures.getBatchLimit(startedVersion + 1));
+    long batchBytes = 0;
+    while (!queue.isEmpty() && batchBytes < MAX_BATCH_BYTES) {
+      CommittedWriteset next = queue.element();
+      if (next.version() > lastVersion
+          || isHeld(next)
+          || (next.changesSchema() && !batch.isEmpty())) {
+        break;
+      }
+      batch.add(queue.remove());
+      batchBytes += getSize(next);
+      if (next.changesSchema()) {
+        break;
+      }
+    }
+    queuedBytes -= batchBytes;
+    return batch;
+  }
+
+  private void apply(List<CommittedWriteset> batch) {
+    if (batch.isEmpty()) {
+      retainedLocks.endApply();
+      return;
+    }
+    retainedLocks.releaseLocks(batch);
+    CommittedWriteset last = batch.get(batch.size() - 1);
+    isEngineBusy = true;
+    startedVersion = last.version();
+    startedHash = last.hash();
+    lastBatchNanoTime = scheduler.getNanoTime();
+    if (intervalTimer != null) {
+      intervalTimer.cancel();
+      intervalTimer = null;
+    }
+    if (last.changesSchema()) {
+      listener.onSchemaChange(last.version());
+    }
+    Futures.continueOn(
+        scheduler,
+        engine.apply(batch),
+        () -> {
+          if (!isStopped) {
+            failures.recordApplied(last.version());
+            listener.onApplied(last.version(), batch.size());
+            retainedLocks.endApply();
+            isEngineBusy = false;
+            advance();
+          }
+        },
+        cause -> fail(batch, cause));
+  }
+
+  private void openSnapshot(SnapshotRequest request) {
+    CompletableFuture<Snapshot> result = request.result();
+    isEngineBusy = true;
+    CompletableFuture<EngineSnapshot> opened =
+        request.action().get().thenCompose(ignored -> engine.openSnapshot());
+    Futures.continueOn(
+        scheduler,
+        opened,
+        () -> {
+          // The requester may have given up.
+          if (!result.complete(
+              new Snapshot(opened.join(), new LogPosition(startedVersion, startedHash)))) {
+            opened.join().release();
+          }
+          isEngineBusy = false;
+          advance();
+        },
+        cause -> {
+          result.completeExceptionally(cause);
+          isEngineBusy = false;
+          advance();
+        });
+  }
+
+  private void fail(List<CommittedWriteset> batch, Throwable cause) {
+    if (!isStopped) {
+      failures.recordFailure(batch, cause, engine);
+      listener.onFailure(cause);
+    }
+  }
+
+  private long getNextSnapshotVersion() {
+    return snapshotRequests.isEmpty() ? Long.MAX_VALUE : snapshotRequests.element().version();
+  }
+
+  private boolean isHeld(CommittedWriteset writeset) {
+    return !heldTables.isEmpty() && !Collections.disjoint(heldTables, writeset.tables());
+  }
+
+  private static long getSize(CommittedWriteset writeset) {
+    return (long) WRITESET_OVERHEAD_BYTES + writeset.changes().length;
+  }
+}

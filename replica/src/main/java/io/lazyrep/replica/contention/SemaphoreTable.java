@@ -1,0 +1,103 @@
+package io.lazyrep.replica.contention;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * First-come, first-served semaphores that all dispatchers share, with which they limit how many
+ * conflicting transactions run at once. Correctness never depends on a permit.
+ */
+public final class SemaphoreTable {
+  /** A permit is revoked after this time, so that a paused client or dispatcher blocks nobody. */
+  static final Duration LEASE = Duration.ofMillis(200);
+
+  private final Scheduler scheduler;
+  private final Map<Long, Semaphore> semaphores = new HashMap<>();
+
+  /** Receives the fields of {@code ReplicaResponse.PermitGranted}. */
+  public interface GrantListener {
+    void onGrant(boolean hasWaited, long version);
+  }
+
+  public SemaphoreTable(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Runs {@code listener}, possibly inside this call, once fewer than {@code capacity} permits of
+   * {@code key} are held. Returns null if {@code maxWaiterCount} requests already wait.
+   */
+  public @Nullable Request acquire(
+      long key, int capacity, int maxWaiterCount, GrantListener listener) {
+    Semaphore semaphore = semaphores.computeIfAbsent(key, Semaphore::new);
+    if (!semaphore.waiters.isEmpty() && semaphore.waiters.size() >= maxWaiterCount) {
+      return null;
+    }
+    Request request = new Request(semaphore, capacity, listener);
+    semaphore.waiters.add(request);
+    semaphore.grantPermits();
+    request.hasWaited = true;
+    return request;
+  }
+
+  private final class Semaphore {
+    final long key;
+    final Set<Request> waiters = new LinkedHashSet<>();
+    int heldCount;
+    long version;
+
+    Semaphore(long key) {
+      this.key = key;
+    }
+
+    void grantPermits() {
+      while (!waiters.isEmpty()) {
+        Request next = waiters.iterator().next();
+        if (heldCount > 0 && heldCount >= next.capacity) {
+          return;
+        }
+        waiters.remove(next);
+        heldCount++;
+        next.lease = scheduler.schedule(LEASE, () -> next.release(0));
+        next.listener.onGrant(next.hasWaited, version);
+      }
+      if (heldCount == 0) {
+        semaphores.remove(key, this);
+      }
+    }
+  }
+
+  public static final class Request {
+    private final Semaphore semaphore;
+    private final int capacity;
+    private final GrantListener listener;
+    private boolean hasWaited;
+
+    /** Present while the permit is held. */
+    private @Nullable Cancellable lease;
+
+    private Request(Semaphore semaphore, int capacity, GrantListener listener) {
+      this.semaphore = semaphore;
+      this.capacity = capacity;
+      this.listener = listener;
+    }
+
+    /** Withdraws the request or releases the permit. Later holders get {@code version}. */
+    public void release(long version) {
+      semaphore.version = Math.max(semaphore.version, version);
+      if (lease != null) {
+        lease.cancel();
+        lease = null;
+        semaphore.heldCount--;
+      }
+      semaphore.waiters.remove(this);
+      semaphore.grantPermits();
+    }
+  }
+}

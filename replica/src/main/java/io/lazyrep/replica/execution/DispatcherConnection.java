@@ -1,0 +1,262 @@
+package io.lazyrep.replica.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.runtime.Link;
+import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.replica.ReplicaAgent;
+import io.lazyrep.replica.contention.SemaphoreTable;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one link from a dispatcher, and owns the attempts and pinned sessions that it created. */
+public final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaResponse> {
+  /** The limit of attempts, and separately of lookups and of permits. More are refused. */
+  private static final int MAX_PENDING_COUNT = 65_536;
+
+  private static final SqlError OUT_OF_SERVICE =
+      SqlError.of(SqlError.CANNOT_CONNECT_NOW, "the replica is recovering or overloaded");
+  private static final SqlError ATTEMPT_LOST =
+      SqlError.of(
+          SqlError.SERIALIZATION_FAILURE, "the transaction was aborted because its replica failed");
+
+  private final ReplicaAgent agent;
+  private final Map<Long, AgentAttempt> attempts = new LinkedHashMap<>();
+  private final Map<Long, Cancellable> lookups = new LinkedHashMap<>();
+  private final Map<Long, SemaphoreTable.Request> permits = new LinkedHashMap<>();
+  private final Set<SessionId> pinnedSessions = new LinkedHashSet<>();
+  private final AttemptResponses responses = new AttemptResponses(this::send);
+  private @Nullable Link<ReplicaResponse> link;
+  private int queueLength;
+
+  public DispatcherConnection(ReplicaAgent agent) {
+    this.agent = agent;
+  }
+
+  @Override
+  public void onOpen(Link<ReplicaResponse> opened) {
+    link = opened;
+    agent.addDispatcher(this);
+  }
+
+  @Override
+  public void onClose(Link<ReplicaResponse> closed) {
+    agent.removeDispatcher(this);
+    permits.values().forEach(permit -> permit.release(0));
+    failAll();
+    responses.discardAll();
+  }
+
+  @Override
+  public void onMessage(Link<ReplicaResponse> source, ReplicaRequest message) {
+    if (message instanceof ReplicaRequest.Run run) {
+      onRun(run);
+    } else if (message instanceof ReplicaRequest.Abort abort) {
+      responses.discard(abort.attemptId());
+      withAttempt(abort.attemptId(), AgentAttempt::abort);
+    } else if (message instanceof ReplicaRequest.Accept accept) {
+      responses.onAccepted(accept.attemptId());
+    } else if (message instanceof ReplicaRequest.Cancel cancel) {
+      withAttempt(cancel.attemptId(), AgentAttempt::cancel);
+    } else if (message instanceof ReplicaRequest.AbortBlockers request) {
+      withAttempt(request.attemptId(), AgentAttempt::abortBlockers);
+    } else if (message instanceof ReplicaRequest.Acknowledge acknowledge) {
+      withAttempt(acknowledge.attemptId(), attempt -> attempt.acknowledge(acknowledge.byteCount()));
+    } else if (message instanceof ReplicaRequest.LockResult result) {
+      withAttempt(result.attemptId(), attempt -> attempt.returnLockResult(result.result()));
+    } else if (message instanceof ReplicaRequest.Resolve resolve) {
+      if (!withAttempt(resolve.attemptId(), attempt -> attempt.resolve(resolve.version()))) {
+        sendOutcome(resolve.attemptId(), new Outcome.SessionLost("its replica failed"));
+      }
+    } else if (message instanceof ReplicaRequest.AcquirePermit acquire) {
+      acquirePermit(acquire);
+    } else if (message instanceof ReplicaRequest.ReleasePermit release) {
+      SemaphoreTable.Request permit = permits.remove(release.requestId());
+      if (permit != null) {
+        permit.release(release.version());
+      }
+    } else if (message instanceof ReplicaRequest.CloseSession close) {
+      if (pinnedSessions.remove(close.session())) {
+        agent.getEngine().closeSession(close.session());
+      }
+    } else if (message instanceof ReplicaRequest.Analyze analyze) {
+      startLookup(
+          analyze.requestId(),
+          analyze.requiredVersion(),
+          () ->
+              agent
+                  .getEngine()
+                  .analyze(analyze.state(), analyze.statement())
+                  .thenApply(
+                      analysis ->
+                          new ReplicaResponse.Analyzed(
+                              analyze.requestId(), analysis, agent.getSchemaVersion())));
+    } else if (message instanceof ReplicaRequest.FetchVerifier fetch) {
+      startLookup(
+          fetch.requestId(),
+          fetch.requiredVersion(),
+          () ->
+              agent
+                  .getEngine()
+                  .fetchVerifier(fetch.user())
+                  .thenApply(
+                      verifier ->
+                          new ReplicaResponse.Verifier(fetch.requestId(), verifier.orElse(null))));
+    } else {
+      throw new IllegalStateException("unhandled request " + message.getClass());
+    }
+  }
+
+  private void onRun(ReplicaRequest.Run run) {
+    TransactionStart start = run.start();
+    if (start == null) {
+      if (!withAttempt(run.attemptId(), attempt -> attempt.run(run))) {
+        sendOutcome(run.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
+      }
+    } else if (start.isPinned() && !pinnedSessions.contains(start.session())) {
+      sendOutcome(
+          run.attemptId(), new Outcome.SessionLost("its replica restarted or was disconnected"));
+    } else if (!agent.isServing() || attempts.size() >= MAX_PENDING_COUNT) {
+      sendOutcome(run.attemptId(), new Outcome.Aborted(OUT_OF_SERVICE));
+    } else {
+      AgentAttempt attempt = new AgentAttempt(run.attemptId(), start, agent, this);
+      agent.getPacing().recordTransaction();
+      attempts.put(run.attemptId(), attempt);
+      attempt.run(run);
+    }
+  }
+
+  private void acquirePermit(ReplicaRequest.AcquirePermit request) {
+    long requestId = request.requestId();
+    SemaphoreTable.Request permit =
+        permits.size() >= MAX_PENDING_COUNT
+            ? null
+            : agent
+                .getSemaphores()
+                .acquire(
+                    request.key(),
+                    request.capacity(),
+                    request.maxWaiterCount(),
+                    (hasWaited, version) -> grantPermit(requestId, hasWaited, version));
+    if (permit == null) {
+      send(new ReplicaResponse.Unavailable(requestId));
+    } else {
+      permits.put(requestId, permit);
+    }
+  }
+
+  private void grantPermit(long requestId, boolean hasWaited, long version) {
+    // The holder's first Run will need this version, so its apply overlaps the round trip.
+    agent.getAppliedVersion().runAt(version, () -> {});
+    send(new ReplicaResponse.PermitGranted(requestId, hasWaited, version));
+  }
+
+  private void startLookup(
+      long requestId, long requiredVersion, Supplier<CompletableFuture<ReplicaResponse>> lookup) {
+    if (!agent.isServing() || lookups.size() >= MAX_PENDING_COUNT) {
+      send(new ReplicaResponse.Unavailable(requestId));
+      return;
+    }
+    lookups.put(
+        requestId,
+        agent
+            .getAppliedVersion()
+            .runAt(
+                requiredVersion,
+                () -> {
+                  CompletableFuture<ReplicaResponse> response = lookup.get();
+                  Futures.continueOn(
+                      agent.getScheduler(),
+                      response,
+                      () -> finishLookup(requestId, response.join()),
+                      cause -> finishLookup(requestId, new ReplicaResponse.Unavailable(requestId)));
+                }));
+  }
+
+  private void finishLookup(long requestId, ReplicaResponse response) {
+    if (lookups.remove(requestId) != null) {
+      send(response);
+    }
+  }
+
+  private boolean withAttempt(long attemptId, Consumer<AgentAttempt> action) {
+    AgentAttempt attempt = attempts.get(attemptId);
+    if (attempt != null) {
+      action.accept(attempt);
+    }
+    return attempt != null;
+  }
+
+  /** Ends all work of this link, because the link or the engine failed. */
+  public void failAll() {
+    List.copyOf(attempts.values()).forEach(attempt -> attempt.fail(ATTEMPT_LOST));
+    lookups.forEach(
+        (requestId, holdBack) -> {
+          holdBack.cancel();
+          send(new ReplicaResponse.Unavailable(requestId));
+        });
+    lookups.clear();
+    pinnedSessions.forEach(agent.getEngine()::closeSession);
+    pinnedSessions.clear();
+  }
+
+  public void sendHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
+    if (link != null && link.isWritable()) {
+      link.send(heartbeat);
+    }
+  }
+
+  void sendOutcome(long attemptId, Outcome outcome) {
+    responses.send(
+        attemptId,
+        new ReplicaResponse.Done(
+            attemptId,
+            new byte[0],
+            Completion.of(outcome, 0),
+            agent.getAppliedVersion().get(),
+            agent.getSchemaVersion()));
+  }
+
+  void sendForAttempt(long attemptId, ReplicaResponse response) {
+    responses.send(attemptId, response);
+  }
+
+  private void send(ReplicaResponse response) {
+    Objects.requireNonNull(link).send(response);
+  }
+
+  void removeAttempt(long attemptId) {
+    attempts.remove(attemptId);
+  }
+
+  void addPinnedSession(SessionId session) {
+    pinnedSessions.add(session);
+  }
+
+  void changeQueueLength(int delta) {
+    queueLength += delta;
+  }
+
+  public boolean isIdle() {
+    return attempts.isEmpty();
+  }
+
+  public int getQueueLength() {
+    return queueLength;
+  }
+}

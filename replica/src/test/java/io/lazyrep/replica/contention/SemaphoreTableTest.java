@@ -1,0 +1,58 @@
+package io.lazyrep.replica.contention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.simulation.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SemaphoreTableTest {
+  private final SimulatedNetwork network = new SimulatedNetwork(1);
+  private final SemaphoreTable semaphores = new SemaphoreTable(network.startNode("replica-1"));
+  private final List<String> grants = new ArrayList<>();
+
+  @Test
+  void grantsUpToTheCapacityInArrivalOrder() {
+    SemaphoreTable.Request first = acquire("a", 1, 2);
+    acquire("b", 1, 2);
+    SemaphoreTable.Request withdrawn = acquire("c", 1, 2);
+    acquire("d", 1, 2);
+    acquire("e", 1, 2);
+    acquire("other", 2, 1);
+    assertThat(grants).containsExactly("a", "b", "other");
+
+    withdrawn.release(0);
+    first.release(0);
+    first.release(0);
+    assertThat(grants).containsExactly("a", "b", "other", "d");
+  }
+
+  @Test
+  void revokesAPermitAfterItsLease() {
+    SemaphoreTable.Request expired = acquire("a", 1, 1);
+    acquire("b", 1, 1);
+    acquire("c", 1, 1);
+    network.runFor(SemaphoreTable.LEASE.plusMillis(1));
+    expired.release(0);
+    assertThat(grants).containsExactly("a", "b");
+  }
+
+  @Test
+  void boundsTheQueueAndPassesTheHighestVersionOn() {
+    SemaphoreTable.GrantListener listener =
+        (hasWaited, version) -> grants.add(hasWaited + " " + version);
+    SemaphoreTable.Request first = semaphores.acquire(1, 1, 2, listener);
+    SemaphoreTable.Request second = semaphores.acquire(1, 1, 2, listener);
+    assertThat(semaphores.acquire(1, 1, 2, listener)).isNotNull();
+    assertThat(semaphores.acquire(1, 1, 2, listener)).isNull();
+    first.release(7);
+    second.release(0);
+    assertThat(grants).containsExactly("false 0", "true 7", "true 7");
+  }
+
+  private SemaphoreTable.Request acquire(String name, long key, int capacity) {
+    return semaphores.acquire(
+        key, capacity, Integer.MAX_VALUE, (hasWaited, version) -> grants.add(name));
+  }
+}
