@@ -162,6 +162,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       }
       queue.add(skippedVersions.filterWriteset(writeset));
       queuedBytes += getSize(queue.getLast());
+      engine.prefetch(queue.getLast());
     }
     listener.onCommittedVersion(receivedVersion);
     advance();

@@ -41,6 +41,12 @@ public interface Engine extends AutoCloseable {
   CompletableFuture<Optional<String>> fetchVerifier(String user);
 
   /**
+   * Announces a writeset that a later {@link #apply} will get, in version order. The engine may
+   * read the pages that it will change into its cache.
+   */
+  default void prefetch(CommittedWriteset writeset) {}
+
+  /**
    * Applies consecutive writesets atomically with the position of the last one, and completes once
    * new snapshots see them. One call is in flight at a time, and a schema change is alone in its
    * batch. Local transactions that block it are aborted with 40001. A failure, such as a missing
