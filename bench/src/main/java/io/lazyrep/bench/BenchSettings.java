@@ -94,6 +94,13 @@ public final class BenchSettings {
   public int timeoutSeconds;
 
   @Option(
+      names = "--open-holds",
+      paramLabel = "N",
+      description =
+          "Pay or release a hold only after N later holds, and refund an order only after N later orders. Default: ${DEFAULT-VALUE}.")
+  public int openHoldCount;
+
+  @Option(
       names = "--overload-rate",
       paramLabel = "PER_SECOND",
       description =
@@ -152,10 +159,14 @@ public final class BenchSettings {
     requireRange("--duration", durationSeconds, 1, 7200);
     requireRange("--warmup", warmupSeconds, 0, 3600);
     requireRange("--timeout", timeoutSeconds, 0, 100);
+    requireRange("--open-holds", openHoldCount, 0, 1_000_000);
     requireRange("--capacity", capacity, 1, 2_000_000_000);
     requireRange("--accounts", accountCount, 2, 10_000_000);
     requireRange("--driver-index", driverIndex, 0, 255);
     refuseIf(loadOnly && skipLoad, "--load-only and --skip-load are mutually exclusive");
+    refuseIf(
+        openHoldCount > 0 && !variant.usesMix(),
+        "--open-holds needs the variant on-sale, browse or burst");
     refuseIf(
         searchGoodput && (rate > 0 || startAt != null),
         "--goodput chooses its own steps: omit --rate and --start-at");

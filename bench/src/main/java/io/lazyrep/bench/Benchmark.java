@@ -111,8 +111,9 @@ public final class Benchmark {
   private Workload createWorkload(Session session, int scale) throws SQLException {
     var holdIds = new HoldIds(settings.driverIndex, Instant.now());
     return switch (settings.variant) {
-      case ON_SALE, BURST -> new OnSaleWorkload(scale, 0.2, holdIds, checks);
-      case BROWSE -> new OnSaleWorkload(scale, 0.02, holdIds, checks);
+      case ON_SALE, BURST ->
+          new OnSaleWorkload(scale, 0.2, settings.openHoldCount, holdIds, checks);
+      case BROWSE -> new OnSaleWorkload(scale, 0.02, settings.openHoldCount, holdIds, checks);
       case BEST_AVAILABLE -> new BestAvailableWorkload(scale, holdIds, checks);
       case COUNTER -> CounterWorkload.create(session, settings.capacity, checks);
       case TRANSFERS -> TransfersWorkload.create(session, settings.accountCount, checks);

@@ -1,9 +1,12 @@
 package io.lazyrep.bench.workload;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds that wait for their next transaction. Thread-safe. */
@@ -14,10 +17,20 @@ final class HoldPool {
    */
   static final int RESERVE = 32;
 
+  private final int delayedCount;
+  private final Deque<Hold> delayedHolds = new ArrayDeque<>();
   private final List<Hold> holds = new ArrayList<>();
 
+  /** A hold can be taken only after {@code delayedCount} later ones have been added. */
+  HoldPool(int delayedCount) {
+    this.delayedCount = delayedCount;
+  }
+
   synchronized void add(Hold hold) {
-    holds.add(hold);
+    delayedHolds.add(hold);
+    if (delayedHolds.size() > delayedCount) {
+      holds.add(delayedHolds.remove());
+    }
   }
 
   /** Removes a random hold, or returns null if only the reserve is left. */
@@ -30,6 +43,6 @@ final class HoldPool {
   }
 
   synchronized List<Hold> toList() {
-    return List.copyOf(holds);
+    return Stream.concat(holds.stream(), delayedHolds.stream()).toList();
   }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 /** What the database has acknowledged to this driver. Thread-safe. */
 final class Ledger {
   final HoldIds ids;
-  final HoldPool openHolds = new HoldPool();
-  final HoldPool paidOrders = new HoldPool();
+  final HoldPool openHolds;
+  final HoldPool paidOrders;
 
   /** Only holds that got their whole range: for the others, it is not known which seats. */
   final RecentHolds recentHolds = new RecentHolds();
@@ -18,8 +18,10 @@ final class Ledger {
   private final BitSet refunded = new BitSet();
   private final BitSet inDoubt = new BitSet();
 
-  Ledger(HoldIds ids) {
+  Ledger(HoldIds ids, int openHoldCount) {
     this.ids = ids;
+    openHolds = new HoldPool(openHoldCount);
+    paidOrders = new HoldPool(openHoldCount);
   }
 
   void recordHold(Hold hold) {

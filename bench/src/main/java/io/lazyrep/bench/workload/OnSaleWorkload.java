@@ -18,11 +18,12 @@ public final class OnSaleWorkload implements Workload {
   private final OnSaleUpdates updates;
   private final Checks checks;
 
-  public OnSaleWorkload(int scale, double updateShare, HoldIds holdIds, Checks checks) {
+  public OnSaleWorkload(
+      int scale, double updateShare, int openHoldCount, HoldIds holdIds, Checks checks) {
     this.fanCount = scale * Inventory.FANS_PER_EVENT;
     this.updateShare = updateShare;
     this.events = new Zipf(scale);
-    this.ledger = new Ledger(holdIds);
+    this.ledger = new Ledger(holdIds, openHoldCount);
     this.reads = new OnSaleReads(checks);
     this.updates = new OnSaleUpdates(ledger, checks);
     this.checks = checks;
