@@ -22,6 +22,12 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HedgedExecution;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Certifying;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Finished;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Renewing;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Running;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Starting;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
@@ -32,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes one batch through fences, admission, the barrier, a replica and certification. The first
  * batch of a transaction runs again after an abort for as long as the client has seen no result.
+ * {@link ExecutionState} lists its phases and their transitions.
  */
 public final class BatchExecution
     implements Watchdog.Watched, Attempt.Listener, Certification.Listener, LockCallHandler.Caller {
@@ -51,20 +58,14 @@ public final class BatchExecution
   private final Preconditions preconditions;
   private final HeldOutput output;
   private final RetryPolicy retryPolicy;
+  private final ExecutionStateMachine machine;
 
   private long lastBlockerRequestNanos;
   private boolean isRetryAllowed;
   private boolean hasRetried;
-  private boolean awaitsAnalysis;
-  private boolean hasEnded;
   private @Nullable CacheableRead cacheableRead;
-  private @Nullable HedgedExecution race;
-  private @Nullable SnapshotRenewal renewal;
-  private @Nullable Attempt attempt;
   private @Nullable ReplicaConnection avoidedReplica;
   private @Nullable LockCallHandler lockCalls;
-  private @Nullable Completion completion;
-  private @Nullable Certification certification;
   private Cancellable writesetMemory = () -> {};
 
   /** {@code finish} commits the transaction after the batch. */
@@ -85,6 +86,7 @@ public final class BatchExecution
     isRetryAllowed = isFirstBatch && !session.hasUnrepeatableState();
     arrivalNanos = cluster.getNanoTime();
     lastBlockerRequestNanos = arrivalNanos;
+    machine = new ExecutionStateMachine(cluster.scheduler(), cluster.metrics());
     preconditions =
         new Preconditions(
             cluster,
@@ -92,6 +94,7 @@ public final class BatchExecution
             transaction,
             batch,
             arrivalNanos,
+            machine,
             this::tryQueue,
             isFirstBatch ? this::startRace : this::renewSnapshot,
             this::fail);
@@ -104,6 +107,7 @@ public final class BatchExecution
     cluster.watchdog().add(this);
     session.getLocks().stopFenceTimer();
     if (isFirstBatch && batch.isUpdate()) {
+      machine.transitionTo(Phase.AWAITING_ADMISSION);
       preconditions.awaitAdmission(preconditions::await);
     } else if (transaction.isShed && batch.isUpdate()) {
       session.shedWrite =
@@ -118,13 +122,13 @@ public final class BatchExecution
   public void cancel() {
     if (transaction.queue != null) {
       transaction.queue.cancel(transaction);
-    } else if (certification != null) {
-      certification.cancel();
-    } else if (attempt == null || isFirstBatch || completion != null) {
-      fail(ClusterErrors.CANCELED);
-    } else {
+    } else if (machine.getState() instanceof Certifying certifying) {
+      certifying.certification().cancel();
+    } else if (machine.getState() instanceof Running running && !isFirstBatch) {
       stopWaiting();
-      attempt.cancel();
+      running.attempt().cancel();
+    } else {
+      fail(ClusterErrors.CANCELED);
     }
   }
 
@@ -133,16 +137,17 @@ public final class BatchExecution
     if (transaction.queue != null) {
       transaction.queue.remove(transaction);
     }
-    if (certification != null) {
-      certification.abandon();
+    if (machine.getState() instanceof Certifying certifying) {
+      certifying.certification().abandon();
     }
-    suspend();
+    discardWork(machine.getState());
     end();
   }
 
   @Override
   public void check(long nowNanos) {
-    if (hasEnded) {
+    ExecutionState state = machine.getState();
+    if (state.phase() == Phase.ENDED) {
       return;
     }
     if (session.getLocks().hasFences()) {
@@ -152,20 +157,23 @@ public final class BatchExecution
     boolean isLate = preconditions.isLate(nowNanos);
     if (timeout != null) {
       fail(timeout);
-    } else if (certification != null) {
-      certification.check(nowNanos);
-    } else if (renewal != null) {
-      renewal.check(nowNanos);
-    } else if (race != null) {
-      race.check(nowNanos);
-      if (isLate && !race.isProgressing(nowNanos)) {
+    } else if (state instanceof Certifying certifying) {
+      certifying.certification().check(nowNanos);
+    } else if (state instanceof Renewing renewing) {
+      renewing.renewal().check(nowNanos);
+    } else if (state instanceof Starting starting) {
+      starting.race().check(nowNanos);
+      if (isLate && !starting.race().isProgressing(nowNanos)) {
         fail(ClusterErrors.NO_FRESH_REPLICA);
       }
-    } else if (awaitsAnalysis && isLate) {
-      fail(ClusterErrors.NO_FRESH_REPLICA);
-    } else if (awaitsAnalysis) {
-      continueAttempt();
-    } else if (attempt != null && completion == null) {
+    } else if (state.phase() == Phase.AWAITING_ANALYSIS) {
+      if (isLate) {
+        fail(ClusterErrors.NO_FRESH_REPLICA);
+      } else {
+        continueAttempt();
+      }
+    } else if (state instanceof Running running) {
+      Attempt attempt = running.attempt();
       if (attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), transaction.runNanos)) {
         attempt.abort();
         onDone(attempt, new byte[0], attempt.getReplica().createFailure());
@@ -182,9 +190,12 @@ public final class BatchExecution
       return;
     }
     lastBlockerRequestNanos = nowNanos;
-    HedgedExecution running = renewal == null ? race : renewal.getRace();
-    if (running != null) {
-      running.abortBlockers();
+    ExecutionState state = machine.getState();
+    Attempt attempt = state.findAttempt();
+    if (state instanceof Starting starting) {
+      starting.race().abortBlockers();
+    } else if (state instanceof Renewing renewing && renewing.renewal().getRace() != null) {
+      renewing.renewal().getRace().abortBlockers();
     } else if (attempt != null) {
       attempt.abortBlockers();
     }
@@ -238,7 +249,7 @@ public final class BatchExecution
       listener.onCommitted(false);
       return;
     }
-    race =
+    HedgedExecution race =
         new HedgedExecution(
             cluster,
             session,
@@ -248,12 +259,13 @@ public final class BatchExecution
             finish,
             preconditions.getMinimumVersion(),
             this);
+    machine.transitionTo(new Starting(race));
     race.start(avoidedReplica);
   }
 
   private void renewSnapshot() {
     if (SnapshotRenewal.isApplicable(transaction, batch)) {
-      renewal =
+      SnapshotRenewal renewal =
           new SnapshotRenewal(
               cluster,
               session,
@@ -261,6 +273,7 @@ public final class BatchExecution
               preconditions,
               this::continueAttempt,
               this::abortTransaction);
+      machine.transitionTo(new Renewing(renewal));
       renewal.start(batch);
     } else {
       continueAttempt();
@@ -268,7 +281,6 @@ public final class BatchExecution
   }
 
   private void continueAttempt() {
-    renewal = null;
     Attempt open = Objects.requireNonNull(transaction.attempt);
     if (open.hasEnded()) {
       fail(
@@ -277,15 +289,18 @@ public final class BatchExecution
               : transaction.abortError);
       return;
     }
+    boolean isAnalyzed;
     try {
-      awaitsAnalysis = !getFreshness().checkLaterBatch(batch);
+      isAnalyzed = getFreshness().checkLaterBatch(batch);
     } catch (SqlErrorException exception) {
       abortTransaction(exception.getError());
       return;
     }
-    if (!awaitsAnalysis) {
-      attempt = open;
+    if (isAnalyzed) {
+      machine.transitionTo(new Running(open));
       open.run(null, preconditions.getMinimumVersion(), batch.getOperations(), finish, this);
+    } else {
+      machine.transitionTo(Phase.AWAITING_ANALYSIS);
     }
   }
 
@@ -311,7 +326,6 @@ public final class BatchExecution
   public void onDone(Attempt source, byte[] messages, Completion result) {
     adoptAttempt(source);
     stopWaiting();
-    completion = result;
     output.addLastPart(messages);
     transaction.runNanos += cluster.getNanoTime() - source.getSentNanos();
     Outcome outcome = result.outcome();
@@ -326,15 +340,14 @@ public final class BatchExecution
         && StatementGroup.hasUngroupableResult(
             transaction, result, source.getReplica().getSchemaVersion())) {
       session.discardAttempt(source);
-      completion = null;
       abortTransaction(ClusterErrors.SCHEMA_CHANGED);
-    } else if (outcome instanceof Outcome.Finished finished) {
+    } else if (outcome instanceof Outcome.Finished) {
       if (cacheableRead != null && !output.isStreaming()) {
         cacheableRead.putResult(source, messages, result);
       }
-      commit(source, finished);
+      commit(new Finished(source, result));
     } else if (outcome instanceof Outcome.Failed failure) {
-      onOperationFailed(failure);
+      onOperationFailed(source, result, failure);
     } else {
       transaction.hasEffects = !(outcome instanceof Outcome.Open open) || open.hasEffects();
       if (outcome instanceof Outcome.Open) {
@@ -343,12 +356,12 @@ public final class BatchExecution
       } else {
         transaction.history.discard();
       }
-      acceptResult();
+      acceptResult(source, result);
       listener.onOpen(outcome instanceof Outcome.CopyIn);
     }
   }
 
-  private void onOperationFailed(Outcome.Failed failure) {
+  private void onOperationFailed(Attempt source, Completion result, Outcome.Failed failure) {
     if (RetryPolicy.isConflict(failure)) {
       session.getContention().recordConflict(transaction, null);
       if (canRetry() && retryAfterLoss(null)) {
@@ -368,7 +381,7 @@ public final class BatchExecution
     if (batch.takesSnapshot() || batch.getStatementCount() == 0) {
       transaction.history.discard();
     }
-    acceptResult();
+    acceptResult(source, result);
     SqlError waitError = lockCalls == null ? null : lockCalls.getWaitError();
     if (waitError != null && failure.sqlState().equals(SqlError.QUERY_CANCELED)) {
       reportError(waitError, isCommitFailure);
@@ -379,7 +392,6 @@ public final class BatchExecution
 
   private void onReplicaAbort(Attempt source, SqlError error) {
     avoidedReplica = source.getReplica();
-    completion = null;
     if (canRetry()
         && error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
         && retryAfterLoss(null)) {
@@ -394,13 +406,16 @@ public final class BatchExecution
     }
   }
 
-  private void commit(Attempt source, Outcome.Finished finished) {
+  private void commit(Finished state) {
+    Attempt source = state.attempt();
+    Outcome.Finished finished = state.getOutcome();
     TransactionId revealedId = transaction.getRevealedId();
     if (finished.writeset() == null && (revealedId == null || !transaction.isExplicit())) {
       source.abort();
-      onCommitted();
+      reportCommit(state, null);
       return;
     }
+    machine.transitionTo(state);
     writesetMemory = source.takeOfferedMemory();
     if (finished.writeset() != null
         && finished.writeset().changes().length > 0
@@ -411,15 +426,21 @@ public final class BatchExecution
     }
     preconditions.awaitAdmission(
         () -> {
-          certification =
+          Certification certification =
               new Certification(cluster, session, source, revealedId, finished, retryPolicy, this);
+          machine.transitionTo(new Certifying(state, certification));
           certification.submit();
         });
   }
 
   @Override
   public void onCommitted() {
-    Outcome.Finished finished = getFinished();
+    Certifying certifying = (Certifying) machine.getState();
+    reportCommit(certifying.finished(), certifying.certification());
+  }
+
+  private void reportCommit(Finished state, @Nullable Certification certification) {
+    Outcome.Finished finished = state.getOutcome();
     if (finished.writeset() != null) {
       session.setLastUpdateNanos(transaction.runNanos);
       session
@@ -429,10 +450,10 @@ public final class BatchExecution
               finished.writeset(),
               Objects.requireNonNull(certification).getCommittedVersion());
     }
-    acceptResult();
+    acceptResult(state.attempt(), state.completion());
     boolean isPinned =
         finished.isPinned() && (certification == null || !certification.hasUnpinned());
-    session.applyCommit(isPinned ? Objects.requireNonNull(attempt).getReplica() : null, finished);
+    session.applyCommit(isPinned ? state.attempt().getReplica() : null, finished);
     listener.onCommitted(certification != null);
   }
 
@@ -508,24 +529,24 @@ public final class BatchExecution
 
   @Override
   public void suspend() {
+    discardWork(machine.getState());
+    hasRetried = true;
+    machine.transitionTo(Phase.SUSPENDED);
+  }
+
+  /** Ends every wait and attempt of {@code state}, and drops the output that is held. */
+  private void discardWork(ExecutionState state) {
     stopWaiting();
-    if (race != null) {
-      race.abort();
-    }
-    if (renewal != null) {
-      renewal.cancel();
-    }
-    if (attempt != null && !attempt.hasEnded()) {
+    Attempt attempt = state.findAttempt();
+    if (state instanceof Starting starting) {
+      starting.race().abort();
+    } else if (state instanceof Renewing renewing) {
+      renewing.renewal().cancel();
+    } else if (attempt != null && !attempt.hasEnded()) {
       session.discardAttempt(attempt);
     }
     output.discard();
     writesetMemory.cancel();
-    hasRetried = true;
-    race = null;
-    renewal = null;
-    attempt = null;
-    completion = null;
-    certification = null;
   }
 
   @Override
@@ -538,17 +559,18 @@ public final class BatchExecution
   /** Ends with an error of the dispatcher. An attempt that ran this batch is aborted. */
   @Override
   public void fail(SqlError error) {
-    boolean hasFinished = completion != null && completion.outcome() instanceof Outcome.Finished;
-    if (hasFinished) {
+    ExecutionState state = machine.getState();
+    Finished finished = state.findFinished();
+    if (finished != null) {
       // The result of an autocommit statement is shown only if it commits.
       if (!transaction.isExplicit()) {
         output.discard();
       }
-      acceptResult();
+      acceptResult(finished.attempt(), finished.completion());
     }
-    suspend();
+    discardWork(state);
     end();
-    reportError(error, hasFinished || (finish && batch.isEmpty()));
+    reportError(error, finished != null || (finish && batch.isEmpty()));
   }
 
   /** Ends the whole transaction, so that no savepoint can revive it. */
@@ -566,18 +588,18 @@ public final class BatchExecution
         ClusterErrors.createConflict("the loss of the session's state", error.message()));
   }
 
-  /** Makes the current attempt the one that the client sees. */
-  private void acceptResult() {
-    Completion accepted = Objects.requireNonNull(completion);
-    transaction.attempt = Objects.requireNonNull(attempt);
+  /** Makes {@code attempt} the one that the client sees. */
+  private void acceptResult(Attempt attempt, Completion accepted) {
+    transaction.attempt = attempt;
     session.applyCompletion(attempt.getReplica(), accepted);
     output.release();
     end();
   }
 
   private void adoptAttempt(Attempt winner) {
-    attempt = winner;
-    race = null;
+    if (machine.getPhase() != Phase.RUNNING) {
+      machine.transitionTo(new Running(winner));
+    }
   }
 
   private void reportError(SqlError error, boolean isCommitFailure) {
@@ -595,11 +617,14 @@ public final class BatchExecution
   }
 
   private void end() {
+    if (machine.getPhase() == Phase.ENDED) {
+      return;
+    }
     if (transaction.permit != null) {
       transaction.permit.stopWaiting();
     }
     writesetMemory.cancel();
-    hasEnded = true;
+    machine.transitionTo(Phase.ENDED);
     cluster.watchdog().remove(this);
     session.getLocks().startFenceTimer();
   }
@@ -609,6 +634,6 @@ public final class BatchExecution
   }
 
   private Outcome.Finished getFinished() {
-    return (Outcome.Finished) Objects.requireNonNull(completion).outcome();
+    return Objects.requireNonNull(machine.getState().findFinished()).getOutcome();
   }
 }

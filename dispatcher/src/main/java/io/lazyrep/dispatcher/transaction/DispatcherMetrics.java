@@ -51,6 +51,7 @@ public final class DispatcherMetrics {
   private final Map<TransactionOutcome, Counter> transactions =
       new EnumMap<>(TransactionOutcome.class);
   private final Map<String, Counter> conflicts = new ConcurrentHashMap<>();
+  private final Map<Stage, Timer> stages = new EnumMap<>(Stage.class);
   private final Timer startDelay;
   private final Counter retries;
   private final Counter queuedTransactions;
@@ -71,13 +72,24 @@ public final class DispatcherMetrics {
               .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
               .register(registry));
     }
+    Duration[] buckets =
+        LongStream.of(
+                100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 1_000_000)
+            .mapToObj(micros -> Duration.ofNanos(micros * 1000))
+            .toArray(Duration[]::new);
+    for (Stage stage : Stage.values()) {
+      stages.put(
+          stage,
+          Timer.builder(PREFIX + "stage")
+              .description("Time of a batch in one stage")
+              .tag("stage", stage.name().toLowerCase(Locale.ROOT))
+              .serviceLevelObjectives(buckets)
+              .register(registry));
+    }
     startDelay =
         Timer.builder(PREFIX + "start_delay")
             .description("Time from the arrival of a transaction until it is sent to a replica")
-            .serviceLevelObjectives(
-                LongStream.of(250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 100_000, 1_000_000)
-                    .mapToObj(micros -> Duration.ofNanos(micros * 1000))
-                    .toArray(Duration[]::new))
+            .serviceLevelObjectives(buckets)
             .register(registry);
     retries = createCounter("retries", "Transactions that were run again after an abort");
     shedTransactions =
@@ -98,6 +110,10 @@ public final class DispatcherMetrics {
 
   public void recordStartDelay(long delayNanos) {
     startDelay.record(delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  void recordStage(Stage stage, long durationNanos) {
+    Objects.requireNonNull(stages.get(stage)).record(durationNanos, TimeUnit.NANOSECONDS);
   }
 
   public void recordConflict(String table) {

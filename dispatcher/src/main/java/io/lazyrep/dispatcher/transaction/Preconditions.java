@@ -5,6 +5,7 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.statement.FenceRequest;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ final class Preconditions {
   private final SessionContext session;
   private final Transaction transaction;
   private final long arrivalNanos;
+  private final ExecutionStateMachine machine;
   private final BooleanSupplier queueHook;
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
@@ -46,6 +48,7 @@ final class Preconditions {
       Transaction transaction,
       Batch batch,
       long arrivalNanos,
+      ExecutionStateMachine machine,
       BooleanSupplier queueHook,
       Runnable readyCallback,
       Consumer<SqlError> errorCallback) {
@@ -59,6 +62,7 @@ final class Preconditions {
       fences = fences.merge(new FenceRequest(transaction.history.listFencedTables(), true));
     }
     this.arrivalNanos = arrivalNanos;
+    this.machine = machine;
     this.queueHook = queueHook;
     this.readyCallback = readyCallback;
     this.errorCallback = errorCallback;
@@ -92,8 +96,11 @@ final class Preconditions {
       proceed(readyCallback);
     } else if (transaction.hasStarted() || !queueHook.getAsBoolean()) {
       awaitBarrier();
-    } else if (transaction.permit != null) {
-      pending = cluster.barriers().await(() -> hasEarlyBarrier = true);
+    } else {
+      machine.transitionTo(Phase.QUEUED);
+      if (transaction.permit != null) {
+        pending = cluster.barriers().await(() -> hasEarlyBarrier = true);
+      }
     }
   }
 
@@ -111,6 +118,7 @@ final class Preconditions {
   }
 
   private void awaitBarrier() {
+    machine.transitionTo(Phase.AWAITING_BARRIER);
     setTimedWait(
         cluster.barriers().await(this::onBarrier),
         cluster.timeouts().startNanos(),
@@ -182,6 +190,7 @@ final class Preconditions {
   }
 
   private void acquireFence(String table) {
+    machine.transitionTo(Phase.AWAITING_FENCE);
     // Fences are taken in name order, so only an open transaction can be part of a cycle.
     WaitLimit limit =
         fences.waits()
