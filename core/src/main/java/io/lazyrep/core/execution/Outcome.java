@@ -11,8 +11,17 @@ public sealed interface Outcome {
    * All succeeded, and the transaction is open.
    *
    * @param hasEffects false if it has only read so far, so that a rollback equals a commit
+   * @param preview what a finish without further operations would return, if the engine knows that
+   *     it would do nothing else. The dispatcher may abort the attempt and use this instead.
    */
-  record Open(boolean hasEffects) implements Outcome {}
+  record Open(boolean hasEffects, @Nullable Finished preview) implements Outcome {
+    /** Below the size at which the memory of a request counts against the node's budget. */
+    public static final int MAX_PREVIEW_BYTES = 24 << 10;
+
+    public Open(boolean hasEffects) {
+      this(hasEffects, null);
+    }
+  }
 
   /** The last operation started or continued {@code COPY FROM STDIN}. It needs more data. */
   record CopyIn() implements Outcome {}

@@ -23,10 +23,18 @@ public final class Attempt {
     void onDone(Attempt attempt, byte[] messages, Completion completion);
   }
 
+  /**
+   * A later commit asks the replica, which may have ended the idle transaction for a timeout. An
+   * earlier one is as if the finish had come first, and its writeset had been slow to arrive.
+   */
+  private static final long MAX_PREVIEW_AGE_NANOS = 50_000_000;
+
   private final ReplicaConnection replica;
   private final long id;
   private @Nullable Listener listener;
   private @Nullable OfferedResponse offer;
+  private @Nullable Completion preview;
+  private long previewNanos;
   private long sentNanos;
   private long startVersion;
   private long requiredVersion;
@@ -91,8 +99,31 @@ public final class Attempt {
     requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
     startVersion = start == null ? startVersion : requiredVersion;
     isFinishing = finish;
+    Completion finished = preview;
+    preview = null;
+    if (finished != null
+        && finish
+        && operations.isEmpty()
+        && laterRequiredVersion == 0
+        && replica.getScheduler().getNanoTime() - previewNanos < MAX_PREVIEW_AGE_NANOS) {
+      finishWithPreview(finished, runListener);
+      return;
+    }
     sendRequest(
         new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish), runListener);
+  }
+
+  /** The replica rolls back while the writeset is certified. */
+  private void finishWithPreview(Completion finished, Listener runListener) {
+    sendRequest(new ReplicaRequest.Abort(id), runListener);
+    replica
+        .getScheduler()
+        .execute(
+            () -> {
+              if (!hasEnded) {
+                deliverDone(new byte[0], finished);
+              }
+            });
   }
 
   /** Tells an attempt that awaits its verdict that it committed. */
@@ -162,6 +193,9 @@ public final class Attempt {
     Listener receiver = takeListener();
     if (!continuesAfter(completion.outcome())) {
       end();
+    } else if (completion.outcome() instanceof Outcome.Open open && open.preview() != null) {
+      preview = Completion.of(open.preview(), completion.snapshotVersion());
+      previewNanos = replica.getLastMessageNanos();
     }
     if (receiver != null) {
       receiver.onDone(this, messages, completion);

@@ -93,6 +93,10 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return lastMessageNanos;
   }
 
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
   public String getId() {
     return id;
   }

@@ -74,6 +74,12 @@ public final class PostgresSettings {
           1,
           "The most short reads that share one round trip to PostgreSQL. 1 runs each alone.");
 
+  public static final Setting<Boolean> PREVIEW_FINISH =
+      Setting.ofBoolean(
+          "postgres.preview_finish",
+          true,
+          "Returns a small writeset with the statement that usually precedes COMMIT, which then needs no round trip to the replica.");
+
   public static final Setting<String> ATTACHED_REPLICAS =
       Setting.ofString(
           "postgres.attached_replicas",
@@ -112,6 +118,7 @@ public final class PostgresSettings {
           MAX_CONNECTIONS,
           ACTIVE_CONNECTIONS,
           MAX_READ_GROUP_SIZE,
+          PREVIEW_FINISH,
           CONNECTION_WAIT_TIMEOUT,
           MAX_TRANSACTION_AGE,
           RESPONSE_TIMEOUT);

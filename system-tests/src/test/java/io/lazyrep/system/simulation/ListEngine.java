@@ -196,7 +196,10 @@ final class ListEngine implements Engine {
                   }
                 }
                 Outcome outcome =
-                    finish ? createOutcome() : new Outcome.Open(!writtenLists.isEmpty());
+                    finish
+                        ? createOutcome()
+                        : new Outcome.Open(
+                            !writtenLists.isEmpty(), random.nextBoolean() ? createOutcome() : null);
                 listener.onComplete(
                     ByteBufUtil.getBytes(output),
                     Completion.of(outcome, snapshot.position().version()));
@@ -215,7 +218,7 @@ final class ListEngine implements Engine {
           output, statement.element() == null ? "SELECT 1" : "UPDATE 1");
     }
 
-    private Outcome createOutcome() {
+    private Outcome.Finished createOutcome() {
       Map<String, List<Long>> keysByTable = new TreeMap<>();
       for (String row : writtenLists.keySet()) {
         keysByTable.computeIfAbsent(getTable(row), table -> new ArrayList<>()).add(hashScope(row));

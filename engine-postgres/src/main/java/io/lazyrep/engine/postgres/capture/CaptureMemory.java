@@ -50,6 +50,10 @@ final class CaptureMemory {
     return false;
   }
 
+  long estimateWritesetBytes() {
+    return imageBytes + EVENT_OVERHEAD_BYTES * eventCount;
+  }
+
   /** Throws the reason for which {@link #tryAdd} has returned false, if it has. */
   void checkAdmitted() {
     if (refusal != null) {

@@ -118,6 +118,11 @@ public final class TransactionCapture {
     return returnedRows.addTo(new CapturedChanges(context, statementVersions, callEffects));
   }
 
+  /** Exceeds the size of the events so far, with their conflict keys. */
+  public long estimateBytes() {
+    return memory.estimateWritesetBytes();
+  }
+
   private boolean mayHaveDeferredChecks() {
     return !hasOnlyPlainDml || context.applier().getCatalog().hasDeferrableTriggers();
   }

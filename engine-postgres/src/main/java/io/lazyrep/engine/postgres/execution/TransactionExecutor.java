@@ -79,6 +79,8 @@ public final class TransactionExecutor {
           .build();
 
   private final ReadGrouper readGrouper;
+  private final CommitPredictor commitPredictor = new CommitPredictor();
+  private final boolean previewsFinish;
 
   private final UserTypes userTypes = new UserTypes();
   private SchemaFacts schemaFacts;
@@ -100,6 +102,7 @@ public final class TransactionExecutor {
     scheduler = context.reactor();
     readGrouper =
         new ReadGrouper(this, context.cluster().get(PostgresSettings.MAX_READ_GROUP_SIZE));
+    previewsFinish = context.cluster().get(PostgresSettings.PREVIEW_FINISH);
     agentCalls = new AgentCalls(scheduler, context.certifier(), connector.getSocketDirectory());
     monitor =
         new ServerMonitor(
@@ -285,6 +288,14 @@ public final class TransactionExecutor {
 
   public UserTypes getUserTypes() {
     return userTypes;
+  }
+
+  public CommitPredictor getCommitPredictor() {
+    return commitPredictor;
+  }
+
+  public boolean previewsFinish() {
+    return previewsFinish;
   }
 
   public ReadGrouper getReadGrouper() {

@@ -65,6 +65,7 @@ public final class PostgresTransaction
   private final TransactionStart start;
   private final ReplyCollector replies = new ReplyCollector(this);
   private final SessionVariables variables;
+  private final FinishPreviewer previewer;
   private @Nullable TransactionListener listener;
   private ClientSettings settings;
   private State state = State.IDLE;
@@ -93,6 +94,7 @@ public final class PostgresTransaction
     this.executor = executor;
     this.start = start;
     this.listener = listener;
+    previewer = new FinishPreviewer(executor.getCommitPredictor());
     variables = new SessionVariables(start.state().variables());
     settings = executor.findSettings(start.state(), start.state().settings());
     snapshotVersion = executor.getAppliedVersion();
@@ -115,6 +117,9 @@ public final class PostgresTransaction
     if (pendingOutcome != null) {
       reportAbort(pendingOutcome);
       return;
+    }
+    if (!runOperations.isEmpty()) {
+      previewer.recordContinuation();
     }
     operations = runOperations;
     entries = runEntries;
@@ -327,8 +332,17 @@ public final class PostgresTransaction
     } else if (finishes) {
       completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     } else {
-      completeRun(new Outcome.Open(getWriter().getEffects().getCapture() != null));
+      completeRun(new Outcome.Open(getWriter().getEffects().getCapture() != null, buildPreview()));
     }
+  }
+
+  private Outcome.@Nullable Finished buildPreview() {
+    return executor.previewsFinish()
+            && start.mode() == TransactionStart.Mode.NORMAL
+            && !start.isPinned()
+            && !hasChangedParameters()
+        ? previewer.buildPreview(entries, getWriter().getEffects(), snapshotVersion)
+        : null;
   }
 
   @Override
@@ -499,7 +513,11 @@ public final class PostgresTransaction
     TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
     if (capture != null) {
       capture.releaseMemory();
+    } else if (previous == State.IDLE && backend != null) {
+      // It has only read, so it holds no lock that a writer waits for.
+      backend.allowDeferredRollback();
     }
+    previewer.recordEnd();
     if (previous == State.ACQUIRING && backend == null) {
       executor.getPool().withdraw(this);
     } else if (previous == State.AWAITING_VERDICT) {

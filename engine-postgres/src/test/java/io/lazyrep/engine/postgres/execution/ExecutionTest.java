@@ -75,7 +75,7 @@ class ExecutionTest extends SharedReplica {
     session.query("CREATE TABLE uncertified (id int PRIMARY KEY)");
     TestSession.Transaction transaction = session.begin();
     assertThat(transaction.run("INSERT INTO uncertified VALUES (1)").getOutcome())
-        .isEqualTo(new Outcome.Open(true));
+        .isInstanceOfSatisfying(Outcome.Open.class, open -> assertThat(open.hasEffects()).isTrue());
     transaction.call(EngineTransaction::abort);
     session.query("INSERT INTO uncertified VALUES (2)");
     assertThat(session.query("TABLE uncertified")).containsExactly("2");

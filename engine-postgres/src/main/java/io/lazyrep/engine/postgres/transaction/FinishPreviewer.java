@@ -1,0 +1,78 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.execution.CommitPredictor;
+import io.lazyrep.engine.postgres.execution.ProfileCache;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the {@link Outcome.Open#preview} of one transaction's runs. See {@code
+ * journal/commit-without-a-round-trip.md}.
+ */
+final class FinishPreviewer {
+  private static final int NO_STATEMENT = -1;
+
+  /** All previews together may be this many times as large as the latest one. */
+  private static final int MAX_WORK_FACTOR = 4;
+
+  /** What they may have in addition, so that each statement of a short transaction can get one. */
+  private static final long FREE_WORK_BYTES = 16 << 10;
+
+  private final CommitPredictor predictor;
+  private int lastStatementIndex = NO_STATEMENT;
+  private long builtBytes;
+  private boolean isDisabled;
+
+  FinishPreviewer(CommitPredictor predictor) {
+    this.predictor = predictor;
+  }
+
+  /** Precedes each run that has operations. */
+  void recordContinuation() {
+    if (lastStatementIndex != NO_STATEMENT) {
+      predictor.recordContinuation(lastStatementIndex);
+      lastStatementIndex = NO_STATEMENT;
+    }
+  }
+
+  /** Follows the end of the transaction. */
+  void recordEnd() {
+    if (lastStatementIndex != NO_STATEMENT) {
+      predictor.recordEnd(lastStatementIndex);
+    }
+  }
+
+  /**
+   * Follows a successful run of {@code entries}. Returns null if a finish needs the backend, or if
+   * the preview is not worth its cost.
+   */
+  Outcome.@Nullable Finished buildPreview(
+      ProfileCache.@Nullable Entry[] entries, TransactionEffects effects, long snapshotVersion) {
+    TransactionCapture capture = effects.getCapture();
+    if (isDisabled || capture == null || effects.needsExtraction() || effects.hasSessionEffects()) {
+      return null;
+    }
+    for (ProfileCache.Entry entry : entries) {
+      if (entry != null) {
+        lastStatementIndex = CommitPredictor.computeIndex(entry.profile);
+      }
+    }
+    long byteCount = capture.estimateBytes();
+    if (lastStatementIndex == NO_STATEMENT
+        || !predictor.mayPrecedeCommit(lastStatementIndex)
+        || byteCount > Outcome.Open.MAX_PREVIEW_BYTES
+        || builtBytes > (MAX_WORK_FACTOR - 1) * byteCount + FREE_WORK_BYTES) {
+      return null;
+    }
+    builtBytes += byteCount;
+    CompletableFuture<@Nullable Writeset> writeset =
+        CompletableFuture.completedFuture(capture)
+            .thenCompose(ignored -> capture.collectReturnedRows().buildWriteset(snapshotVersion));
+    // The finish repeats a check that needs a query, and reports an error.
+    isDisabled = !writeset.isDone() || writeset.isCompletedExceptionally();
+    return isDisabled ? null : new Outcome.Finished(writeset.join(), null, false, false);
+  }
+}
