@@ -35,7 +35,15 @@ public final class RelativeTime {
   }
 
   public static boolean occursIn(String text) {
-    return WORDS.matcher(text).find();
+    return hasDistinctiveLetter(text) && WORDS.matcher(text).find();
+  }
+
+  /** Each of the words has a w or a y. Most parameter values are numbers, which have neither. */
+  private static boolean hasDistinctiveLetter(String text) {
+    return text.indexOf('w') >= 0
+        || text.indexOf('W') >= 0
+        || text.indexOf('y') >= 0
+        || text.indexOf('Y') >= 0;
   }
 
   /** Whether a string literal among {@code tokens} may be such an input. */

@@ -32,6 +32,11 @@ public interface Codec<T> {
     return ByteBufUtil.getBytes(output);
   }
 
+  /** Returns a copy of {@code value}, which equal {@link Recurring} records usually share. */
+  default T intern(T value) {
+    return decode(encode(value));
+  }
+
   default T decode(byte[] bytes) {
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     T value = read(input);

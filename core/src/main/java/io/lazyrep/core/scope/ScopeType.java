@@ -1,35 +1,28 @@
 package io.lazyrep.core.scope;
 
 import io.lazyrep.core.Hashing;
-import java.util.Arrays;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A column type whose equal values have one hash, in row images, parameters and literals alike. */
 public enum ScopeType {
   /** {@code smallint}, {@code integer} or {@code bigint}. */
-  INTEGER(Set.of(20, 21, 23)),
+  INTEGER,
   /** {@code text} or {@code varchar} with a deterministic collation. */
-  TEXT(Set.of(25, 1043)),
-  UUID(Set.of(2950));
-
-  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
-  private final Set<Integer> typeOids;
-
-  ScopeType(Set<Integer> typeOids) {
-    this.typeOids = typeOids;
-  }
+  TEXT,
+  UUID;
 
   /** Returns null if PostgreSQL's type {@code typeOid} has no scopes. */
   public static @Nullable ScopeType find(long typeOid) {
-    return Arrays.stream(values())
-        .filter(type -> type.hasOid((int) typeOid))
-        .findAny()
-        .orElse(null);
+    return switch ((int) typeOid) {
+      case 20, 21, 23 -> INTEGER;
+      case 25, 1043 -> TEXT;
+      case 2950 -> UUID;
+      default -> null;
+    };
   }
 
   public boolean hasOid(int typeOid) {
-    return typeOids.contains(typeOid);
+    return find(typeOid) == this;
   }
 
   /** Extends {@code seed} with a value in PostgreSQL's binary format. */

@@ -23,6 +23,12 @@ public final class AnalysisCache {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private record Key(String shape, List<Integer> parameterTypes, String resolutionContext) {
+    boolean matches(String otherShape, List<Integer> otherTypes, String otherContext) {
+      return shape.equals(otherShape)
+          && parameterTypes.equals(otherTypes)
+          && resolutionContext.equals(otherContext);
+    }
+
     int getWeight() {
       return ENTRY_OVERHEAD_BYTES
           + shape.length()
@@ -30,6 +36,8 @@ public final class AnalysisCache {
           + resolutionContext.length();
     }
   }
+
+  private record Lookup(Key key, ShapeProfile profile) {}
 
   private final Scheduler scheduler;
   private final ReplicaPool replicas;
@@ -41,6 +49,9 @@ public final class AnalysisCache {
           .weigher((Key key, ShapeProfile profile) -> key.getWeight())
           .build();
   private int pendingCount;
+
+  /** A transaction looks up the same profile several times in a row. */
+  private @Nullable Lookup lastLookup;
 
   public AnalysisCache(Scheduler scheduler, ReplicaPool replicas, VersionVector versions) {
     this.scheduler = scheduler;
@@ -55,8 +66,11 @@ public final class AnalysisCache {
    */
   public ShapeProfile getProfile(
       String shape, List<Integer> parameterTypes, String resolutionContext) {
-    return profiles.get(
-        new Key(shape, parameterTypes, resolutionContext), key -> new ShapeProfile());
+    if (lastLookup == null || !lastLookup.key().matches(shape, parameterTypes, resolutionContext)) {
+      Key key = new Key(shape, parameterTypes, resolutionContext);
+      lastLookup = new Lookup(key, profiles.get(key, missingKey -> new ShapeProfile()));
+    }
+    return lastLookup.profile();
   }
 
   /**

@@ -187,7 +187,7 @@ final class Session implements Pipeline.Owner {
         if (remaining.hasNext()) {
           pipeline.setInScript(true);
         }
-        runner.runSimple(text);
+        runner.runSimple(server.statements.parseSimple(text));
       } catch (SqlErrorException exception) {
         pipeline.raise(exception.getError());
       }

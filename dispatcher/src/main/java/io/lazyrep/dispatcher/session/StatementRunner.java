@@ -5,7 +5,6 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Operation;
-import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -86,8 +85,7 @@ final class StatementRunner {
   }
 
   /** Runs one statement of a Query message. */
-  void runSimple(String text) {
-    ParsedStatement statement = ParsedStatement.parse(Statement.of(text));
+  void runSimple(ParsedStatement statement) {
     checkRunnable(statement);
     statement.checkNoParameter();
     if (statement.kind() != StatementKind.EMPTY) {

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.transaction;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
@@ -138,11 +139,9 @@ public final class SessionContext {
 
   /** Follows {@code ReportParameters}, whose variables are the defaults of the session. */
   public void adoptDefaults() {
-    state =
+    replaceState(
         new SessionState(
-            state.user(), state.startupParameters(), Map.of(), Map.of(), state.variables());
-    stateWithoutVariables = removeVariables(state);
-    resolutionContext = createResolutionContext(state);
+            state.user(), state.startupParameters(), Map.of(), Map.of(), state.variables()));
   }
 
   /** Returns to the state of a new session, except for the locks. */
@@ -241,13 +240,23 @@ public final class SessionContext {
   }
 
   private void setState(Map<String, String> settings, Map<String, String> variables) {
-    state =
-        new SessionState(
-            state.user(), state.startupParameters(), settings, variables, state.defaults());
     stateBytes =
         STATE_COPY_COUNT * (SessionState.countBytes(settings) + SessionState.countBytes(variables));
-    stateWithoutVariables = removeVariables(state);
-    resolutionContext = createResolutionContext(state);
+    SessionState newState =
+        new SessionState(
+            state.user(), state.startupParameters(), settings, variables, state.defaults());
+    if (settings.equals(state.settings()) && !variables.isEmpty()) {
+      state = newState;
+    } else {
+      replaceState(newState);
+    }
+  }
+
+  /** Sessions with equal settings share one instance, which is encoded once for all of them. */
+  private void replaceState(SessionState newState) {
+    stateWithoutVariables = Codec.of(SessionState.class).intern(removeVariables(newState));
+    state = newState.variables().isEmpty() ? stateWithoutVariables : newState;
+    resolutionContext = createResolutionContext(state).intern();
   }
 
   private static SessionState removeVariables(SessionState state) {

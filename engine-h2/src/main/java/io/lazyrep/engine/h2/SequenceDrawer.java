@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Draws the sequence values of one transaction, on the event loop or on a worker. */
 final class SequenceDrawer {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Shared, because {@code cancel} would record a stack trace for every transaction. */
+  private static final CancellationException ABORTED = new CancellationException("aborted");
 
   private final Executor eventLoop;
   private final TransactionSequences sequences;
@@ -72,7 +76,7 @@ final class SequenceDrawer {
   /** For the event loop. */
   void close() {
     sequences.close();
-    closed.cancel(false);
+    closed.completeExceptionally(ABORTED);
   }
 
   private Optional<SequenceLease> waitForLease(
