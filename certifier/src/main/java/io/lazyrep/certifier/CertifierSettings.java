@@ -28,10 +28,17 @@ public final class CertifierSettings {
   public static final Setting<Integer> ENTRIES_IN_FLIGHT =
       Setting.ofInt(
           "certifier.entries_in_flight",
+          8,
           1,
-          1,
-          "How many batches of commands the leader replicates at once. More cost CPU on every node,"
-              + " and shorten commits where the network's round trip exceeds a disk sync.");
+          "How many batches of commands the leader replicates at once, at most.");
+
+  public static final Setting<Integer> ENTRY_INTERVAL_MICROS =
+      Setting.ofInt(
+          "certifier.entry_interval_us",
+          2000,
+          0,
+          "The interval between batches of commands that the leader replicates at once. A shorter"
+              + " one shortens commits, and costs packets and CPU on every node.");
 
   public static final Setting<Integer> SNAPSHOT_INTERVAL_KB =
       Setting.ofInt(
@@ -93,6 +100,7 @@ public final class CertifierSettings {
                   WINDOW_KEYS,
                   LOCK_LEASE,
                   ENTRIES_IN_FLIGHT,
+                  ENTRY_INTERVAL_MICROS,
                   SNAPSHOT_INTERVAL_KB,
                   SEGMENT_KB,
                   STREAM_MEMORY_KB,

@@ -71,8 +71,12 @@ final class ClientService {
   void onLeaderStart(long term) {
     int maxEntriesInFlight =
         Math.min(Consensus.MAX_PENDING_PROPOSALS, cluster.get(CertifierSettings.ENTRIES_IN_FLIGHT));
+    Duration interval =
+        Duration.ofNanos(1000L * cluster.get(CertifierSettings.ENTRY_INTERVAL_MICROS));
     leadership =
-        new Leadership(term, new ProposalQueue(reactor, consensus::propose, maxEntriesInFlight));
+        new Leadership(
+            term,
+            new ProposalQueue(reactor, consensus::propose, metrics, maxEntriesInFlight, interval));
     proposeCommand(
         new Command.BeginTerm(
             cluster.get(CertifierSettings.WINDOW_KEYS) / CertifierSettings.WINDOW_GENERATIONS,

@@ -1,33 +1,50 @@
 package io.lazyrep.certifier.service;
 
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Batches the commands of one leader term into log entries. While the allowed number of entries is
- * in flight, commands wait and then share the next one, so batches grow with the load and an idle
- * leader adds no delay.
+ * Batches the commands of one leader term into log entries. An idle leader proposes at once. While
+ * entries are in flight, the next one follows at a fixed interval, so a command waits at most that
+ * long, and the number of entries does not grow with the load. See journal/leader-load.md.
  */
 final class ProposalQueue {
   private static final int ENTRY_BYTES = 512 << 10;
   private static final long CAPACITY_BYTES = 64 << 20;
 
-  private final Executor loop;
+  private final Scheduler scheduler;
   private final Consumer<byte[]> proposer;
+  private final CertifierMetrics metrics;
   private final int maxEntriesInFlight;
+  private final long intervalNanos;
   private final Deque<LogEntry.Request> requests = new ArrayDeque<>();
-  private long queuedBytes;
-  private int entriesInFlight;
-  private boolean isScheduled;
 
-  ProposalQueue(Executor loop, Consumer<byte[]> proposer, int maxEntriesInFlight) {
-    this.loop = loop;
+  /** When each entry in flight was proposed. */
+  private final Deque<Long> proposalNanoTimes = new ArrayDeque<>();
+
+  private long queuedBytes;
+  private long firstRequestNanoTime;
+  private boolean isScheduled;
+  private @Nullable Cancellable timer;
+
+  ProposalQueue(
+      Scheduler scheduler,
+      Consumer<byte[]> proposer,
+      CertifierMetrics metrics,
+      int maxEntriesInFlight,
+      Duration interval) {
+    this.scheduler = scheduler;
     this.proposer = proposer;
+    this.metrics = metrics;
     this.maxEntriesInFlight = maxEntriesInFlight;
+    intervalNanos = interval.toNanos();
   }
 
   /** Whether the caller must stop adding writesets. */
@@ -36,12 +53,15 @@ final class ProposalQueue {
   }
 
   void addRequest(LogEntry.Request request) {
+    if (requests.isEmpty()) {
+      firstRequestNanoTime = scheduler.getNanoTime();
+    }
     requests.add(request);
     queuedBytes += request.estimateBytes();
-    if (!isScheduled && entriesInFlight < maxEntriesInFlight) {
+    if (!isScheduled && timer == null && proposalNanoTimes.size() < maxEntriesInFlight) {
       // The other requests of this loop iteration join the entry.
       isScheduled = true;
-      loop.execute(
+      scheduler.execute(
           () -> {
             isScheduled = false;
             proposeEntries();
@@ -51,7 +71,9 @@ final class ProposalQueue {
 
   /** Called before they are applied, so that the next entry's sync overlaps that work. */
   void onEntriesCommitted(int entryCount) {
-    entriesInFlight -= entryCount;
+    for (int count = 0; count < entryCount; count++) {
+      metrics.recordReplication(scheduler.getNanoTime() - proposalNanoTimes.removeFirst());
+    }
     proposeEntries();
   }
 
@@ -62,16 +84,42 @@ final class ProposalQueue {
   }
 
   private void proposeEntries() {
-    while (!requests.isEmpty() && entriesInFlight < maxEntriesInFlight) {
-      List<LogEntry.Request> batch = new ArrayList<>();
-      long batchBytes = 0;
-      while (!requests.isEmpty() && batchBytes < ENTRY_BYTES) {
-        batchBytes += requests.getFirst().estimateBytes();
-        batch.add(requests.removeFirst());
+    while (!requests.isEmpty() && proposalNanoTimes.size() < maxEntriesInFlight) {
+      long delayNanos =
+          proposalNanoTimes.isEmpty()
+              ? 0
+              : proposalNanoTimes.getLast() + intervalNanos - scheduler.getNanoTime();
+      if (delayNanos > 0) {
+        if (timer == null) {
+          timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::onTimer);
+        }
+        return;
       }
-      queuedBytes -= batchBytes;
-      entriesInFlight++;
-      proposer.accept(LogEntry.CODEC.encode(new LogEntry(batch)));
+      proposeEntry();
     }
+  }
+
+  private void onTimer() {
+    timer = null;
+    proposeEntries();
+  }
+
+  private void proposeEntry() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    List<LogEntry.Request> batch = new ArrayList<>();
+    long batchBytes = 0;
+    while (!requests.isEmpty() && batchBytes < ENTRY_BYTES) {
+      batchBytes += requests.getFirst().estimateBytes();
+      batch.add(requests.removeFirst());
+    }
+    queuedBytes -= batchBytes;
+    long now = scheduler.getNanoTime();
+    metrics.recordQueueing(now - firstRequestNanoTime);
+    firstRequestNanoTime = now;
+    proposalNanoTimes.add(now);
+    proposer.accept(LogEntry.CODEC.encode(new LogEntry(batch)));
   }
 }
