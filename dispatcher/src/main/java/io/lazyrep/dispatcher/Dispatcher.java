@@ -52,9 +52,14 @@ public final class Dispatcher implements RunningNode {
     Gauge.builder("lazyrep.dispatcher.sessions", registry, SessionRegistry::getSessionCount)
         .description("Authenticated client connections")
         .register(context.metrics());
+    SharedBarrierFeeds barrierFeeds =
+        getLoopCount(config) > 1 && config.get(DispatcherSettings.SHARED_BARRIERS)
+            ? new SharedBarrierFeeds(
+                context.transport().createReactor("dispatcher-barriers"), config)
+            : null;
     DispatcherLoop.SharedState shared =
         new DispatcherLoop.SharedState(
-            registry, new DispatcherMetrics(context.metrics()), statusSource);
+            registry, new DispatcherMetrics(context.metrics()), statusSource, barrierFeeds);
     for (int number = 1; number <= getLoopCount(config); number++) {
       NettyReactor reactor = context.transport().createReactor("dispatcher-loop-" + number);
       loops.add(

@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
@@ -29,11 +30,16 @@ final class DispatcherLoop {
     private final SessionRegistry registry;
     private final DispatcherMetrics metrics;
     private final StatusView.Source statusSource;
+    private final @Nullable SharedBarrierFeeds barrierFeeds;
     private @Nullable ResultCache results;
     private long resultsHistoryId;
 
     SharedState(
-        SessionRegistry registry, DispatcherMetrics metrics, StatusView.Source statusSource) {
+        SessionRegistry registry,
+        DispatcherMetrics metrics,
+        StatusView.Source statusSource,
+        @Nullable SharedBarrierFeeds barrierFeeds) {
+      this.barrierFeeds = barrierFeeds;
       this.registry = registry;
       this.metrics = metrics;
       this.statusSource = statusSource;
@@ -97,6 +103,9 @@ final class DispatcherLoop {
             initialConfig,
             reactor,
             certifier,
+            shared.barrierFeeds == null
+                ? new BarrierFeed(reactor, certifier)
+                : shared.barrierFeeds.getFeed(historyId),
             shared.metrics,
             shared.getResultCache(initialConfig, historyId),
             new SecureRandom().nextLong());

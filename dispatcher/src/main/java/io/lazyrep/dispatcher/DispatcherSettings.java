@@ -104,6 +104,12 @@ public final class DispatcherSettings {
           true,
           "Whether a statement that names a key prefix waits only for the writes to that prefix.");
 
+  public static final Setting<Boolean> SHARED_BARRIERS =
+      Setting.ofBoolean(
+          "dispatcher.shared_barriers",
+          true,
+          "Whether one thread reads the barriers of all event loops. Otherwise each loop reads its own.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           RESULT_CACHE_MB,
@@ -111,6 +117,7 @@ public final class DispatcherSettings {
           CONTENTION_CONTROL,
           MAX_ROW_QUEUE_LENGTH,
           EVENT_LOOPS,
+          SHARED_BARRIERS,
           PACKING_MICROS,
           MAX_CONNECTIONS,
           MAX_UNAUTHENTICATED_CONNECTIONS,

@@ -1,28 +1,30 @@
 package io.lazyrep.dispatcher.freshness;
 
-import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.routing.MedianLatency;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refreshes the version vector. A caller is served only by a request that is sent after its call,
- * and one request serves all callers that wait at that time.
+ * Refreshes the version vector of one event loop from a {@link BarrierFeed}. A caller is served
+ * only by a round that is sent after its call.
  */
 public final class BarrierBatcher {
-  private static final int MAX_REQUESTS_IN_FLIGHT = 8;
-
-  /** Requests overlap only if a round trip takes longer than this, as it does between machines. */
-  private static final long OVERLAP_INTERVAL_NANOS = 1_000_000;
-
-  /** The callers of one request. */
+  /** The callers that wait for the round {@code number} or a later one. */
   private static final class Round {
+    final long number;
     final List<Waiter> waiters = new ArrayList<>();
     int cancelledCount;
+
+    Round(long number) {
+      this.number = number;
+    }
   }
 
   private static final class Waiter implements Cancellable {
@@ -49,79 +51,61 @@ public final class BarrierBatcher {
   }
 
   private final Scheduler scheduler;
-  private final CertifierClient certifier;
+  private final BarrierFeed feed;
   private final VersionVector versions;
   private final CommitHistory history;
   private final MedianLatency roundTrip = new MedianLatency();
-  private Round nextRound = new Round();
-  private int inFlightCount;
-  private boolean isSendScheduled;
-  private long lastSendNanos;
+  private final Deque<Round> openRounds = new ArrayDeque<>();
+  private long lastAnswerNanos;
 
   public BarrierBatcher(
-      Scheduler scheduler,
-      CertifierClient certifier,
-      VersionVector versions,
-      CommitHistory history) {
+      Scheduler scheduler, BarrierFeed feed, VersionVector versions, CommitHistory history) {
     this.scheduler = scheduler;
-    this.certifier = certifier;
+    this.feed = feed;
     this.versions = versions;
     this.history = history;
+    feed.subscribe(scheduler, this::onBarrier);
   }
 
   /** Runs {@code callback} once the vector includes every commit that preceded this call. */
   public Cancellable await(Runnable callback) {
-    Waiter waiter = new Waiter(nextRound, callback);
-    nextRound.waiters.add(waiter);
-    scheduleSend();
+    Round round = InjectedFault.SKIP_BARRIER.isEnabled() ? skipRound() : joinNextRound();
+    Waiter waiter = new Waiter(round, callback);
+    round.waiters.add(waiter);
     return waiter;
   }
 
-  /** The median time of a request. */
+  /** The median time from the sending of a round to its answer on this loop. */
   public long getRoundTripNanos() {
     return roundTrip.getNanos();
   }
 
-  private void scheduleSend() {
-    if (isSendScheduled || nextRound.waiters.isEmpty() || inFlightCount >= MAX_REQUESTS_IN_FLIGHT) {
-      return;
+  private Round joinNextRound() {
+    if (openRounds.isEmpty() || openRounds.getLast().number != feed.getNextRound()) {
+      openRounds.add(new Round(feed.requestRound()));
     }
-    if (inFlightCount == 0 || scheduler.getNanoTime() - lastSendNanos >= OVERLAP_INTERVAL_NANOS) {
-      isSendScheduled = true;
-      scheduler.execute(this::sendRequest);
-    }
-  }
-
-  private void sendRequest() {
-    isSendScheduled = false;
-    Round round = nextRound;
-    nextRound = new Round();
-    if (InjectedFault.SKIP_BARRIER.isEnabled() && skipRequest(round)) {
-      return;
-    }
-    inFlightCount++;
-    long sendNanos = scheduler.getNanoTime();
-    lastSendNanos = sendNanos;
-    certifier.requestBarrier(
-        versions.getCommittedVersion(),
-        barrier -> {
-          inFlightCount--;
-          roundTrip.addSample(scheduler.getNanoTime() - sendNanos);
-          versions.merge(barrier);
-          history.addSample(barrier.committedVersion(), scheduler.getNanoTime());
-          releaseWaiters(round);
-          scheduleSend();
-        });
+    return openRounds.getLast();
   }
 
   /** Refreshes the vector only once a second, so that transactions can start on stale versions. */
-  private boolean skipRequest(Round round) {
+  private Round skipRound() {
     if (versions.getCommittedVersion() == 0
-        || scheduler.getNanoTime() - lastSendNanos > 1_000_000_000) {
-      return false;
+        || scheduler.getNanoTime() - lastAnswerNanos > 1_000_000_000) {
+      return joinNextRound();
     }
-    releaseWaiters(round);
-    return true;
+    Round round = new Round(0);
+    scheduler.execute(() -> releaseWaiters(round));
+    return round;
+  }
+
+  private void onBarrier(long roundNumber, long sendNanos, Barrier barrier) {
+    lastAnswerNanos = scheduler.getNanoTime();
+    roundTrip.addSample(lastAnswerNanos - sendNanos);
+    versions.merge(barrier);
+    history.addSample(barrier.committedVersion(), lastAnswerNanos);
+    while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {
+      releaseWaiters(openRounds.removeFirst());
+    }
   }
 
   private static void releaseWaiters(Round round) {

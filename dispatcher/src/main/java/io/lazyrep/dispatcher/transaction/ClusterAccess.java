@@ -8,6 +8,7 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.dispatcher.freshness.AnalysisCache;
 import io.lazyrep.dispatcher.freshness.BarrierBatcher;
+import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.CommitHistory;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.freshness.VersionVector;
@@ -48,12 +49,13 @@ public record ClusterAccess(
       ClusterConfig config,
       Reactor reactor,
       CertifierClient certifier,
+      BarrierFeed barrierFeed,
       DispatcherMetrics metrics,
       ResultCache results,
       long issuer) {
     VersionVector versions = new VersionVector();
     CommitHistory history = new CommitHistory();
-    BarrierBatcher barriers = new BarrierBatcher(reactor, certifier, versions, history);
+    BarrierBatcher barriers = new BarrierBatcher(reactor, barrierFeed, versions, history);
     ReplicaPool replicas =
         new ReplicaPool(
             reactor,

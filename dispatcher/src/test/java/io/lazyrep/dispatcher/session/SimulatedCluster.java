@@ -10,6 +10,7 @@ import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
@@ -56,7 +57,13 @@ final class SimulatedCluster {
             "test", "cluster secret", EngineKind.EMBEDDED, USER, USER, VERIFIER, nodes, settings);
     ClusterAccess access =
         ClusterAccess.create(
-            config, dispatcher, certifier, new DispatcherMetrics(metrics), new ResultCache(1), 1);
+            config,
+            dispatcher,
+            certifier,
+            new BarrierFeed(dispatcher, certifier),
+            new DispatcherMetrics(metrics),
+            new ResultCache(1),
+            1);
     server =
         new SqlServer(
             config,

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.simulation.SimulatedCertifiers;
 import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
+import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
@@ -38,7 +40,8 @@ import java.util.stream.Stream;
 final class ClusterSimulation {
   private static final List<String> REPLICA_IDS = List.of("replica-1", "replica-2", "replica-3");
   private static final List<String> DISPATCHER_IDS = List.of("dispatcher-1", "dispatcher-2");
-  private static final int SESSIONS_PER_DISPATCHER = 4;
+  private static final int LOOPS_PER_DISPATCHER = 2;
+  private static final int SESSIONS_PER_LOOP = 2;
   private static final int FAULT_ROUND_COUNT = 12;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -203,17 +206,32 @@ final class ClusterSimulation {
   }
 
   private void startDispatcher(String nodeId) {
-    CertifierClient certifier = certifiers.createClient(nodeId);
+    CertifierClient feedClient = certifiers.createClient(nodeId);
+    BarrierFeed barrierFeed = new BarrierFeed(network.getNode(nodeId), feedClient);
+    for (int count = 0; count < LOOPS_PER_DISPATCHER; count++) {
+      startDispatcherLoop(nodeId, barrierFeed);
+    }
+  }
+
+  private void startDispatcherLoop(String nodeId, BarrierFeed barrierFeed) {
     SimulatedReactor reactor = network.getNode(nodeId);
+    CertifierClient certifier =
+        new RemoteCertifierClient(reactor, certifiers.nodeIds, random.nextLong());
     DispatcherMetrics metrics = new DispatcherMetrics(new SimpleMeterRegistry());
     SqlServer server =
         new SqlServer(
             config,
             ClusterAccess.create(
-                config, reactor, certifier, metrics, new ResultCache(1), random.nextLong()),
-            new SessionRegistry(SESSIONS_PER_DISPATCHER),
+                config,
+                reactor,
+                certifier,
+                barrierFeed,
+                metrics,
+                new ResultCache(1),
+                random.nextLong()),
+            new SessionRegistry(SESSIONS_PER_LOOP),
             view -> CompletableFuture.completedFuture(List.of()));
-    for (int count = 0; count < SESSIONS_PER_DISPATCHER; count++) {
+    for (int count = 0; count < SESSIONS_PER_LOOP; count++) {
       connectClient(reactor, server);
     }
   }

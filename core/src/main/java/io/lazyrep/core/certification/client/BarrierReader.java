@@ -8,7 +8,6 @@ import io.lazyrep.core.certification.message.HeldLock;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,29 +26,31 @@ import org.jspecify.annotations.Nullable;
  * would have needed the vote of one of those nodes before it could commit.
  */
 final class BarrierReader implements AutoCloseable {
-  /** A round that is open at two ticks is repeated to all nodes. */
   private static final Duration TICK_INTERVAL = Duration.ofMillis(5);
 
-  /** How many ticks a round waits between later repetitions. */
-  private static final int REPEAT_TICKS = 10;
+  /** A round that is open for this many mean round trips also asks the remaining followers. */
+  private static final int ROUND_TRIPS_BEFORE_HEDGE = 3;
 
-  /** {@code callback} also gets the locks that are not held. */
-  private record Waiter(
-      long knownVersion, @Nullable HeldLock lock, BiConsumer<Barrier, List<HeldLock>> callback) {}
+  /** The least interval at which an open round is repeated to all nodes. */
+  private static final long MIN_REPEAT_NANOS = 50_000_000;
 
-  /** The requests that were made before one instant, and the answers that were given after it. */
+  /** One request, and the answers that were given after it. */
   private static final class Round {
-    final long id;
-    final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+    final CertifierRequest.ReadBarrier request;
+    final Consumer<CertifierResponse.LeaderBarrier> callback;
+    final long startNanos;
     final Map<Peer, Long> terms = new LinkedHashMap<>();
     CertifierResponse.@Nullable LeaderBarrier answer;
-    int tickCount;
+    Collection<Peer> askedPeers = List.of();
+    long sendNanos;
 
-    /** False if it only checks locks, and so must leave the pending scopes to another round. */
-    boolean deliversBarrier;
-
-    Round(long id) {
-      this.id = id;
+    Round(
+        CertifierRequest.ReadBarrier request,
+        Consumer<CertifierResponse.LeaderBarrier> callback,
+        long startNanos) {
+      this.request = request;
+      this.callback = callback;
+      this.startNanos = startNanos;
     }
   }
 
@@ -62,9 +62,9 @@ final class BarrierReader implements AutoCloseable {
   /** The nodes that answered the last round first, which are the ones to ask next. */
   private Set<Peer> lastQuorum = Set.of();
 
-  private @Nullable Round nextRound;
   private @Nullable Cancellable timer;
-  private long lastId;
+  private long lastRoundId;
+  private long meanRoundTripNanos;
 
   BarrierReader(Scheduler scheduler, CertifierLinks links) {
     this.scheduler = scheduler;
@@ -72,79 +72,71 @@ final class BarrierReader implements AutoCloseable {
   }
 
   Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
-    return addWaiter(
-        new Waiter(knownVersion, null, (barrier, missingLocks) -> callback.accept(barrier)));
+    return startRound(
+        knownVersion,
+        List.of(),
+        answer -> callback.accept(scopes.completeAnswer(answer.barrier())));
   }
 
   Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback) {
-    return addWaiter(
-        new Waiter(
-            CertifierRequest.ReadBarrier.NO_VERSIONS,
-            lock,
-            (barrier, missingLocks) -> callback.accept(!missingLocks.contains(lock))));
+    return startRound(
+        CertifierRequest.ReadBarrier.NO_VERSIONS,
+        List.of(lock),
+        answer -> callback.accept(answer.missingLocks().isEmpty()));
   }
 
-  private Cancellable addWaiter(Waiter waiter) {
-    if (nextRound == null) {
-      nextRound = new Round(++lastId);
-      scheduler.execute(this::startRound);
-    }
-    Round round = nextRound;
-    round.deliversBarrier |= waiter.lock() == null;
-    long waiterId = ++lastId;
-    round.waiters.put(waiterId, waiter);
-    return () -> {
-      round.waiters.remove(waiterId);
-      if (round.waiters.isEmpty()) {
-        openRounds.remove(round.id);
-      }
-    };
-  }
-
-  private void startRound() {
-    Round round = nextRound;
-    nextRound = null;
-    if (round == null || round.waiters.isEmpty()) {
-      return;
-    }
-    openRounds.put(round.id, round);
+  private Cancellable startRound(
+      long knownVersion,
+      List<HeldLock> checkedLocks,
+      Consumer<CertifierResponse.LeaderBarrier> callback) {
+    long roundId = ++lastRoundId;
+    Round round =
+        new Round(
+            new CertifierRequest.ReadBarrier(roundId, knownVersion, checkedLocks),
+            callback,
+            scheduler.getNanoTime());
+    openRounds.put(roundId, round);
     Peer leader = links.getLeader();
-    if (leader == null || !lastQuorum.contains(leader) || !sendRound(round, lastQuorum)) {
-      sendRound(round, links.getPeers());
-    }
+    boolean isQuorumUsable =
+        leader != null
+            && lastQuorum.contains(leader)
+            && lastQuorum.stream().allMatch(Peer::isWritable);
+    sendRound(round, isQuorumUsable ? lastQuorum : links.getPeers());
     if (timer == null) {
       timer = scheduler.scheduleRepeating(TICK_INTERVAL, this::repeatOverdueRounds);
     }
+    return () -> openRounds.remove(roundId);
   }
 
-  /** Returns whether all of {@code peers} were connected. */
-  private boolean sendRound(Round round, Collection<Peer> peers) {
-    if (links.getLeader() == null) {
-      return false;
+  private void sendRound(Round round, Collection<Peer> peers) {
+    round.askedPeers = peers;
+    round.sendNanos = scheduler.getNanoTime();
+    if (links.getLeader() != null) {
+      peers.forEach(peer -> peer.send(round.request));
     }
-    long knownVersion = CertifierRequest.ReadBarrier.NO_VERSIONS;
-    List<HeldLock> checkedLocks = new ArrayList<>(0);
-    for (Waiter waiter : round.waiters.values()) {
-      if (waiter.lock() != null) {
-        checkedLocks.add(waiter.lock());
-      }
-      knownVersion = Math.min(knownVersion, waiter.knownVersion());
-    }
-    var request = new CertifierRequest.ReadBarrier(round.id, knownVersion, checkedLocks);
-    boolean isComplete = true;
-    for (Peer peer : peers) {
-      isComplete &= peer.send(request);
-    }
-    return isComplete;
   }
 
+  private long getHedgeDelayNanos() {
+    return Math.max(TICK_INTERVAL.toNanos(), ROUND_TRIPS_BEFORE_HEDGE * meanRoundTripNanos);
+  }
+
+  /** A connection loses no message, so a slow leader is not asked again at the first timeout. */
   private void repeatOverdueRounds() {
     if (openRounds.isEmpty()) {
       close();
     }
+    long hedgeDelayNanos = getHedgeDelayNanos();
     for (Round round : openRounds.values()) {
-      if (++round.tickCount % REPEAT_TICKS == 2) {
+      long elapsedNanos = scheduler.getNanoTime() - round.sendNanos;
+      if (elapsedNanos >= MIN_REPEAT_NANOS + hedgeDelayNanos) {
         sendRound(round, links.getPeers().stream().filter(Peer::isWritable).toList());
+      } else if (elapsedNanos >= hedgeDelayNanos) {
+        for (Peer peer : links.getPeers()) {
+          if (peer.isWritable() && !round.askedPeers.contains(peer)) {
+            peer.send(round.request);
+          }
+        }
+        round.askedPeers = links.getPeers();
       }
     }
   }
@@ -184,15 +176,10 @@ final class BarrierReader implements AutoCloseable {
       openRounds.remove(roundId);
       trimQuorum(quorum, quorumSize);
       lastQuorum = quorum;
-      Barrier barrier =
-          round.deliversBarrier ? scopes.completeAnswer(answer.barrier()) : answer.barrier();
-      // A callback may cancel other waiters of this round.
-      while (!round.waiters.isEmpty()) {
-        Iterator<Waiter> iterator = round.waiters.values().iterator();
-        Waiter waiter = iterator.next();
-        iterator.remove();
-        waiter.callback().accept(barrier, answer.missingLocks());
-      }
+      // The limit keeps a failover from delaying the hedges that follow it.
+      long sampleNanos = Math.min(scheduler.getNanoTime() - round.startNanos, getHedgeDelayNanos());
+      meanRoundTripNanos += (sampleNanos - meanRoundTripNanos) / 16;
+      round.callback.accept(answer);
     }
   }
 

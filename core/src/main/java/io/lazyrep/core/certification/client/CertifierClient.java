@@ -23,7 +23,7 @@ import java.util.function.LongConsumer;
 /**
  * The certifier group as dispatchers and replicas see it. An instance belongs to one event loop.
  *
- * <p>Each call is batched with the others of its loop iteration, and is repeated across leader
+ * <p>Each call shares a packet with the others of its loop iteration, and is repeated across leader
  * changes until it is answered or cancelled. Callers own the timeouts. Callbacks never run inside
  * the call.
  */
