@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationWriter {
   /** The arguments of a Bind without parameters and with text results. */
+  @SuppressWarnings("MutablePublicArray") // Messages carry byte arrays, which nothing modifies.
   public static final byte[] NO_ARGUMENTS = new byte[3 * Short.BYTES];
 
   private static final String COMMAND_PORTAL = "lazyrep:command";
