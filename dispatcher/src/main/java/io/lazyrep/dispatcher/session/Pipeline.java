@@ -6,6 +6,10 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.session.PipelineState.AwaitingReply;
+import io.lazyrep.dispatcher.session.PipelineState.Executing;
+import io.lazyrep.dispatcher.session.PipelineState.Purpose;
+import io.lazyrep.dispatcher.session.PipelineState.Simple;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.BatchExecution;
@@ -58,26 +62,8 @@ final class Pipeline implements ResultListener {
   private boolean isMaintenanceInBlock;
   private Transaction transaction = new Transaction();
   private Batch batch = new Batch();
-  private Runnable continuation = Pipeline::doNothing;
-  private @Nullable BatchExecution execution;
-  private @Nullable Cancellable request;
-
-  /** The batch in flight, if it only prepares statements in the open transaction. */
-  private @Nullable Batch preparingBatch;
-
-  /**
-   * The abort that such a batch met. It is reported if the batch also fails without the
-   * transaction.
-   */
-  private byte @Nullable [] deferredAbort;
-
-  private @Nullable Runnable cancelHandler;
-  private boolean isReleasingLocks;
-  private boolean commitsTransaction;
-  private boolean discardsOutput;
-  private boolean expectsCopyData;
+  private PipelineState state = Simple.READY;
   private boolean isInScript;
-  private boolean isClosed;
 
   Pipeline(ClusterAccess cluster, SessionContext context, ClientOutput output, Owner owner) {
     this.cluster = cluster;
@@ -105,7 +91,7 @@ final class Pipeline implements ResultListener {
   }
 
   boolean isBusy() {
-    return execution != null || request != null || isReleasingLocks || isClosed;
+    return !state.acceptsMessages();
   }
 
   boolean isBatchEmpty() {
@@ -117,7 +103,7 @@ final class Pipeline implements ResultListener {
   }
 
   boolean expectsCopyData() {
-    return expectsCopyData;
+    return state == Simple.COPYING;
   }
 
   /** Adds an operation. {@code statement} is the one that it starts to execute, if any. */
@@ -169,19 +155,17 @@ final class Pipeline implements ResultListener {
     if (batch.isEmpty()) {
       runGuarded(next);
     } else if (batch.needsSnapshot() || transaction.hasStarted()) {
-      preparingBatch = batch.needsSnapshot() ? null : batch;
-      execute(transaction, false, next);
+      execute(batch.needsSnapshot() ? Purpose.RUN : Purpose.PREPARE, next, null);
     } else {
       // Describing a statement must neither take the snapshot nor keep an engine connection.
-      execute(new Transaction(), true, next);
+      execute(Purpose.PREPARE_DETACHED, next, null);
     }
   }
 
   /** Runs {@code statement} alone, and hides its result. The batch must be empty. */
   void runHidden(ParsedStatement statement, Runnable next) {
-    discardsOutput = true;
     forward(statement);
-    runBatch(next);
+    execute(Purpose.RUN_HIDDEN, next, null);
   }
 
   /** Runs the operations so far and commits. */
@@ -193,7 +177,7 @@ final class Pipeline implements ResultListener {
       // A failed operation must leave the savepoints usable.
       runBatch(() -> commit(next));
     } else {
-      execute(transaction, true, next);
+      execute(Purpose.COMMIT, next, null);
     }
   }
 
@@ -222,19 +206,22 @@ final class Pipeline implements ResultListener {
             .scheduler()
             .schedule(
                 Duration.ofNanos(cluster.timeouts().startNanos()),
-                () -> failRequest(ClusterErrors.NO_QUORUM));
+                () -> {
+                  cancelRequest();
+                  raise(ClusterErrors.NO_QUORUM);
+                });
     Cancellable sent =
         sender.apply(
             result -> {
               timer.cancel();
-              request = null;
-              proceed(() -> next.accept(result));
+              endWait(() -> next.accept(result));
             });
-    request =
+    Cancellable request =
         () -> {
           timer.cancel();
           sent.cancel();
         };
+    transitionTo(new AwaitingReply(request, () -> raise(ClusterErrors.CANCELED)));
   }
 
   /**
@@ -242,47 +229,34 @@ final class Pipeline implements ResultListener {
    * empty.
    */
   <T> void awaitReplicas(Function<Consumer<T>, Cancellable> sender, Consumer<T> next) {
-    request =
-        sender.apply(
-            result -> {
-              request = null;
-              proceed(() -> next.accept(result));
-            });
+    Cancellable request = sender.apply(result -> endWait(() -> next.accept(result)));
+    transitionTo(new AwaitingReply(request, () -> raise(ClusterErrors.CANCELED)));
   }
 
   /** Waits until the locks that {@code releaser} releases are free for other sessions. */
   void awaitRelease(Consumer<Runnable> releaser, Runnable next) {
-    isReleasingLocks = true;
-    releaser.accept(
-        () -> {
-          isReleasingLocks = false;
-          proceed(next);
-        });
+    transitionTo(Simple.RELEASING_LOCKS);
+    releaser.accept(() -> endWait(next));
   }
 
   /** Handles a CancelRequest. */
   void cancel() {
-    if (isClosed) {
-      return;
-    }
-    if (execution != null) {
-      execution.cancel();
-    } else if (request != null && cancelHandler != null) {
-      request.cancel();
-      cancelHandler.run();
-    } else if (request != null) {
-      failRequest(ClusterErrors.CANCELED);
+    if (state instanceof Executing executing) {
+      executing.execution().cancel();
+    } else if (state instanceof AwaitingReply awaiting) {
+      cancelRequest();
+      awaiting.cancelHandler().run();
     }
   }
 
   /** Releases everything, because the client has gone. */
   void close() {
-    isClosed = true;
-    if (execution != null) {
-      execution.abandon();
-    }
-    if (request != null) {
-      request.cancel();
+    PipelineState previous = state;
+    transitionTo(Simple.CLOSED);
+    if (previous instanceof Executing executing) {
+      executing.execution().abandon();
+    } else if (previous instanceof AwaitingReply awaiting) {
+      awaiting.request().cancel();
     }
     transaction.abortAttempt();
     context.reset();
@@ -292,7 +266,7 @@ final class Pipeline implements ResultListener {
 
   @Override
   public void onOutput(byte[] messages) {
-    if (!discardsOutput) {
+    if (!(state instanceof Executing executing && executing.purpose() == Purpose.RUN_HIDDEN)) {
       undoLog.confirmAndCopy(messages, output.getBuffer());
     }
   }
@@ -304,15 +278,23 @@ final class Pipeline implements ResultListener {
 
   @Override
   public void onOpen(boolean isCopyIn) {
-    Runnable next = endExecution();
-    expectsCopyData = isCopyIn;
+    if (state == Simple.CLOSED) {
+      return;
+    }
+    Runnable next = ((Executing) state).continuation();
+    transitionTo(isCopyIn ? Simple.COPYING : Simple.READY);
     proceed(next);
   }
 
   @Override
   public void onCommitted(boolean isUpdate) {
-    Runnable next = endExecution();
-    if (commitsTransaction) {
+    if (state == Simple.CLOSED) {
+      return;
+    }
+    Executing executing = (Executing) state;
+    Runnable next = executing.continuation();
+    transitionTo(Simple.READY);
+    if (executing.purpose() == Purpose.COMMIT) {
       endTransaction(
           isUpdate
               ? DispatcherMetrics.TransactionOutcome.UPDATE
@@ -325,27 +307,27 @@ final class Pipeline implements ResultListener {
 
   @Override
   public void onFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
-    if (preparingBatch != null
+    if (state instanceof Executing executing
+        && executing.purpose() == Purpose.PREPARE
         && sqlState.equals(SqlError.SERIALIZATION_FAILURE)
         && transaction.hasLostAttempt()) {
       // Clients expect no conflict from a Parse, and do not repeat it. The next batch gets the
       // abort.
-      batch = preparingBatch;
-      Runnable next = endExecution();
-      deferredAbort = errorResponse;
-      execute(new Transaction(), true, next);
-    } else if (deferredAbort != null) {
-      reportFailure(SqlError.SERIALIZATION_FAILURE, deferredAbort, false);
+      batch = executing.batch();
+      transitionTo(Simple.READY);
+      execute(Purpose.PREPARE_DETACHED, executing.continuation(), errorResponse);
+    } else if (state instanceof Executing executing && executing.deferredAbort() != null) {
+      reportFailure(SqlError.SERIALIZATION_FAILURE, executing.deferredAbort(), false);
     } else {
       reportFailure(sqlState, errorResponse, isCommitFailure);
     }
   }
 
   private void reportFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
-    endExecution();
+    transitionTo(Simple.READY);
     undoLog.undoUnconfirmed();
     owner.onError(errorResponse);
-    if (isClosed) {
+    if (state == Simple.CLOSED) {
       return;
     }
     DispatcherMetrics.TransactionOutcome outcome =
@@ -365,23 +347,34 @@ final class Pipeline implements ResultListener {
     }
   }
 
-  private void execute(Transaction target, boolean finish, Runnable next) {
-    continuation = next;
-    commitsTransaction = finish && target == transaction;
-    execution = new BatchExecution(cluster, context, target, batch, finish, this);
+  private void execute(Purpose purpose, Runnable next, byte @Nullable [] deferredAbort) {
+    boolean isDetached = purpose == Purpose.PREPARE_DETACHED;
+    BatchExecution execution =
+        new BatchExecution(
+            cluster,
+            context,
+            isDetached ? new Transaction() : transaction,
+            batch,
+            isDetached || purpose == Purpose.COMMIT,
+            this);
+    transitionTo(new Executing(execution, batch, purpose, next, deferredAbort));
     batch = new Batch();
     execution.start();
   }
 
-  private Runnable endExecution() {
-    Runnable next = continuation;
-    continuation = Pipeline::doNothing;
-    execution = null;
-    preparingBatch = null;
-    deferredAbort = null;
-    discardsOutput = false;
-    expectsCopyData = false;
-    return next;
+  /**
+   * Throws IllegalStateException unless {@link PipelineState#canFollow} lists the transition. Any
+   * callback of the owner can close the pipeline, which then stays closed.
+   */
+  private void transitionTo(PipelineState next) {
+    if (state == Simple.CLOSED) {
+      return;
+    }
+    if (!next.canFollow(state)) {
+      throw new IllegalStateException(
+          "illegal transition of a pipeline from " + state + " to " + next);
+    }
+    state = next;
   }
 
   private void endTransaction(DispatcherMetrics.TransactionOutcome outcome, Runnable afterEnd) {
@@ -415,26 +408,32 @@ final class Pipeline implements ResultListener {
       next.run();
       return;
     }
-    this.<List<SqlError>>awaitReplicas(
-        callback -> {
-          cancelHandler = () -> callback.accept(List.of(ClusterErrors.CANCELED));
-          return new MaintenanceBroadcast(cluster, context, statements, callback).start(targets);
-        },
-        warnings -> {
-          cancelHandler = null;
-          warnings.forEach(warning -> BackendMessages.writeWarning(output.getBuffer(), warning));
-          next.run();
-        });
+    Consumer<List<SqlError>> callback =
+        warnings ->
+            endWait(
+                () -> {
+                  warnings.forEach(
+                      warning -> BackendMessages.writeWarning(output.getBuffer(), warning));
+                  next.run();
+                });
+    transitionTo(
+        new AwaitingReply(
+            new MaintenanceBroadcast(cluster, context, statements, callback).start(targets),
+            () -> callback.accept(List.of(ClusterErrors.CANCELED))));
   }
 
-  private void failRequest(SqlError error) {
-    Objects.requireNonNull(request).cancel();
-    request = null;
-    raise(error);
+  private void cancelRequest() {
+    ((AwaitingReply) state).request().cancel();
+    transitionTo(Simple.READY);
+  }
+
+  private void endWait(Runnable next) {
+    transitionTo(Simple.READY);
+    proceed(next);
   }
 
   private void proceed(Runnable next) {
-    if (!isClosed) {
+    if (state != Simple.CLOSED) {
       runGuarded(next);
       owner.resume();
     }
