@@ -50,10 +50,11 @@ abstract class FrameDecoder<M> extends ChannelInboundHandlerAdapter {
   private @Nullable ByteBuf readBody(ByteBuf input) {
     ByteBuf body = partialBody;
     if (body == null) {
-      if (!fill(header, input)) {
+      boolean isHeaderSplit = header.isReadable() || input.readableBytes() < Integer.BYTES;
+      if (isHeaderSplit && !fill(header, input)) {
         return null;
       }
-      int length = header.getInt(0);
+      int length = (isHeaderSplit ? header : input).readInt();
       header.clear();
       if (length < 0 || length > maxFrameBytes) {
         throw new TooLongFrameException("frame length " + length + " exceeds " + maxFrameBytes);

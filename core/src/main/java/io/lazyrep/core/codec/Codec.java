@@ -1,7 +1,6 @@
 package io.lazyrep.core.codec;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
 /**
@@ -27,9 +26,7 @@ public interface Codec<T> {
   T read(ByteBuf input);
 
   default byte[] encode(T value) {
-    ByteBuf output = Unpooled.buffer();
-    write(output, value);
-    return ByteBufUtil.getBytes(output);
+    return ScratchBuffer.encode(this::write, value);
   }
 
   /** Returns a copy of {@code value}, which equal {@link Recurring} records usually share. */

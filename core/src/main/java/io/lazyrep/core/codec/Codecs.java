@@ -68,13 +68,12 @@ final class Codecs {
     } else if (type == long[].class) {
       return new Functions<>(Codecs::writeLongs, Codecs::readLongs);
     } else if (type == String.class) {
-      return new Functions<String>(
-          (output, text) -> writeBytes(output, text.getBytes(StandardCharsets.UTF_8)),
-          input -> new String(readBytes(input), StandardCharsets.UTF_8));
+      return new Functions<>(Codecs::writeString, Codecs::readString);
     } else if (type.isEnum()) {
       Object[] constants = type.getEnumConstants();
+      List<Object> constantList = Arrays.asList(constants);
       return new Functions<Object>(
-          (output, constant) -> output.writeByte(Arrays.asList(constants).indexOf(constant)),
+          (output, constant) -> output.writeByte(constantList.indexOf(constant)),
           input -> constants[input.readUnsignedByte()]);
     } else if (type.isRecord()) {
       RecordCodec codec = RecordCodec.create(type);
@@ -106,6 +105,9 @@ final class Codecs {
     return new Functions<Map<Object, Object>>(
         (output, map) -> {
           writeCount(output, map.size());
+          if (map.isEmpty()) {
+            return;
+          }
           for (Map.Entry<Object, Object> entry : map.entrySet()) {
             keyCodec.write(output, entry.getKey());
             valueCodec.write(output, entry.getValue());
@@ -123,6 +125,19 @@ final class Codecs {
           }
           return Collections.unmodifiableMap(map);
         });
+  }
+
+  private static void writeString(ByteBuf output, String text) {
+    if (text.isEmpty()) {
+      writeCount(output, 0);
+    } else {
+      writeBytes(output, text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private static String readString(ByteBuf input) {
+    byte[] bytes = readBytes(input);
+    return bytes.length == 0 ? "" : new String(bytes, StandardCharsets.UTF_8);
   }
 
   private static void writeBytes(ByteBuf output, byte[] bytes) {

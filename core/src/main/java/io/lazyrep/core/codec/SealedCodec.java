@@ -2,9 +2,9 @@ package io.lazyrep.core.codec;
 
 import io.lazyrep.core.Hashing;
 import io.netty.buffer.ByteBuf;
-import java.util.HashMap;
+import io.netty.util.collection.ShortObjectHashMap;
+import io.netty.util.collection.ShortObjectMap;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -16,7 +16,7 @@ final class SealedCodec implements Codec<Object> {
 
   private final Class<?> type;
   private final IdentityHashMap<Class<?>, Member> membersByClass = new IdentityHashMap<>();
-  private final Map<Short, Member> membersByTag = new HashMap<>();
+  private final ShortObjectMap<Member> membersByTag = new ShortObjectHashMap<>();
 
   SealedCodec(Class<?> type) {
     this.type = type;

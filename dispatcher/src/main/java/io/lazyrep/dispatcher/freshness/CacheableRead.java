@@ -3,9 +3,7 @@ package io.lazyrep.dispatcher.freshness;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
-import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -13,7 +11,6 @@ import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +19,12 @@ import org.jspecify.annotations.Nullable;
  * version.
  */
 public final class CacheableRead {
-  /** Everything but the rows that the result depends on, which includes no session variable. */
-  private record Key(SessionState stateWithoutVariables, List<Operation> operations) {}
-
   /**
    * The object ids in {@code messages} are those that {@code replicaId} had at {@code timeNanos}.
    */
   private record Result(String replicaId, long timeNanos, byte[] messages) {}
 
   private static final Codec<Result> RESULT_CODEC = Codec.of(Result.class);
-  private static final Codec<Key> KEY_CODEC = Codec.of(Key.class);
   private static final int MAX_BATCH_BYTES = ResultCache.MAX_ENTRY_BYTES / 4;
 
   private final ClusterAccess cluster;
@@ -68,7 +61,7 @@ public final class CacheableRead {
             session,
             freshness,
             batch,
-            KEY_CODEC.encode(new Key(session.getStateWithoutVariables(), batch.getOperations())))
+            cluster.results().encodeKey(session.getStateWithoutVariables(), batch.getOperations()))
         : null;
   }
 

@@ -1,8 +1,11 @@
 package io.lazyrep.dispatcher.freshness;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.SessionState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,7 @@ public final class ResultCache {
   }
 
   private final Segment[] segments;
+  private final ResultKeyEncoder keyEncoder = new ResultKeyEncoder();
 
   /** A {@code sizeMegabytes} of 0 disables the cache. */
   public ResultCache(int sizeMegabytes) {
@@ -63,6 +67,11 @@ public final class ResultCache {
 
   public boolean isEnabled() {
     return segments.length > 0;
+  }
+
+  /** Encodes everything but the rows that a result depends on, which includes no variable. */
+  byte[] encodeKey(SessionState stateWithoutVariables, List<Operation> operations) {
+    return keyEncoder.encode(stateWithoutVariables, operations);
   }
 
   /** Returns the result of {@code key} if its snapshot has at least {@code requiredVersion}. */
