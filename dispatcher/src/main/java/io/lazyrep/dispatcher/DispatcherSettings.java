@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher;
 
 import io.lazyrep.core.config.Setting;
+import io.lazyrep.dispatcher.routing.KeyRouting;
 import java.time.Duration;
 import java.util.List;
 
@@ -78,6 +79,20 @@ public final class DispatcherSettings {
           0,
           "How much longer an expected wait may be before the next replica on a host is used. Fewer busy replicas batch more work. 0 spreads transactions evenly.");
 
+  public static final Setting<KeyRouting.Mode> KEY_ROUTING =
+      new Setting<>(
+          "dispatcher.key_routing",
+          KeyRouting.Mode.AUTO,
+          KeyRouting.Mode::parse,
+          "Whether a statement goes to the replica that owns its key, so that the replicas cache different pages: off, on, or auto for while they read from disk.");
+
+  public static final Setting<Integer> OLD_SNAPSHOT_VERSIONS =
+      Setting.ofInt(
+          "dispatcher.old_snapshot_versions",
+          20_000,
+          0,
+          "The number of commits after which an open transaction reserves its replica for long transactions. 0 reserves none.");
+
   public static final Setting<Boolean> CONTENTION_CONTROL =
       Setting.ofBoolean(
           "dispatcher.contention_control",
@@ -119,6 +134,8 @@ public final class DispatcherSettings {
           EVENT_LOOPS,
           SHARED_BARRIERS,
           PACKING_MICROS,
+          KEY_ROUTING,
+          OLD_SNAPSHOT_VERSIONS,
           MAX_CONNECTIONS,
           MAX_UNAUTHENTICATED_CONNECTIONS,
           AUTHENTICATION_TIMEOUT,

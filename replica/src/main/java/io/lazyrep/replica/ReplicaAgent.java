@@ -306,8 +306,11 @@ public final class ReplicaAgent {
 
   private void sendHeartbeats() {
     int queueLength = 0;
+    long oldestSnapshotVersion = Long.MAX_VALUE;
     for (DispatcherConnection dispatcher : dispatchers) {
       queueLength += dispatcher.getQueueLength();
+      oldestSnapshotVersion =
+          Math.min(oldestSnapshotVersion, dispatcher.findOldestSnapshotVersion());
     }
     ReplicaResponse.Heartbeat heartbeat =
         new ReplicaResponse.Heartbeat(
@@ -316,7 +319,9 @@ public final class ReplicaAgent {
             appliedVersion.get(),
             queueLength,
             pacing.getIdleDelayNanos(),
-            isServing && engine.isFull());
+            isServing && engine.isFull(),
+            oldestSnapshotVersion,
+            isServing && engine.isDiskBound());
     dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
   }
 

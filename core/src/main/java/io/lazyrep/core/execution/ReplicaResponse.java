@@ -19,6 +19,9 @@ public sealed interface ReplicaResponse {
    * @param queueLength the attempts that are held back or running, from all dispatchers
    * @param idleDelayNanos the part of its lag that an idle replica ends as soon as it is needed
    * @param isFull whether a further interactive transaction would wait for a connection
+   * @param oldestSnapshotVersion the applied version at the start of its oldest open transaction,
+   *     or {@code Long.MAX_VALUE} without one
+   * @param isDiskBound whether the engine has recently read many pages from disk
    */
   record Heartbeat(
       boolean isServing,
@@ -26,7 +29,9 @@ public sealed interface ReplicaResponse {
       long appliedVersion,
       int queueLength,
       long idleDelayNanos,
-      boolean isFull)
+      boolean isFull,
+      long oldestSnapshotVersion,
+      boolean isDiskBound)
       implements ReplicaResponse {}
 
   /** The first parts of a large result, as whole backend messages. */

@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.freshness;
 
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.dispatcher.routing.DurationHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ public final class ShapeProfile {
   /** The schema version of a profile without an analysis. */
   private static final long NO_VERSION = -1;
 
+  private final DurationHistory transactionDurations = new DurationHistory();
   private Analysis analysis = Analysis.UNKNOWN;
   private long schemaVersion = NO_VERSION;
   private long usualLatencyNanos;
@@ -33,5 +35,10 @@ public final class ShapeProfile {
   public void recordLatency(long latencyNanos) {
     usualLatencyNanos +=
         usualLatencyNanos == 0 ? latencyNanos : (latencyNanos - usualLatencyNanos) / 8;
+  }
+
+  /** The durations of the transactions that start with this shape. */
+  public DurationHistory getTransactionDurations() {
+    return transactionDurations;
   }
 }

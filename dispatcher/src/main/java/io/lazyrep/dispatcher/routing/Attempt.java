@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a transaction on one replica. */
@@ -35,6 +36,7 @@ public final class Attempt {
   private @Nullable OfferedResponse offer;
   private @Nullable Completion preview;
   private long previewNanos;
+  private @Nullable LongConsumer endListener;
   private long sentNanos;
   private long startVersion;
   private long requiredVersion;
@@ -166,6 +168,14 @@ public final class Attempt {
     return taken == null ? () -> {} : taken;
   }
 
+  /** Reports the approximate time of its end, inside this call if it has already ended. */
+  void setEndListener(LongConsumer newEndListener) {
+    endListener = newEndListener;
+    if (hasEnded) {
+      newEndListener.accept(replica.getLastMessageNanos());
+    }
+  }
+
   void deliverOffer(OfferedResponse offered) {
     offer = offered;
     offered.reserveMemory(
@@ -241,6 +251,9 @@ public final class Attempt {
     if (!hasEnded) {
       hasEnded = true;
       replica.removeAttempt(id);
+      if (endListener != null) {
+        endListener.accept(replica.getLastMessageNanos());
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.routing;
 
+import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
@@ -12,6 +13,7 @@ import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,12 @@ public final class HedgedExecution implements Attempt.Listener {
   /** A replica that is silent for longer has stopped, so its attempts move without a permit. */
   private static final long STOPPED_NANOS = 50_000_000;
 
+  /** Two attempts that run for longer would keep old snapshots on two replicas. */
+  private static final long MAX_RACE_NANOS = 1_000_000_000;
+
+  /** The older attempt is given up only if its head start is this small a part of the race. */
+  private static final int RACE_TO_HEAD_START_RATIO = 4;
+
   private static final long NANOS_PER_BYTE = 50;
   private static final int MAX_DELAY_DOUBLINGS = 8;
   private static final int SHORT_ROUND_TRIPS = 4;
@@ -39,11 +47,14 @@ public final class HedgedExecution implements Attempt.Listener {
   private final long minimumVersion;
   private final Attempt.Listener listener;
   private final @Nullable ShapeProfile profile;
+  private final @Nullable ShapeProfile firstProfile;
+  private final boolean isLong;
   private long requiredVersion = Long.MAX_VALUE;
   private @Nullable Attempt newer;
   private @Nullable Attempt older;
   private int resendCount;
   private boolean isDecided;
+  private boolean hasEndedLongRace;
 
   /** {@code listener} gets the replies of the winner only. */
   public HedgedExecution(
@@ -67,6 +78,9 @@ public final class HedgedExecution implements Attempt.Listener {
         batch.getStatements().size() == 1
             ? freshness.findProfile(batch.getStatements().get(0))
             : null;
+    ParsedStatement first = profile == null ? batch.findFirstAnalyzed() : null;
+    firstProfile = first == null ? profile : freshness.findProfile(first);
+    isLong = cluster.replicas().isLong(predictDurationNanos());
   }
 
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
@@ -100,6 +114,10 @@ public final class HedgedExecution implements Attempt.Listener {
     if (replica == findPermitReplica(nowNanos)) {
       return;
     }
+    endLongRace(current, nowNanos);
+    if (isLong && replica.canStartLong(nowNanos)) {
+      return;
+    }
     boolean isBehind =
         current.isHeldBack()
             && replica.getLastMessageNanos() - current.getSentNanos() > REPORT_MARGIN_NANOS;
@@ -124,7 +142,11 @@ public final class HedgedExecution implements Attempt.Listener {
     // The longer an attempt has run, the more a short silence is worth waiting for.
     boolean isSilent = overdueNanos > 0 && overdueNanos >= (ageNanos - overdueNanos) / 4;
     long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
-    boolean isSlow = older == null && usualNanos > 0 && ageNanos > policy.getDelayNanos(usualNanos);
+    boolean isSlow =
+        older == null
+            && !hasEndedLongRace
+            && usualNanos > 0
+            && ageNanos > policy.getDelayNanos(usualNanos);
     // A session with object ids keeps its replica, which will abort an idle transaction for it.
     if (!finish
         && older == null
@@ -206,6 +228,35 @@ public final class HedgedExecution implements Attempt.Listener {
         && !attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0);
   }
 
+  private long predictDurationNanos() {
+    return Math.max(
+        session.getTransactionDurations().getExpectedNanos(),
+        firstProfile == null ? 0 : firstProfile.getTransactionDurations().getExpectedNanos());
+  }
+
+  private void recordDuration(long durationNanos) {
+    session.getTransactionDurations().addSample(durationNanos);
+    if (firstProfile != null) {
+      firstProfile.getTransactionDurations().addSample(durationNanos);
+    }
+  }
+
+  /** Keeps one of two attempts that are both slow, because then the statement is the cause. */
+  private void endLongRace(Attempt current, long nowNanos) {
+    if (older != null
+        && nowNanos - current.getSentNanos()
+            > Math.max(
+                MAX_RACE_NANOS,
+                RACE_TO_HEAD_START_RATIO * (current.getSentNanos() - older.getSentNanos()))
+        && current.getReplica().isHealthy(nowNanos)
+        && !current.getReplica().isFull()
+        && !current.isHeldBack()) {
+      discard(older);
+      older = null;
+      hasEndedLongRace = true;
+    }
+  }
+
   /** Returns whether another replica has a free connection. */
   private boolean resendIfOtherHasCapacity(ReplicaConnection full, long nowNanos) {
     ReplicaConnection candidate = chooseReplica(full);
@@ -251,11 +302,29 @@ public final class HedgedExecution implements Attempt.Listener {
     if (fixed == null) {
       String forcedId = session.getSetting(TrackedSetting.REPLICA);
       if (forcedId.isEmpty()) {
-        return cluster.replicas().choose(requiredVersion, excluded, isShort());
+        ReplicaPool replicas = cluster.replicas();
+        ReplicaConnection reserved =
+            isLong ? replicas.chooseForLong(requiredVersion, excluded) : null;
+        return reserved != null
+            ? reserved
+            : replicas.choose(
+                requiredVersion, excluded, isShort(), excluded == null ? findOwner() : null);
       }
       fixed = cluster.replicas().find(forcedId);
     }
     return fixed != null && fixed != excluded && fixed.isServing() ? fixed : null;
+  }
+
+  /** Returns the replica that should cache the rows of the statement, if there is one. */
+  private @Nullable ReplicaConnection findOwner() {
+    ParsedStatement statement = cluster.replicas().routesByKey() ? batch.findOnlyExecution() : null;
+    Analysis analysis = statement == null ? null : freshness.findAnalysis(statement);
+    if (statement == null || analysis == null) {
+      return null;
+    }
+    OptionalLong key =
+        statement.scopeFilter().findRoutingKey(analysis.scopeKeys(), batch.getArguments());
+    return key.isPresent() ? cluster.replicas().findOwner(key.getAsLong()) : null;
   }
 
   /** Whether the network accounts for much of the statement's usual latency. */
@@ -292,13 +361,20 @@ public final class HedgedExecution implements Attempt.Listener {
   }
 
   private void declareWinner(Attempt winner) {
-    if (!isDecided && older != null) {
+    if (isDecided) {
+      return;
+    }
+    isDecided = true;
+    if (batch.needsSnapshot()) {
+      long startNanos = winner.getSentNanos();
+      winner.setEndListener(endNanos -> recordDuration(Math.max(0, endNanos - startNanos)));
+    }
+    if (older != null) {
       if (winner == newer) {
         older.getReplica().addPenalty(cluster.getNanoTime() - older.getSentNanos());
       }
       discard(winner == newer ? older : newer);
     }
-    isDecided = true;
   }
 
   private void discard(@Nullable Attempt attempt) {

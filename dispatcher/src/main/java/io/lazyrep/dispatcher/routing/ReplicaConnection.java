@@ -40,6 +40,10 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
+  private static final long MAX_LONG_WAIT_NANOS = 1_000_000_000;
+
+  /** Keeps a loop whose transactions all became slow from sending them to one replica. */
+  private static final int MAX_LONG_IN_FLIGHT_COUNT = 32;
 
   private final String id;
   private final long historyId;
@@ -54,6 +58,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean isServing;
   private boolean isFull;
   private boolean isUnused;
+  private boolean isReserved;
+  private boolean isDiskBound;
+  private long oldestSnapshotVersion = Long.MAX_VALUE;
   private long servingSinceNanos;
   private long appliedVersion;
   private long schemaVersion;
@@ -127,6 +134,31 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Whether no dispatcher has recently sent it a transaction, so that it delays its apply. */
   boolean isUnused() {
     return isUnused;
+  }
+
+  /** Whether it is kept for long transactions. See {@link LongTransactionRouting}. */
+  boolean isReserved() {
+    return isReserved;
+  }
+
+  void setReserved(boolean reserved) {
+    isReserved = reserved;
+  }
+
+  long getOldestSnapshotVersion() {
+    return oldestSnapshotVersion;
+  }
+
+  boolean isDiskBound() {
+    return isDiskBound;
+  }
+
+  /** Whether a long transaction would start after a wait that is small beside its duration. */
+  boolean canStartLong(long nowNanos) {
+    return isServing
+        && !isFull
+        && inFlightCount <= MAX_LONG_IN_FLIGHT_COUNT
+        && getOverdueNanos(nowNanos) + lagNanos <= MAX_LONG_WAIT_NANOS;
   }
 
   /** How long the next message has been overdue, or 0. */
@@ -303,6 +335,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     }
     appliedVersion = heartbeat.appliedVersion();
     isFull = heartbeat.isFull();
+    isDiskBound = heartbeat.isDiskBound();
+    oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
     long sampleNanos =
         history.getLagNanos(appliedVersion, lastMessageNanos) - heartbeat.idleDelayNanos();

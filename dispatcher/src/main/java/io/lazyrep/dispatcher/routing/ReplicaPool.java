@@ -1,11 +1,13 @@
 package io.lazyrep.dispatcher.routing;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.dispatcher.freshness.CommitHistory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one event loop, and the choice among them by expected wait. */
@@ -27,13 +30,23 @@ public final class ReplicaPool {
   public static final Duration LINK_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLICY_INTERVAL = Duration.ofMillis(100);
   private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
   private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
   /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
   private static final long SHARED_PACKET_NANOS = 3_000_000;
 
+  /** The expected wait that the cached pages of a key's owner are worth. */
+  private static final long OWNER_NANOS = 5_000_000;
+
+  /** A reserved replica gets short transactions only if the others would make them wait longer. */
+  private static final long RESERVED_BIAS_NANOS = 50_000_000;
+
   private final Reactor reactor;
+  private final LongTransactionRouting longTransactions;
+  private final KeyRouting keyRouting;
+  private final Cancellable policyTimer;
   private final long historyId;
   private final Cancellable maintenanceTimer;
   private final CommitHistory history;
@@ -49,17 +62,23 @@ public final class ReplicaPool {
   private volatile boolean hasServingReplica;
 
   /** Uses only replicas whose versions belong to the history {@code historyId}. */
-  public ReplicaPool(Reactor reactor, long historyId, CommitHistory history, long packingNanos) {
-    this.packingNanos = packingNanos;
+  public ReplicaPool(Reactor reactor, long historyId, CommitHistory history, ClusterConfig config) {
+    packingNanos = 1000L * config.get(DispatcherSettings.PACKING_MICROS);
+    longTransactions =
+        new LongTransactionRouting(
+            config.get(DispatcherSettings.OLD_SNAPSHOT_VERSIONS), reactor.getNanoTime());
+    keyRouting = new KeyRouting(config.get(DispatcherSettings.KEY_ROUTING));
     this.reactor = reactor;
     this.historyId = historyId;
     this.history = history;
     maintenanceTimer = reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
+    policyTimer = reactor.scheduleRepeating(POLICY_INTERVAL, this::updatePolicies);
   }
 
   /** Closes all links. No session may use the pool any more. */
   public void close() {
     maintenanceTimer.cancel();
+    policyTimer.cancel();
     connections.values().forEach(Cancellable::cancel);
     connections.keySet().forEach(ReplicaConnection::disconnect);
   }
@@ -82,6 +101,7 @@ public final class ReplicaPool {
                   return member == null ? connect(id) : member;
                 })
             .toArray(ReplicaConnection[]::new);
+    updatePolicies();
   }
 
   /** May be called from any thread. */
@@ -109,15 +129,19 @@ public final class ReplicaPool {
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return choose(requiredVersion, excluded, false);
+    return choose(requiredVersion, excluded, false, null);
   }
 
   /**
    * Between hosts, a statement that {@code isShort} costs less than its packets and wake-ups, so it
-   * prefers a replica to which a request is about to be flushed.
+   * prefers a replica to which a request is about to be flushed. The {@code owner} of its key takes
+   * precedence over that and over packing.
    */
-  public @Nullable ReplicaConnection choose(
-      long requiredVersion, @Nullable ReplicaConnection excluded, boolean isShort) {
+  @Nullable ReplicaConnection choose(
+      long requiredVersion,
+      @Nullable ReplicaConnection excluded,
+      boolean isShort,
+      @Nullable ReplicaConnection owner) {
     long nowNanos = reactor.getNanoTime();
     ReplicaConnection best = null;
     long bestWaitNanos = Long.MAX_VALUE;
@@ -128,12 +152,17 @@ public final class ReplicaPool {
       ReplicaConnection member = members[rank];
       if (member.isServing() && member != excluded) {
         long waitNanos =
-            member.estimateWaitNanos(requiredVersion, nowNanos) + routingBiasNanos[rank];
+            member.estimateWaitNanos(requiredVersion, nowNanos)
+                + (member == owner ? -OWNER_NANOS : routingBiasNanos[rank])
+                + (member.isReserved() ? RESERVED_BIAS_NANOS : 0);
         if (member.isFallingBehind(requiredVersion)) {
           // Its measured lag rises only with the next heartbeats, so it loses its preference now.
           waitNanos += packingNanos;
         }
-        if (isShort && hasOneReplicaPerHost && member.hasUnflushedRequest(nowNanos)) {
+        if (isShort
+            && owner == null
+            && hasOneReplicaPerHost
+            && member.hasUnflushedRequest(nowNanos)) {
           waitNanos -= SHARED_PACKET_NANOS;
         }
         if (waitNanos < bestWaitNanos) {
@@ -145,17 +174,45 @@ public final class ReplicaPool {
     return best;
   }
 
+  /** Whether a transaction of {@code durationNanos} belongs on a reserved replica. */
+  boolean isLong(long durationNanos) {
+    return longTransactions.isLong(durationNanos);
+  }
+
+  /** Returns null if a long transaction must be routed like any other. */
+  @Nullable ReplicaConnection chooseForLong(
+      long requiredVersion, @Nullable ReplicaConnection excluded) {
+    return longTransactions.chooseReplica(requiredVersion, excluded, reactor.getNanoTime());
+  }
+
+  boolean routesByKey() {
+    return keyRouting.isActive();
+  }
+
+  /** Returns the replica that caches the pages of the routing key {@code key}, unless it is hot. */
+  @Nullable ReplicaConnection findOwner(long key) {
+    return keyRouting.recordRequest(key)
+        ? null
+        : chooseByHash(key, reactor.getNanoTime(), Long.MAX_VALUE);
+  }
+
   /**
    * Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. The
    * first replicas of each host are preferred, as in {@link #choose}, because the others are cold.
    */
   public @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
+    return chooseByHash(key, nowNanos, 2 * packingNanos);
+  }
+
+  /** Reserved replicas, and those with a bias of {@code maxBiasNanos} or more, rank last. */
+  private @Nullable ReplicaConnection chooseByHash(long key, long nowNanos, long maxBiasNanos) {
     ReplicaConnection best = null;
     long bestScore = Long.MIN_VALUE;
     for (int index = 0; index < members.length; index++) {
       long hash = Hashing.combine(key, members[index].getId().hashCode());
       long score =
-          routingBiasNanos[index] < 2 * packingNanos
+          (routingBiasNanos[index] == 0 || routingBiasNanos[index] < maxBiasNanos)
+                  && !members[index].isReserved()
               ? hash & Long.MAX_VALUE
               : hash | Long.MIN_VALUE;
       if (score >= bestScore && members[index].isHealthy(nowNanos)) {
@@ -168,19 +225,27 @@ public final class ReplicaPool {
 
   /**
    * Returns the responsive replica at the first quartile of lag. Slower replicas do not matter,
-   * because routing avoids them, and neither do unused ones, whose lag is deliberate.
+   * because routing avoids them, and neither do reserved ones. Unused replicas count only if that
+   * lowers the result, because routing then moves traffic to them.
    */
   @Nullable ReplicaConnection findLagReference() {
     long nowNanos = reactor.getNanoTime();
     List<ReplicaConnection> responsive =
         Arrays.stream(members)
-            .filter(member -> member.isServing() && member.getOverdueNanos(nowNanos) == 0)
+            .filter(
+                member ->
+                    member.isServing()
+                        && !member.isReserved()
+                        && member.getOverdueNanos(nowNanos) == 0)
             .sorted(Comparator.comparingLong(ReplicaConnection::getLagNanos))
             .toList();
     List<ReplicaConnection> used =
         responsive.stream().filter(member -> !member.isUnused()).toList();
-    List<ReplicaConnection> candidates = used.isEmpty() ? responsive : used;
-    return candidates.isEmpty() ? null : candidates.get(candidates.size() / 4);
+    return Stream.of(used, responsive)
+        .filter(candidates -> !candidates.isEmpty())
+        .map(candidates -> candidates.get(candidates.size() / 4))
+        .min(Comparator.comparingLong(ReplicaConnection::getLagNanos))
+        .orElse(null);
   }
 
   /**
@@ -202,6 +267,12 @@ public final class ReplicaPool {
             replicaId, historyId, reactor, history, () -> hasServingReplica = true);
     connections.put(connection, reactor.connect(ReplicaRequest.PROTOCOL, replicaId, connection));
     return connection;
+  }
+
+  private void updatePolicies() {
+    long nowNanos = reactor.getNanoTime();
+    longTransactions.update(members, nowNanos);
+    keyRouting.update(members, nowNanos);
   }
 
   private void maintainLinks() {

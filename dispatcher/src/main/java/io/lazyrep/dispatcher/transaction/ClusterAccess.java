@@ -56,12 +56,7 @@ public record ClusterAccess(
     VersionVector versions = new VersionVector();
     CommitHistory history = new CommitHistory();
     BarrierBatcher barriers = new BarrierBatcher(reactor, barrierFeed, versions, history);
-    ReplicaPool replicas =
-        new ReplicaPool(
-            reactor,
-            certifier.getHistoryId(),
-            history,
-            1000L * config.get(DispatcherSettings.PACKING_MICROS));
+    ReplicaPool replicas = new ReplicaPool(reactor, certifier.getHistoryId(), history, config);
     ClusterAccess access =
         new ClusterAccess(
             reactor,

@@ -11,6 +11,7 @@ import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.DurationHistory;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -34,6 +35,7 @@ public final class SessionContext {
   private final SessionId id;
   private final SessionLocks locks;
   private final ReportedParameters parameters = new ReportedParameters();
+  private final DurationHistory transactionDurations = new DurationHistory();
   private final Map<TrackedSetting, String> startupSettings;
   private SessionState state;
   private SessionState stateWithoutVariables;
@@ -72,6 +74,10 @@ public final class SessionContext {
 
   public ReportedParameters getParameters() {
     return parameters;
+  }
+
+  public DurationHistory getTransactionDurations() {
+    return transactionDurations;
   }
 
   public LocalState getLocalState() {

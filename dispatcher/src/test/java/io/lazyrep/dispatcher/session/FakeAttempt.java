@@ -62,6 +62,11 @@ final class FakeAttempt {
     this.start = start;
   }
 
+  /** Returns -1 while it is held back. */
+  long getSnapshotVersion() {
+    return snapshotVersion;
+  }
+
   void startRun(ReplicaRequest.Run newRun) {
     run = newRun;
     operationIndex = 0;

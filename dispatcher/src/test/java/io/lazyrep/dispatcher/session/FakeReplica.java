@@ -26,6 +26,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   boolean isEngineStalled;
   boolean hasFullQueues;
   boolean isFull;
+  boolean isDiskBound;
   String verifier = SimulatedCluster.VERIFIER;
 
   FakeReplica(SimulatedReactor reactor, FakeCertifier certifier) {
@@ -110,7 +111,19 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     List.copyOf(attempts.values()).forEach(FakeAttempt::proceed);
     if (link != null) {
       link.send(
-          new ReplicaResponse.Heartbeat(true, 0, getAppliedVersion(), attempts.size(), 0, isFull));
+          new ReplicaResponse.Heartbeat(
+              true,
+              0,
+              getAppliedVersion(),
+              attempts.size(),
+              0,
+              isFull,
+              attempts.values().stream()
+                  .mapToLong(FakeAttempt::getSnapshotVersion)
+                  .filter(version -> version >= 0)
+                  .min()
+                  .orElse(Long.MAX_VALUE),
+              isDiskBound));
     }
   }
 }

@@ -25,4 +25,9 @@ public interface EngineTransaction {
 
   /** Stops or resumes the production of output, for flow control. */
   void setOutputPaused(boolean paused);
+
+  /** Whether it no longer holds a snapshot, as after the engine aborted it while it was idle. */
+  default boolean hasEnded() {
+    return false;
+  }
 }

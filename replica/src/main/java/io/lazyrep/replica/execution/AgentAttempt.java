@@ -29,6 +29,7 @@ final class AgentAttempt implements TransactionListener {
   private @Nullable Cancellable holdBack;
   private RetainedLocks.@Nullable Run lockingRun;
   private @Nullable Consumer<Boolean> lockCallback;
+  private long beginVersion;
   private long unacknowledgedBytes;
   private boolean isOutputPaused;
   private boolean isRunning;
@@ -63,9 +64,19 @@ final class AgentAttempt implements TransactionListener {
     }
     holdBack = null;
     if (transaction == null) {
+      beginVersion = agent.getAppliedVersion().get();
       transaction = agent.getEngine().begin(start, this);
     }
     transaction.run(run.operations(), run.finish());
+  }
+
+  boolean hasSnapshot() {
+    return transaction != null && !transaction.hasEnded();
+  }
+
+  /** The applied version when the engine began the transaction. */
+  long getBeginVersion() {
+    return beginVersion;
   }
 
   void resolve(long version) {

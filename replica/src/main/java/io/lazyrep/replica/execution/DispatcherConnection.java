@@ -259,4 +259,14 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   public int getQueueLength() {
     return queueLength;
   }
+
+  /** Attempts are in the order of their arrival, which is close to that of their snapshots. */
+  public long findOldestSnapshotVersion() {
+    for (AgentAttempt attempt : attempts.values()) {
+      if (attempt.hasSnapshot()) {
+        return attempt.getBeginVersion();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
 }

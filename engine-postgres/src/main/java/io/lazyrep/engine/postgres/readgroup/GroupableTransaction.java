@@ -117,6 +117,11 @@ public final class GroupableTransaction implements EngineTransaction {
     getSoloTransaction().setOutputPaused(paused);
   }
 
+  @Override
+  public boolean hasEnded() {
+    return soloTransaction != null && soloTransaction.hasEnded();
+  }
+
   private PostgresTransaction getSoloTransaction() {
     if (soloTransaction == null) {
       soloTransaction = new PostgresTransaction(executor, start, listener);

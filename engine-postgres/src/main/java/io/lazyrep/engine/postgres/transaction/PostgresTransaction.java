@@ -500,6 +500,11 @@ public final class PostgresTransaction
     }
   }
 
+  @Override
+  public boolean hasEnded() {
+    return state == State.ENDED;
+  }
+
   private void reportAbort(Outcome outcome) {
     owesCompletion = false;
     if (listener != null) {
