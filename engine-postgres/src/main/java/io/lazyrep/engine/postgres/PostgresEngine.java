@@ -12,6 +12,7 @@ import io.lazyrep.engine.postgres.backup.PostgresImage;
 import io.lazyrep.engine.postgres.changes.ChangeDescriber;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.prefetch.Prefetcher;
 import io.lazyrep.engine.postgres.schema.CollationCheck;
 import io.lazyrep.engine.postgres.server.AttachedServer;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
@@ -45,6 +46,7 @@ public final class PostgresEngine implements Engine {
     private @Nullable Connector connector;
     private @Nullable ReplicatedDatabase database;
     private @Nullable TransactionExecutor executor;
+    private @Nullable Prefetcher prefetcher;
     private boolean isClosed;
 
     void close() {
@@ -52,6 +54,9 @@ public final class PostgresEngine implements Engine {
         return;
       }
       isClosed = true;
+      if (prefetcher != null) {
+        prefetcher.close();
+      }
       if (executor != null) {
         executor.close();
       }
@@ -91,6 +96,8 @@ public final class PostgresEngine implements Engine {
             : new PostgresServer(context.cluster(), context.directory());
     registerGauge("lazyrep.postgres.connections", TransactionExecutor::getConnectionCount);
     registerGauge("lazyrep.postgres.waiting_transactions", TransactionExecutor::getWaitingCount);
+    Gauge.builder("lazyrep.postgres.disk_bound", () -> isDiskBound() ? 1 : 0)
+        .register(context.metrics());
   }
 
   @Override
@@ -143,6 +150,9 @@ public final class PostgresEngine implements Engine {
         .thenCompose(
             database -> {
               started.database = database;
+              if (!started.isClosed) {
+                started.prefetcher = new Prefetcher(context, connector, database);
+              }
               database.getCloseFuture().thenAccept(failureHandler);
               return CollationCheck.checkDatabase(connector, context.cluster())
                   .thenCompose(
@@ -179,8 +189,21 @@ public final class PostgresEngine implements Engine {
   }
 
   @Override
+  public void prefetch(CommittedWriteset writeset) {
+    if (run.prefetcher != null) {
+      run.prefetcher.addWriteset(writeset);
+    }
+  }
+
+  @Override
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
-    return getExecutor().apply(batch);
+    TransactionExecutor executor = getExecutor();
+    if (run.prefetcher == null || !batch.get(0).changesSchema()) {
+      return executor.apply(batch);
+    }
+    return run.prefetcher
+        .drainQueries(batch.get(0).version())
+        .thenCompose(drained -> executor.apply(batch));
   }
 
   @Override
@@ -209,6 +232,11 @@ public final class PostgresEngine implements Engine {
   @Override
   public boolean isFull() {
     return run.executor != null && run.executor.isFull();
+  }
+
+  public boolean isDiskBound() {
+    Prefetcher prefetcher = run.prefetcher;
+    return prefetcher != null && prefetcher.isDiskBound();
   }
 
   @Override

@@ -80,6 +80,20 @@ public final class PostgresSettings {
           true,
           "Returns a small writeset with the statement that usually precedes COMMIT, which then needs no round trip to the replica.");
 
+  public static final Setting<Integer> PREFETCH_CONNECTIONS =
+      Setting.ofInt(
+          "postgres.prefetch_connections",
+          16,
+          0,
+          "The connections that read the pages of queued writesets while apply waits for the disk. 0 disables prefetching.");
+
+  public static final Setting<Integer> PREFETCH_THRESHOLD_US =
+      Setting.ofInt(
+          "postgres.prefetch_threshold_us",
+          10,
+          0,
+          "The read time per changed row, in microseconds, above which a replica prefetches. 0 prefetches always.");
+
   public static final Setting<String> ATTACHED_REPLICAS =
       Setting.ofString(
           "postgres.attached_replicas",
@@ -118,6 +132,8 @@ public final class PostgresSettings {
           MAX_CONNECTIONS,
           ACTIVE_CONNECTIONS,
           MAX_READ_GROUP_SIZE,
+          PREFETCH_CONNECTIONS,
+          PREFETCH_THRESHOLD_US,
           PREVIEW_FINISH,
           CONNECTION_WAIT_TIMEOUT,
           MAX_TRANSACTION_AGE,

@@ -54,6 +54,8 @@ public final class SessionSettings {
     settings.put("enable_seqscan", "off");
     settings.put("enable_bitmapscan", "off");
     settings.put("plan_cache_mode", "force_generic_plan");
+    // The prefetcher starts and stops by the time that these sessions spend in reads.
+    settings.put("track_io_timing", "on");
     return settings;
   }
 }

@@ -102,7 +102,12 @@ final class ServerConfiguration {
     int clientConnections = cluster.get(PostgresSettings.MAX_CONNECTIONS);
     parameters.put("listen_addresses", "");
     parameters.put("unix_socket_permissions", "0700");
-    parameters.put("max_connections", Integer.toString(clientConnections + INTERNAL_CONNECTIONS));
+    parameters.put(
+        "max_connections",
+        Integer.toString(
+            clientConnections
+                + INTERNAL_CONNECTIONS
+                + cluster.get(PostgresSettings.PREFETCH_CONNECTIONS)));
     parameters.put("shared_buffers", cluster.get(PostgresSettings.SHARED_BUFFERS_MB) + "MB");
 
     // The certifier log is the durable copy. A crash may lose commits but never consistency.
