@@ -23,15 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class SequenceDrawer {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Shared, because {@code cancel} would record a stack trace for every transaction. */
-  private static final CancellationException ABORTED = new CancellationException("aborted");
-
   private final Executor eventLoop;
   private final TransactionSequences sequences;
   private final Map<String, SequenceLease> leasesByCounter = new HashMap<>();
 
-  /** Fails when the attempt is aborted, which frees a worker that waits for a lease. */
-  private final CompletableFuture<Optional<SequenceLease>> closed = new CompletableFuture<>();
+  /** Frees a worker that waits for a lease. Cancelling it would record a stack trace each time. */
+  private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
   SequenceDrawer(Executor eventLoop, TransactionSequences sequences) {
     this.eventLoop = eventLoop;
@@ -76,7 +73,7 @@ final class SequenceDrawer {
   /** For the event loop. */
   void close() {
     sequences.close();
-    closed.completeExceptionally(ABORTED);
+    closed.complete(null);
   }
 
   private Optional<SequenceLease> waitForLease(
@@ -86,14 +83,13 @@ final class SequenceDrawer {
         () ->
             sequences.lease(
                 sequence, sessionValue, lease -> result.complete(Optional.ofNullable(lease))));
+    closed.thenRun(() -> result.cancel(false));
     try {
-      return result
-          .applyToEither(closed, lease -> lease)
-          .get(LEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      return result.get(LEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       throw new SqlErrorException(SqlError.CANNOT_CONNECT_NOW, "the replica is shutting down");
-    } catch (ExecutionException | TimeoutException exception) {
+    } catch (CancellationException | ExecutionException | TimeoutException exception) {
       throw new SqlErrorException(
           SqlError.CANNOT_CONNECT_NOW,
           "the certifiers granted no sequence values within " + LEASE_TIMEOUT.toMillis() + " ms");
