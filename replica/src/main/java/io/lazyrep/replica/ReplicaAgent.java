@@ -13,6 +13,7 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.apply.AppliedVersion;
 import io.lazyrep.replica.apply.ApplyFailures;
+import io.lazyrep.replica.apply.ApplyLag;
 import io.lazyrep.replica.apply.ApplyPacing;
 import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.contention.RetainedLocks;
@@ -65,6 +66,7 @@ public final class ReplicaAgent {
   private final SemaphoreTable semaphores;
   private final RetainedLocks retainedLocks;
   private final ApplyPacing pacing;
+  private final ApplyLag applyLag;
   private final DistributionSummary batchSizes;
   private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
   private final Set<DispatcherConnection> dispatchers = new LinkedHashSet<>();
@@ -94,6 +96,7 @@ public final class ReplicaAgent {
     semaphores = new SemaphoreTable(reactor);
     retainedLocks = new RetainedLocks(reactor, this::advanceApply);
     pacing = new ApplyPacing(reactor, cluster);
+    applyLag = new ApplyLag(reactor, metrics);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
     Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
     Gauge.builder(
@@ -237,6 +240,7 @@ public final class ReplicaAgent {
     }
     LOG.info("the engine holds version {}", position.version());
     appliedVersion.set(position.version());
+    applyLag.reset(position.version());
     applier =
         new StreamApplier(
             reactor,
@@ -416,12 +420,14 @@ public final class ReplicaAgent {
     @Override
     public void onApplied(long version, int writesetCount) {
       batchSizes.record(writesetCount);
+      applyLag.recordApplied(version);
       appliedVersion.set(version);
     }
 
     @Override
     public void onCommittedVersion(long version) {
       committedVersion = Math.max(committedVersion, version);
+      applyLag.recordCommitted(version);
       // The stream reports nothing until it has found the engine's position in the log.
       if (!isHistoryVerified) {
         isHistoryVerified = true;

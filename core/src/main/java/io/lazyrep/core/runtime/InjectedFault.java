@@ -11,6 +11,7 @@ public enum InjectedFault {
   SKIP_BARRIER,
   SKIP_FSYNC,
   SKIP_CONFLICT_KEYS,
+  SKIP_SNAPSHOT_CHECK,
   SKIP_RESTART_RULE;
 
   private final boolean enabled =

@@ -146,7 +146,7 @@ public final class PostgresEngine implements Engine {
             started.close();
           }
         };
-    return ReplicatedDatabase.open(connector, context.cluster())
+    return ReplicatedDatabase.open(connector, context.cluster(), context.metrics())
         .thenCompose(
             database -> {
               started.database = database;
@@ -204,6 +204,16 @@ public final class PostgresEngine implements Engine {
     return run.prefetcher
         .drainQueries(batch.get(0).version())
         .thenCompose(drained -> executor.apply(batch));
+  }
+
+  @Override
+  public @Nullable LogPosition getIncompleteBatchEnd() {
+    return getExecutor().getDatabase().getIncompleteBatchEnd();
+  }
+
+  @Override
+  public void planApply(List<CommittedWriteset> batch) {
+    getExecutor().getDatabase().planApply(batch);
   }
 
   @Override

@@ -1,11 +1,15 @@
 package io.lazyrep.engine.postgres;
 
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.Setting;
 import java.time.Duration;
 import java.util.List;
 
 /** The settings of the PostgreSQL engine. */
 public final class PostgresSettings {
+  /** The server reserves a connection for each lane. */
+  private static final int LANE_LIMIT = 8;
+
   public static final Setting<String> BIN_DIRECTORY =
       Setting.ofString(
           "postgres.bin_directory",
@@ -94,6 +98,20 @@ public final class PostgresSettings {
           0,
           "The read time per changed row, in microseconds, above which a replica prefetches. 0 prefetches always.");
 
+  public static final Setting<Integer> MAX_APPLY_LANES =
+      new Setting<>(
+          "postgres.max_apply_lanes",
+          0,
+          PostgresSettings::parseLaneCount,
+          "The most connections that apply a backlog in parallel, up to 8. 1 applies serially, and 0 means three quarters of the cores.");
+
+  public static final Setting<Integer> WRITESETS_PER_LANE =
+      Setting.ofInt(
+          "postgres.writesets_per_lane",
+          32,
+          1,
+          "A batch gets one apply connection for each multiple of this number of writesets. Smaller lanes cost more CPU.");
+
   public static final Setting<String> ATTACHED_REPLICAS =
       Setting.ofString(
           "postgres.attached_replicas",
@@ -132,6 +150,8 @@ public final class PostgresSettings {
           MAX_CONNECTIONS,
           ACTIVE_CONNECTIONS,
           MAX_READ_GROUP_SIZE,
+          MAX_APPLY_LANES,
+          WRITESETS_PER_LANE,
           PREFETCH_CONNECTIONS,
           PREFETCH_THRESHOLD_US,
           PREVIEW_FINISH,
@@ -140,6 +160,22 @@ public final class PostgresSettings {
           RESPONSE_TIMEOUT);
 
   private PostgresSettings() {}
+
+  /** Resolves {@link #MAX_APPLY_LANES} for this machine. */
+  public static int getMaxApplyLanes(ClusterConfig cluster) {
+    int configured = cluster.get(MAX_APPLY_LANES);
+    return configured > 0
+        ? configured
+        : Math.min(LANE_LIMIT, Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
+  }
+
+  private static int parseLaneCount(String text) {
+    if (!text.matches("[0-9]") || Integer.parseInt(text) > LANE_LIMIT) {
+      throw new IllegalArgumentException(
+          "expected an integer from 0 to " + LANE_LIMIT + ", got \"" + text + "\"");
+    }
+    return Integer.parseInt(text);
+  }
 
   private static String parseCollation(String text) {
     if (!text.matches("((icu|builtin):[^:]+)|[^:]*")) {

@@ -5,6 +5,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.ChecksumSnapshot;
+import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.IndexKeyVerifier;
 import io.lazyrep.engine.postgres.capture.KeyDeriver;
@@ -18,6 +19,8 @@ import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.schema.SchemaInstaller;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.replica.engine.EngineSnapshot;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +54,15 @@ public final class ReplicatedDatabase {
     this.connections = connections;
   }
 
-  /** Creates whatever the database lacks, and reads its position and schema. */
+  /** Opens the database without exporting metrics. */
   public static CompletableFuture<ReplicatedDatabase> open(
       Connector connector, ClusterConfig cluster) {
+    return open(connector, cluster, new SimpleMeterRegistry());
+  }
+
+  /** Creates whatever the database lacks, and reads its position and schema. */
+  public static CompletableFuture<ReplicatedDatabase> open(
+      Connector connector, ClusterConfig cluster, MeterRegistry metrics) {
     Map<String, String> keySettings = SessionSettings.createAgentSettings();
     keySettings.put("lock_timeout", KEY_LOCK_TIMEOUT);
     keySettings.put("max_stack_depth", KEY_STACK_DEPTH);
@@ -65,16 +74,22 @@ public final class ReplicatedDatabase {
                     .connectAsSuperuser(
                         SessionSettings.createApplierSettings(
                             cluster.get(PostgresSettings.FILLFACTOR)))
-                    .thenCompose(connection -> install(connector, connection, keyConnection)));
+                    .thenCompose(
+                        connection ->
+                            install(connector, cluster, metrics, connection, keyConnection)));
   }
 
   private static CompletableFuture<ReplicatedDatabase> install(
-      Connector connector, BackendConnection applierConnection, BackendConnection keyConnection) {
+      Connector connector,
+      ClusterConfig cluster,
+      MeterRegistry metrics,
+      BackendConnection applierConnection,
+      BackendConnection keyConnection) {
     byte[] secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
     Executor eventLoop = connector.getEventLoop();
     return SchemaInstaller.installObjects(applierConnection, secret)
-        .thenCompose(installed -> Applier.open(applierConnection, eventLoop))
+        .thenCompose(installed -> Applier.open(applierConnection, connector, cluster, metrics))
         .thenCompose(
             applier ->
                 WalTracker.open(connector)
@@ -109,6 +124,25 @@ public final class ReplicatedDatabase {
   /** Implements {@code Engine.apply}, except for aborting the transactions that block it. */
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
     return applier.apply(batch);
+  }
+
+  /** Implements {@code Engine.planApply}. */
+  public void planApply(List<CommittedWriteset> batch) {
+    applier.planApply(batch);
+  }
+
+  /** Implements {@code Engine.getIncompleteBatchEnd}. */
+  public @Nullable LogPosition getIncompleteBatchEnd() {
+    return applier.getIncompleteBatchEnd();
+  }
+
+  public SnapshotGate getSnapshotGate() {
+    return applier.getGate();
+  }
+
+  /** The backends of the applier that can be waiting for a lock. */
+  public List<Integer> listBusyApplierProcessIds() {
+    return applier.listBusyProcessIds();
   }
 
   /** Rolls back a schema change that has failed in {@link #apply}, so that it can be repeated. */

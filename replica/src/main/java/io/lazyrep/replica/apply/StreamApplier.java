@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * failure it is stopped and replaced.
  */
 public final class StreamApplier implements CertifierClient.StreamListener {
-  /** A batch is one local transaction, and readers wait for all of it. */
+  /** A batch becomes visible at once, so readers wait for all of it. */
   static final int MAX_BATCH_WRITESETS = 2000;
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -75,6 +75,15 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   private @Nullable Cancellable intervalTimer;
   private Cancellable skipRequest = () -> {};
   private SkippedVersions skippedVersions = SkippedVersions.NONE;
+
+  /** The end of a batch of which the engine holds a part. It is applied before anything else. */
+  private @Nullable LogPosition incompleteBatchEnd;
+
+  private Cancellable historyCheck = () -> {};
+
+  /** The {@code startedVersion} whose following batch the engine has been asked to plan. */
+  private long plannedAfterVersion = -1;
+
   private long queuedBytes;
   private long receivedVersion;
   private long startedVersion;
@@ -109,6 +118,18 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     receivedVersion = position.version();
     startedVersion = position.version();
     startedHash = position.hash();
+    LogPosition batchEnd = engine.getIncompleteBatchEnd();
+    incompleteBatchEnd = batchEnd;
+    if (batchEnd != null) {
+      historyCheck =
+          certifier.requestBarrier(
+              position.version(),
+              barrier -> {
+                if (barrier.committedVersion() < batchEnd.version()) {
+                  reportLostBatch(batchEnd);
+                }
+              });
+    }
     // A version is skipped only while every replica fails at it, and so starts here again.
     skipRequest =
         certifier.readSkippedVersions(
@@ -121,6 +142,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   public void stop() {
     isStopped = true;
     skipRequest.cancel();
+    historyCheck.cancel();
     if (subscription != null) {
       subscription.cancel();
     }
@@ -137,11 +159,12 @@ public final class StreamApplier implements CertifierClient.StreamListener {
    */
   public CompletableFuture<Snapshot> openSnapshotAt(
       @Nullable Long requestedVersion, Supplier<CompletableFuture<Void>> action) {
-    long version = requestedVersion == null ? startedVersion : requestedVersion;
-    if (version < startedVersion) {
+    long minVersion = incompleteBatchEnd == null ? startedVersion : incompleteBatchEnd.version();
+    long version = requestedVersion == null ? minVersion : requestedVersion;
+    if (version < minVersion) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
-              "version " + version + " is older than the applied version " + startedVersion));
+              "version " + version + " is older than the applied version " + minVersion));
     }
     snapshotRequests.removeIf(request -> request.result().isDone());
     SnapshotRequest request = new SnapshotRequest(version, action, new CompletableFuture<>());
@@ -164,13 +187,16 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       queuedBytes += getSize(queue.getLast());
       engine.prefetch(queue.getLast());
     }
-    listener.onCommittedVersion(receivedVersion);
+    onCommittedVersion(receivedVersion);
     advance();
   }
 
   @Override
   public void onCommittedVersion(long version) {
-    listener.onCommittedVersion(version);
+    // The first report lets the replica enter service.
+    if (incompleteBatchEnd == null) {
+      listener.onCommittedVersion(version);
+    }
   }
 
   @Override
@@ -186,12 +212,21 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     if (isStopped) {
       return;
     }
-    if (!isEngineBusy) {
+    if (!isEngineBusy && incompleteBatchEnd != null) {
+      completeBatch(incompleteBatchEnd);
+    } else if (!isEngineBusy) {
       snapshotRequests.removeIf(request -> request.result().isDone());
       if (getNextSnapshotVersion() == startedVersion) {
         openSnapshot(snapshotRequests.remove());
       } else if (!queue.isEmpty()) {
         applyWhenDue();
+      }
+    }
+    if (isEngineBusy && !isStopped && plannedAfterVersion != startedVersion && hasFullBatch()) {
+      plannedAfterVersion = startedVersion;
+      List<CommittedWriteset> nextBatch = listNextBatch();
+      if (!nextBatch.isEmpty()) {
+        engine.planApply(nextBatch);
       }
     }
     if (subscription != null) {
@@ -203,14 +238,33 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     }
   }
 
+  /** No limit of a batch applies, because the engine needs exactly the same writesets again. */
+  private void completeBatch(LogPosition batchEnd) {
+    if (receivedVersion < batchEnd.version()) {
+      return;
+    }
+    List<CommittedWriteset> batch =
+        queue.stream().limit(batchEnd.version() - startedVersion).toList();
+    if (batch.get(batch.size() - 1).getPosition().equals(batchEnd)) {
+      apply(batch);
+    } else {
+      reportLostBatch(batchEnd);
+    }
+  }
+
+  private void reportLostBatch(LogPosition batchEnd) {
+    onUnavailable("the log lacks the partly applied version " + batchEnd.version(), true);
+  }
+
+  private boolean hasFullBatch() {
+    return queue.size() >= MAX_BATCH_WRITESETS || queuedBytes >= MAX_BATCH_BYTES;
+  }
+
   private void applyWhenDue() {
     long delayNanos = lastBatchNanoTime + pacing.getIntervalNanos() - scheduler.getNanoTime();
-    if (delayNanos <= 0
-        || queue.size() >= MAX_BATCH_WRITESETS
-        || queuedBytes >= MAX_BATCH_BYTES
-        || appliedVersion.hasWaiterUpTo(receivedVersion)) {
+    if (delayNanos <= 0 || hasFullBatch() || appliedVersion.hasWaiterUpTo(receivedVersion)) {
       if (retainedLocks.tryBeginApply()) {
-        apply(takeBatch());
+        apply(listNextBatch());
       }
     } else if (intervalTimer == null) {
       intervalTimer =
@@ -223,32 +277,36 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     }
   }
 
-  private List<CommittedWriteset> takeBatch() {
+  private List<CommittedWriteset> listNextBatch() {
     List<CommittedWriteset> batch = new ArrayList<>();
     long lastVersion = Math.min(getNextSnapshotVersion(), startedVersion + MAX_BATCH_WRITESETS);
     lastVersion = Math.min(lastVersion, failures.getBatchLimit(startedVersion + 1));
     long batchBytes = 0;
-    while (!queue.isEmpty() && batchBytes < MAX_BATCH_BYTES) {
-      CommittedWriteset next = queue.element();
-      if (next.version() > lastVersion
+    for (CommittedWriteset next : queue) {
+      if (batchBytes >= MAX_BATCH_BYTES
+          || next.version() > lastVersion
           || isHeld(next)
           || (next.changesSchema() && !batch.isEmpty())) {
         break;
       }
-      batch.add(queue.remove());
+      batch.add(next);
       batchBytes += getSize(next);
       if (next.changesSchema()) {
         break;
       }
     }
-    queuedBytes -= batchBytes;
     return batch;
   }
 
+  /** {@code batch} is the head of the queue. */
   private void apply(List<CommittedWriteset> batch) {
     if (batch.isEmpty()) {
       retainedLocks.endApply();
       return;
+    }
+    for (CommittedWriteset writeset : batch) {
+      queue.remove();
+      queuedBytes -= getSize(writeset);
     }
     retainedLocks.releaseLocks(batch);
     CommittedWriteset last = batch.get(batch.size() - 1);
@@ -270,6 +328,10 @@ public final class StreamApplier implements CertifierClient.StreamListener {
           if (!isStopped) {
             failures.recordApplied(last.version());
             listener.onApplied(last.version(), batch.size());
+            if (incompleteBatchEnd != null) {
+              incompleteBatchEnd = null;
+              onCommittedVersion(receivedVersion);
+            }
             retainedLocks.endApply();
             isEngineBusy = false;
             advance();

@@ -47,6 +47,17 @@ public interface Engine extends AutoCloseable {
   default void prefetch(CommittedWriteset writeset) {}
 
   /**
+   * Not null if the database also holds a part of the batch from the position of {@link #start} up
+   * to the result. The next {@link #apply} must then get exactly that batch, before any reader.
+   */
+  default @Nullable LogPosition getIncompleteBatchEnd() {
+    return null;
+  }
+
+  /** Announces the batch that will probably follow the running {@link #apply}. */
+  default void planApply(List<CommittedWriteset> batch) {}
+
+  /**
    * Applies consecutive writesets atomically with the position of the last one, and completes once
    * new snapshots see them. One call is in flight at a time, and a schema change is alone in its
    * batch. Local transactions that block it are aborted with 40001. A failure, such as a missing

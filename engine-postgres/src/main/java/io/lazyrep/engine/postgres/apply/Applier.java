@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.apply;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -14,8 +15,10 @@ import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.Row;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,21 +27,22 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies writesets on one superuser connection with {@code session_replication_role = replica}. It
- * belongs to the event loop, and runs its jobs one after another.
+ * Applies writesets on a superuser connection with {@code session_replication_role = replica}, and
+ * passes large batches to {@link ParallelApplier}. It belongs to the event loop, and runs its jobs
+ * one after another.
  */
 public final class Applier {
-  private static final String INSERT_POSITION =
-      "INSERT INTO lazyrep_internal.applied_positions VALUES ($1::int8, $2::int8)";
-  private static final String DELETE_OLD_POSITIONS =
-      "DELETE FROM lazyrep_internal.applied_positions WHERE version < $1::int8";
-  private static final int BATCHES_PER_POSITION_CLEANUP = 1000;
+  private record StoredState(LogPosition position, Epoch.@Nullable Incomplete incompleteEpoch) {}
 
   private final BackendConnection connection;
   private final Executor eventLoop;
   private final RewriteHistory rewrites = new RewriteHistory();
+  private final PositionWriter positions = new PositionWriter();
+  private final ParallelApplier parallelApplier;
+  private Epoch.@Nullable Incomplete incompleteEpoch;
   private RowPlanner planner;
   private LogPosition position;
 
@@ -47,20 +51,33 @@ public final class Applier {
 
   private CompletableFuture<?> lastJob = CompletableFuture.completedFuture(null);
   private int jobCount;
-  private long batchCount;
   private Runnable busyListener = () -> {};
 
   private Applier(
-      BackendConnection connection, Executor eventLoop, Catalog catalog, LogPosition position) {
+      BackendConnection connection,
+      Connector connector,
+      ClusterConfig cluster,
+      MeterRegistry metrics,
+      Catalog catalog,
+      StoredState stored) {
     this.connection = connection;
-    this.eventLoop = eventLoop;
+    this.eventLoop = connector.getEventLoop();
     this.planner = new RowPlanner(catalog);
-    this.position = position;
+    this.parallelApplier = new ParallelApplier(connector, positions, cluster, metrics);
+    this.incompleteEpoch = stored.incompleteEpoch();
+    this.position = incompleteEpoch == null ? stored.position() : incompleteEpoch.epoch().base();
     this.schemaVersion = position.version();
+    if (incompleteEpoch != null) {
+      getGate().tryBeginEpoch(incompleteEpoch.epoch().end().version());
+    }
   }
 
   /** Reads the applied position and the schema. */
-  public static CompletableFuture<Applier> open(BackendConnection connection, Executor eventLoop) {
+  public static CompletableFuture<Applier> open(
+      BackendConnection connection,
+      Connector connector,
+      ClusterConfig cluster,
+      MeterRegistry metrics) {
     return connection
         .query(
             "SELECT version, hash FROM lazyrep_internal.applied_positions"
@@ -72,8 +89,27 @@ public final class Applier {
                     .findFirst()
                     .orElse(LogPosition.START))
         .thenCombine(
+            Epoch.findIncomplete(connection),
+            (position, epoch) -> new StoredState(position, epoch.orElse(null)))
+        .thenCombine(
             CatalogLoader.load(connection),
-            (position, catalog) -> new Applier(connection, eventLoop, catalog, position));
+            (stored, catalog) ->
+                new Applier(connection, connector, cluster, metrics, catalog, stored));
+  }
+
+  /** Implements {@code Engine.getIncompleteBatchEnd}. */
+  public @Nullable LogPosition getIncompleteBatchEnd() {
+    return incompleteEpoch == null ? null : incompleteEpoch.epoch().end();
+  }
+
+  public SnapshotGate getGate() {
+    return parallelApplier.getGate();
+  }
+
+  /** The backends that can wait for a lock while {@link #isBusy} holds. */
+  public List<Integer> listBusyProcessIds() {
+    List<Integer> lanes = parallelApplier.listBusyProcessIds();
+    return lanes.isEmpty() ? List.of(getProcessId()) : lanes;
   }
 
   public LogPosition getPosition() {
@@ -105,26 +141,76 @@ public final class Applier {
     busyListener = listener;
   }
 
+  /** Implements {@code Engine.planApply}. */
+  public void planApply(List<CommittedWriteset> batch) {
+    parallelApplier.planAhead(planner, batch);
+  }
+
   /** Implements {@code Engine.apply}. After a failure the applier must not be used. */
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
     LogPosition target = batch.get(batch.size() - 1).getPosition();
+    return submitJob(
+        () ->
+            (incompleteEpoch == null
+                    ? applyBatch(batch, target)
+                    : completeEpoch(incompleteEpoch, batch))
+                .thenRun(
+                    () -> {
+                      position = target;
+                      incompleteEpoch = null;
+                      getGate().open();
+                    }));
+  }
+
+  private CompletableFuture<Void> applyBatch(List<CommittedWriteset> batch, LogPosition target) {
+    return parallelApplier
+        .tryApply(planner, position, batch)
+        .thenCompose(
+            isApplied ->
+                isApplied ? CompletableFuture.completedFuture(null) : applySerially(batch, target));
+  }
+
+  private CompletableFuture<Void> applySerially(List<CommittedWriteset> batch, LogPosition target) {
+    long batchBytes = countBytes(batch);
+    boolean changesSchema = batch.get(0).changesSchema();
+    return Changes.computeInlineIfSmall(batchBytes, eventLoop, () -> decodeSteps(batch))
+        .thenCompose(
+            steps ->
+                changesSchema
+                        || batchBytes > Changes.MAX_INLINE_BYTES
+                        || steps.stream().anyMatch(Step.Truncate.class::isInstance)
+                    ? applyStepwise(steps, batchBytes, changesSchema, target)
+                    : applyPipelined(steps, target));
+  }
+
+  /** Applies the lanes that a crash has lost, in one transaction. */
+  private CompletableFuture<Void> completeEpoch(
+      Epoch.Incomplete incomplete, List<CommittedWriteset> batch) {
+    Epoch epoch = incomplete.epoch();
+    Optional<EpochPlan> plan =
+        planner
+            .planEpoch(decodeSteps(batch), epoch.laneCount())
+            .filter(repeated -> repeated.hash() == epoch.planHash());
+    if (plan.isEmpty() || !batch.get(batch.size() - 1).getPosition().equals(epoch.end())) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              "the log does not repeat the interrupted epoch of versions %d to %d"
+                  .formatted(epoch.base().version() + 1, epoch.end().version())));
+    }
+    for (int lane = 0; lane < epoch.laneCount(); lane++) {
+      if (!incomplete.committedLanes().contains(lane)) {
+        positions.enqueueLane(connection, epoch, plan.get(), lane);
+      }
+    }
+    return connection.sync();
+  }
+
+  static long countBytes(List<CommittedWriteset> batch) {
     long byteCount = 0;
     for (CommittedWriteset writeset : batch) {
       byteCount += writeset.changes().length;
     }
-    long batchBytes = byteCount;
-    boolean changesSchema = batch.get(0).changesSchema();
-    return submitJob(
-        () ->
-            Changes.computeInlineIfSmall(batchBytes, eventLoop, () -> decodeSteps(batch))
-                .thenCompose(
-                    steps ->
-                        changesSchema
-                                || batchBytes > Changes.MAX_INLINE_BYTES
-                                || steps.stream().anyMatch(Step.Truncate.class::isInstance)
-                            ? applyStepwise(steps, batchBytes, changesSchema, target)
-                            : applyPipelined(steps, target))
-                .thenRun(() -> position = target));
+    return byteCount;
   }
 
   /** Makes the applier usable again after a statement of a schema change has failed. */
@@ -253,7 +339,7 @@ public final class Applier {
     return result;
   }
 
-  private static List<Step> decodeSteps(List<CommittedWriteset> batch) {
+  static List<Step> decodeSteps(List<CommittedWriteset> batch) {
     List<Step> steps = new ArrayList<>();
     for (CommittedWriteset writeset : batch) {
       steps.addAll(Changes.decode(writeset.changes()).steps());
@@ -267,7 +353,7 @@ public final class Applier {
       Call call = supplier.get();
       connection.enqueue(call.sql(), call.parameters());
     }
-    enqueuePosition(target);
+    positions.enqueuePosition(connection, target);
     return connection.sync();
   }
 
@@ -287,7 +373,7 @@ public final class Applier {
                 planner = newPlanner;
                 schemaVersion = target.version();
               }
-              enqueuePosition(target);
+              positions.enqueuePosition(connection, target);
               connection.enqueue("COMMIT");
               return connection.sync();
             });
@@ -306,6 +392,7 @@ public final class Applier {
 
   private void discardRowStatements() {
     connection.retainStatements(CatalogLoader.getQueries());
+    parallelApplier.discardRowStatements();
   }
 
   /** Runs the steps inside the open transaction. Row steps after DDL need the new catalog. */
@@ -381,14 +468,6 @@ public final class Applier {
       if (isRewritten || isReplaced || truncatedNames.contains(table.name())) {
         rewrites.recordRewrite(table.rootName(), version);
       }
-    }
-  }
-
-  private void enqueuePosition(LogPosition target) {
-    connection.enqueue(INSERT_POSITION, target.version(), target.hash());
-    if (batchCount++ % BATCHES_PER_POSITION_CLEANUP == 0) {
-      connection.enqueue(DELETE_OLD_POSITIONS, target.version());
-      connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
     }
   }
 }

@@ -40,7 +40,16 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   public static CompletableFuture<EngineSnapshot> open(
       BackendConnection connection, Applier applier) {
     return connection
-        .executeScript("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1")
+        .executeScript(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT lazyrep_internal.check_snapshot("
+                + applier.getPosition().version()
+                + ")")
+        .whenComplete(
+            (begun, failure) -> {
+              if (failure != null) {
+                connection.close();
+              }
+            })
         .thenApply(begun -> new ChecksumSnapshot(connection, applier));
   }
 

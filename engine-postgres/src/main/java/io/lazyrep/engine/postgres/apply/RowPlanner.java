@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the row changes and truncations of consecutive steps into statements, for one schema. */
@@ -54,24 +56,79 @@ final class RowPlanner {
     }
     for (RowCoalescer coalescer : coalescers.values()) {
       Step.Rows rows = coalescer.merge();
-      Table table = getTable(rows.table());
-      RowStatements tableStatements =
-          statements.computeIfAbsent(table.oid(), oid -> RowStatements.create(table));
-      addCalls(calls, table, tableStatements.delete(), rows.deleted());
-      addCalls(calls, table, tableStatements.update(), rows.updated());
-      addCalls(calls, table, tableStatements.insert(), rows.inserted());
-      if (rows.inserted().size() >= MIN_ANALYZED_ROWS && !table.needsOwnerRights()) {
-        calls.add(
-            () ->
-                new Call(
-                    "SELECT lazyrep_internal.analyze_if_empty($1::int8::oid)",
-                    new Object[] {table.oid()}));
+      addRowCalls(calls, rows);
+      addAnalysisCall(calls, rows);
+    }
+    addPositionCalls(calls, positions);
+    return calls;
+  }
+
+  /**
+   * Divides the statements for {@code steps} among {@code laneCount} lanes. Returns nothing if they
+   * need one transaction: TRUNCATE locks out the other lanes, and a client's code can read or lock
+   * their rows.
+   */
+  Optional<EpochPlan> planEpoch(List<Step> steps, int laneCount) {
+    Map<TableName, RowCoalescer> coalescers = new LinkedHashMap<>();
+    SequencePositions positions = new SequencePositions();
+    for (Step step : steps) {
+      if (step instanceof Step.Rows rows && !getTable(rows.table()).needsOwnerRights()) {
+        coalescers
+            .computeIfAbsent(rows.table(), name -> new RowCoalescer(getTable(name)))
+            .add(rows);
+      } else if (SequencePositions.isPosition(step)) {
+        positions.add(step);
+      } else {
+        return Optional.empty();
       }
     }
+    List<List<Supplier<Call>>> lanes =
+        Stream.<List<Supplier<Call>>>generate(ArrayList::new).limit(laneCount).toList();
+    LaneFunction function = new LaneFunction(laneCount);
+    for (RowCoalescer coalescer : coalescers.values()) {
+      Step.Rows rows = coalescer.merge();
+      List<Step.Rows> parts = function.splitRows(getTable(rows.table()), rows);
+      int largestLane = 0;
+      for (int lane = 0; lane < laneCount; lane++) {
+        addRowCalls(lanes.get(lane), parts.get(lane));
+        if (parts.get(lane).inserted().size() > parts.get(largestLane).inserted().size()) {
+          largestLane = lane;
+        }
+      }
+      // The lock of ANALYZE conflicts with itself.
+      addAnalysisCall(lanes.get(largestLane), rows);
+    }
+    addPositionCalls(lanes.get(0), positions);
+    return Optional.of(
+        new EpochPlan(
+            lanes.stream().map(calls -> calls.stream().map(Supplier::get).toList()).toList(),
+            function.getPlanHash()));
+  }
+
+  private void addRowCalls(List<Supplier<Call>> calls, Step.Rows rows) {
+    Table table = getTable(rows.table());
+    RowStatements tableStatements =
+        statements.computeIfAbsent(table.oid(), oid -> RowStatements.create(table));
+    addCalls(calls, table, tableStatements.delete(), rows.deleted());
+    addCalls(calls, table, tableStatements.update(), rows.updated());
+    addCalls(calls, table, tableStatements.insert(), rows.inserted());
+  }
+
+  private void addAnalysisCall(List<Supplier<Call>> calls, Step.Rows rows) {
+    Table table = getTable(rows.table());
+    if (rows.inserted().size() >= MIN_ANALYZED_ROWS && !table.needsOwnerRights()) {
+      calls.add(
+          () ->
+              new Call(
+                  "SELECT lazyrep_internal.analyze_if_empty($1::int8::oid)",
+                  new Object[] {table.oid()}));
+    }
+  }
+
+  private static void addPositionCalls(List<Supplier<Call>> calls, SequencePositions positions) {
     for (Object[] arguments : positions.listArguments()) {
       calls.add(() -> new Call(SequencePositions.STORE_SQL, arguments));
     }
-    return calls;
   }
 
   private static void addCalls(

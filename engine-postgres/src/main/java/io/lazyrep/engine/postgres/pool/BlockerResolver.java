@@ -80,7 +80,7 @@ public final class BlockerResolver {
       return;
     }
     monitor
-        .findBlockers(database.getApplierProcessId())
+        .findBlockers(database.listBusyApplierProcessIds())
         .thenAccept(
             blockers -> {
               blockerNanos.keySet().retainAll(blockers);

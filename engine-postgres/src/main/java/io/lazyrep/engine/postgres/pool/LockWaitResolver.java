@@ -41,7 +41,7 @@ public final class LockWaitResolver {
     for (PooledBackend backend : pool.getBackends()) {
       if (backend.borrower == waiter) {
         monitor
-            .findBlockers(backend.connection.getProcessId())
+            .findBlockers(List.of(backend.connection.getProcessId()))
             .thenAccept(processIds -> onBlockers(waiter, processIds, sentNanos));
       }
     }

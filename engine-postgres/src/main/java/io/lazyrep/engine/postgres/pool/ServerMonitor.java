@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Signals backends and detects a dead or paused server, on a superuser's connection. */
 public final class ServerMonitor {
@@ -45,17 +46,18 @@ public final class ServerMonitor {
     connection.query("SELECT lazyrep_pg_terminate_backend($1::int4, 0)", processId);
   }
 
-  /** Returns the backends that block {@code processId}, and cancels an autovacuum among them. */
-  CompletableFuture<List<Integer>> findBlockers(int processId) {
+  /** Returns the backends that block {@code processIds}, and cancels an autovacuum among them. */
+  CompletableFuture<List<Integer>> findBlockers(List<Integer> processIds) {
     return connection
         .query(
             """
             SELECT blocker,
                    (SELECT lazyrep_pg_cancel_backend(pid) FROM pg_stat_get_activity(blocker)
                     WHERE backend_type = 'autovacuum worker')
-            FROM unnest(pg_blocking_pids($1::int4)) AS blocker
+            FROM (SELECT DISTINCT unnest(pg_blocking_pids(waiter)) AS blocker
+                  FROM unnest($1::int4[]) AS waiter) AS blockers
             """,
-            processId)
+            processIds.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}")))
         .thenApply(result -> result.rows().stream().map(row -> row.getInt(0)).toList());
   }
 

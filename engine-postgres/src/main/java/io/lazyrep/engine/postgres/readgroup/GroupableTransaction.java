@@ -122,9 +122,16 @@ public final class GroupableTransaction implements EngineTransaction {
     return soloTransaction != null && soloTransaction.hasEnded();
   }
 
+  /** Repeats the first run of a transaction whose snapshot contained a part of an epoch. */
+  private void restartTransaction(List<Operation> firstOperations, boolean finish) {
+    soloTransaction = null;
+    getSoloTransaction().run(firstOperations, finish);
+  }
+
   private PostgresTransaction getSoloTransaction() {
     if (soloTransaction == null) {
-      soloTransaction = new PostgresTransaction(executor, start, listener);
+      soloTransaction =
+          new PostgresTransaction(executor, start, listener, this::restartTransaction);
     }
     return soloTransaction;
   }

@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.readgroup;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.execution.AnalysisContext;
 import io.lazyrep.engine.postgres.execution.ProfileCache;
@@ -13,9 +14,11 @@ import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.SessionVariables;
 import io.lazyrep.engine.postgres.session.SettingTracker;
 import io.lazyrep.engine.postgres.transaction.OperationWriter;
+import io.lazyrep.engine.postgres.transaction.SnapshotGuard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,7 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   private final List<Execution> executions = new ArrayList<>();
   private @Nullable PooledBackend backend;
   private Cancellable timeout = () -> {};
+  private @Nullable SnapshotGuard snapshotGuard;
   private long snapshotVersion;
   private boolean isEnded;
 
@@ -74,8 +78,22 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   }
 
   private void writeMembers(PooledBackend acquired) {
+    SnapshotGate gate = executor.getDatabase().getSnapshotGate();
+    CompletableFuture<Void> opening = gate.getOpening();
+    if (opening != null) {
+      opening.thenRun(
+          () -> {
+            if (!isEnded) {
+              writeMembers(acquired);
+            }
+          });
+      return;
+    }
     AnalysisContext context = new AnalysisContext(settings, executor.getPool());
     snapshotVersion = executor.getAppliedVersion();
+    // After a failed check the backend skips all members, so each gets an error.
+    snapshotGuard = new SnapshotGuard(gate, acquired.connection, snapshotVersion);
+    snapshotGuard.protectStatements(true, ReplyHandler.IGNORE);
     acquired.runsUnwrappedReads = true;
     acquired.connection.setNoticeListener(notice -> runIndividuallyAsSlow());
     for (GroupableTransaction read : members) {
@@ -131,6 +149,9 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
     }
     isEnded = true;
     timeout.cancel();
+    if (snapshotGuard != null) {
+      snapshotGuard.close();
+    }
     if (backend != null) {
       backend.release();
     }

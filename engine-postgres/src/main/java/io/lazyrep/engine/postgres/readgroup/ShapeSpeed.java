@@ -25,7 +25,7 @@ public final class ShapeSpeed {
     shortRunCount = 0;
   }
 
-  boolean isShort() {
+  public boolean isShort() {
     return shortRunCount >= REQUIRED_SHORT_RUNS;
   }
 }

@@ -38,6 +38,7 @@ public final class SchemaInstaller {
           "extract.sql",
           "trace.sql",
           "apply.sql",
+          "lanes.sql",
           "session.sql",
           "agent-calls.sql",
           "sequences.sql",

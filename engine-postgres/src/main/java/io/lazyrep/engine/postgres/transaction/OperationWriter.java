@@ -69,6 +69,9 @@ public final class OperationWriter {
   /** The last execution in this run that may have changed how statements are parsed, or -1. */
   private int alteringIndex;
 
+  /** Null outside a transaction block. */
+  private @Nullable SnapshotGuard snapshotGuard;
+
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
   private ReplyCollector.@Nullable OperationHandler copyHandler;
@@ -100,7 +103,8 @@ public final class OperationWriter {
   }
 
   /** Begins the transaction block. A pooled backend's default isolation is REPEATABLE READ. */
-  void writeBegin() {
+  void writeBegin(SnapshotGuard guard) {
+    snapshotGuard = guard;
     // A transaction mode is a parameter assignment, after which the ROLLBACK scans all parameters.
     boolean isReadOnlyByDefault =
         "on".equals(connection.getReportedParameters().get("default_transaction_read_only"));
@@ -177,6 +181,9 @@ public final class OperationWriter {
   }
 
   private void writeStatementOperation(int index, Operation operation, ProfileCache.Entry entry) {
+    if (snapshotGuard != null) {
+      snapshotGuard.beforeOperation(operation, index, entries, replies);
+    }
     StatementProfile profile = entry.profile;
     SqlError refusal = StatementRefusals.findRefusal(profile, variables);
     if (refusal == null && !(operation instanceof Operation.Parse)) {

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -66,6 +67,9 @@ public final class PostgresTransaction
   private final ReplyCollector replies = new ReplyCollector(this);
   private final SessionVariables variables;
   private final FinishPreviewer previewer;
+  private final BiConsumer<List<Operation>, Boolean> restarter;
+  private @Nullable SnapshotGuard snapshotGuard;
+  private boolean isCancelRequested;
   private @Nullable TransactionListener listener;
   private ClientSettings settings;
   private State state = State.IDLE;
@@ -89,8 +93,13 @@ public final class PostgresTransaction
   private boolean finishes;
   private @Nullable TransactionFinisher finisher;
 
+  /** {@code restarter} repeats the first run in a new transaction, after this one has ended. */
   public PostgresTransaction(
-      TransactionExecutor executor, TransactionStart start, TransactionListener listener) {
+      TransactionExecutor executor,
+      TransactionStart start,
+      TransactionListener listener,
+      BiConsumer<List<Operation>, Boolean> restarter) {
+    this.restarter = restarter;
     this.executor = executor;
     this.start = start;
     this.listener = listener;
@@ -135,11 +144,21 @@ public final class PostgresTransaction
   }
 
   private void startRun() {
-    if (writer != null) {
-      sendOperations();
-    } else {
+    if (writer == null) {
       acquireBackend();
+    } else if (snapshotGuard == null || !snapshotGuard.isUnused() || !awaitGate(this::startRun)) {
+      sendOperations();
     }
+  }
+
+  /** Returns false, and does not run {@code continuation}, if the snapshot gate is open. */
+  private boolean awaitGate(Runnable continuation) {
+    CompletableFuture<Void> opening = executor.getDatabase().getSnapshotGate().getOpening();
+    if (opening != null) {
+      state = State.ACQUIRING;
+      continueAfter(opening, opened -> continuation.run());
+    }
+    return opening != null;
   }
 
   private void acquireBackend() {
@@ -171,6 +190,9 @@ public final class PostgresTransaction
   }
 
   private void beginTransaction(PooledBackend acquired) {
+    if (awaitGate(() -> beginTransaction(acquired))) {
+      return;
+    }
     AnalysisContext context = new AnalysisContext(settings, executor.getPool());
     writer = new OperationWriter(executor, start, context, acquired, replies, variables);
     // The server takes the snapshot later, so it includes at least this version.
@@ -187,7 +209,10 @@ public final class PostgresTransaction
             variables);
     acquired.connection.setNoticeListener(notices::onNotice);
     if (!isMaintenance) {
-      writer.writeBegin();
+      snapshotGuard =
+          new SnapshotGuard(
+              executor.getDatabase().getSnapshotGate(), acquired.connection, snapshotVersion);
+      writer.writeBegin(snapshotGuard);
       if (start.mode() == TransactionStart.Mode.GROUP
           && executor.getDatabase().getCatalog().hasDeferrableTriggers()) {
         writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);
@@ -204,6 +229,9 @@ public final class PostgresTransaction
       // The copy failed between two runs.
       onCopyDecided(false);
       return;
+    }
+    if (snapshotGuard != null) {
+      snapshotGuard.beginRun();
     }
     getWriter().writeOperations(operations, entries);
     sendRequests(wasCopying);
@@ -299,7 +327,24 @@ public final class PostgresTransaction
             });
   }
 
+  /** No statement has read a row, so the client has seen nothing of the snapshot. */
+  private void onPartialSnapshot(boolean isRepeatable) {
+    if (isCancelRequested || !isRepeatable || hasStreamedOutput) {
+      abortWith(isCancelRequested ? ExecutionErrors.CANCELED : ExecutionErrors.BLOCKED_APPLIER);
+    } else {
+      end();
+      restarter.accept(operations, finishes);
+    }
+  }
+
   private void onSegmentEnd() {
+    if (snapshotGuard != null) {
+      snapshotGuard.endRun(replies.getError() != null);
+      if (snapshotGuard.isPartial()) {
+        onPartialSnapshot(snapshotGuard.isRepeatable());
+        return;
+      }
+    }
     CompletableFuture<Void> release = Objects.requireNonNull(notices).releaseSequenceLeases();
     if (release != null) {
       continueAfter(release, released -> onSegmentEnd());
@@ -465,6 +510,7 @@ public final class PostgresTransaction
 
   @Override
   public void cancel() {
+    isCancelRequested = true;
     if (state == State.ACQUIRING) {
       abortWith(ExecutionErrors.CANCELED);
     } else if (state == State.RUNNING) {
@@ -515,6 +561,9 @@ public final class PostgresTransaction
   private void end() {
     State previous = state;
     state = State.ENDED;
+    if (snapshotGuard != null) {
+      snapshotGuard.close();
+    }
     TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
     if (capture != null) {
       capture.releaseMemory();

@@ -1,0 +1,127 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.Hashing;
+import io.lazyrep.engine.postgres.catalog.KeyEncoding;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableKeys;
+import io.lazyrep.engine.postgres.changes.RowImage;
+import io.lazyrep.engine.postgres.changes.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Assigns the merged rows of one epoch to lanes, so that no lane waits for another or depends on
+ * its rows. It is part of the stored format, because recovery repeats it to find the rows of the
+ * missing lanes. {@link #getPlanHash} proves that both assignments are equal.
+ */
+final class LaneFunction {
+  /** By how many rows a lane may exceed 1.5 times its share before the whole key is hashed. */
+  private static final int SKEW_TOLERANCE_ROWS = 32;
+
+  private final int laneCount;
+  private final int[] rowCounts;
+  private long planHash;
+
+  LaneFunction(int laneCount) {
+    this.laneCount = laneCount;
+    rowCounts = new int[laneCount];
+  }
+
+  /** Returns the part of {@code rows} for each lane, in the order of {@code rows}. */
+  List<Step.Rows> splitRows(Table table, Step.Rows rows) {
+    List<byte[]> images = new ArrayList<>(rows.deleted());
+    images.addAll(rows.updated());
+    images.addAll(rows.inserted());
+    int[] lanes = canSplit(table, rows) ? assignByKey(table, images) : assignWhole(images.size());
+
+    List<Step.Rows> parts = new ArrayList<>();
+    for (int lane = 0; lane < laneCount; lane++) {
+      parts.add(
+          new Step.Rows(rows.table(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+    }
+    int firstUpdated = rows.deleted().size();
+    int firstInserted = firstUpdated + rows.updated().size();
+    planHash = Hashing.hash(planHash, table.name().toSql());
+    for (int index = 0; index < lanes.length; index++) {
+      Step.Rows part = parts.get(lanes[index]);
+      byte[] image = images.get(index);
+      if (index < firstUpdated) {
+        part.deleted().add(image);
+      } else if (index < firstInserted) {
+        part.updated().add(image);
+      } else {
+        part.inserted().add(image);
+      }
+      rowCounts[lanes[index]]++;
+      planHash = Hashing.hash(Hashing.combine(planHash, lanes[index]), image);
+    }
+    return parts;
+  }
+
+  /** The hash of every row so far with its lane. */
+  long getPlanHash() {
+    return planHash;
+  }
+
+  /**
+   * An update in place changes no constrained value, so only a deletion can free a value for
+   * another row. Both rows then have one lane if that value is the key and equal keys have equal
+   * bytes.
+   */
+  private static boolean canSplit(Table table, Step.Rows rows) {
+    TableKeys keys = table.keys();
+    TableKeys.KeyDefinition rowKey = keys.rowKey();
+    return rowKey != null
+        && (rows.deleted().isEmpty()
+            || (keys.constraintKeys().size() == 1
+                && keys.derivation() == null
+                && rowKey.encodings().stream()
+                    .allMatch(
+                        encoding ->
+                            encoding == KeyEncoding.BYTES || encoding == KeyEncoding.INTEGER)));
+  }
+
+  private int[] assignWhole(int rowCount) {
+    int leastLoaded = 0;
+    for (int lane = 1; lane < laneCount; lane++) {
+      leastLoaded = rowCounts[lane] < rowCounts[leastLoaded] ? lane : leastLoaded;
+    }
+    int[] lanes = new int[rowCount];
+    Arrays.fill(lanes, leastLoaded);
+    return lanes;
+  }
+
+  /** Rows with one key prefix share pages, so the last column counts only for a skewed prefix. */
+  private int[] assignByKey(Table table, List<byte[]> images) {
+    int columnCount = table.identityFields().length;
+    int[] lanes = hashKeys(table, images, Math.max(1, columnCount - 1));
+    return columnCount > 1 && isSkewed(lanes) ? hashKeys(table, images, columnCount) : lanes;
+  }
+
+  private int[] hashKeys(Table table, List<byte[]> images, int columnCount) {
+    int[] lanes = new int[images.size()];
+    for (int index = 0; index < lanes.length; index++) {
+      RowImage image =
+          RowImage.parse(images.get(index), table.hasTextImages(), table.columns().size());
+      long hash = 0;
+      for (int column = 0; column < columnCount; column++) {
+        int field = table.identityFields()[column];
+        hash = Hashing.hash(hash, image.getBytes(), image.getOffset(field), image.getLength(field));
+      }
+      lanes[index] = Math.floorMod(hash, laneCount);
+    }
+    return lanes;
+  }
+
+  private boolean isSkewed(int[] lanes) {
+    int limit = 3 * lanes.length / (2 * laneCount) + SKEW_TOLERANCE_ROWS;
+    int[] counts = new int[laneCount];
+    for (int lane : lanes) {
+      if (++counts[lane] > limit) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

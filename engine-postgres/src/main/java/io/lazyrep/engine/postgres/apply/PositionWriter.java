@@ -1,0 +1,39 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+
+/** Adds the applied position to the transactions of a batch, and deletes old position rows. */
+final class PositionWriter {
+  private static final int BATCHES_PER_CLEANUP = 1000;
+
+  private long batchCount;
+
+  void enqueuePosition(BackendConnection connection, LogPosition target) {
+    connection.enqueue(
+        "INSERT INTO lazyrep_internal.applied_positions VALUES ($1::int8, $2::int8)",
+        target.version(),
+        target.hash());
+    if (batchCount++ % BATCHES_PER_CLEANUP == 0) {
+      connection.enqueue(
+          "DELETE FROM lazyrep_internal.applied_positions WHERE version < $1::int8",
+          target.version());
+      // It deletes whole epochs, so every snapshot keeps its sum of weights.
+      connection.enqueue(
+          "DELETE FROM lazyrep_internal.applied_lanes WHERE version < $1::int8", target.version());
+      connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
+    }
+  }
+
+  /** Enqueues the statements of {@code lane} with its position rows. */
+  void enqueueLane(BackendConnection connection, Epoch epoch, EpochPlan plan, int lane) {
+    for (Call call : plan.lanes().get(lane)) {
+      connection.enqueue(call.sql(), call.parameters());
+    }
+    epoch.enqueueLaneRow(connection, lane);
+    if (lane == 0) {
+      enqueuePosition(connection, epoch.end());
+    }
+  }
+}

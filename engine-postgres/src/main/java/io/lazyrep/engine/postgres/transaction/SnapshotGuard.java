@@ -1,0 +1,163 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.engine.postgres.apply.SnapshotGate;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.pgwire.FrontendMessages;
+import io.lazyrep.sql.StatementKind;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the rule of {@link SnapshotGate} for one transaction. The check directly precedes the
+ * first statement that needs a snapshot, because {@code SET TRANSACTION} and {@code LOCK TABLE}
+ * rely on having none. It is also valid for a snapshot that an earlier request has taken.
+ */
+public final class SnapshotGuard implements SnapshotGate.CheckListener {
+  /** The statements that PostgreSQL's {@code PlannedStmtRequiresSnapshot} exempts. */
+  private static final Set<StatementKind> KINDS_WITHOUT_SNAPSHOT =
+      EnumSet.of(
+          StatementKind.EMPTY,
+          StatementKind.SAVEPOINT,
+          StatementKind.RELEASE,
+          StatementKind.ROLLBACK_TO,
+          StatementKind.LOCK,
+          StatementKind.SET,
+          StatementKind.SHOW,
+          StatementKind.FETCH,
+          StatementKind.LISTEN,
+          StatementKind.UNLISTEN,
+          StatementKind.NOTIFY);
+
+  private enum State {
+    /** No statement has read rows. */
+    UNUSED,
+    /** The current run contains the check. */
+    CHECKING,
+    /** The current run takes the snapshot while no epoch can start. */
+    UNCHECKED,
+    WHOLE,
+    PARTIAL
+  }
+
+  private final SnapshotGate gate;
+  private final BackendConnection connection;
+  private final long appliedVersion;
+  private State state = State.UNUSED;
+  private int runCount;
+  private Cancellable epochExclusion = () -> {};
+  private Cancellable commitDelay = () -> {};
+
+  /** The transaction's first request follows the apply of {@code appliedVersion}. */
+  public SnapshotGuard(SnapshotGate gate, BackendConnection connection, long appliedVersion) {
+    this.gate = gate;
+    this.connection = connection;
+    this.appliedVersion = appliedVersion;
+  }
+
+  /** Must precede the requests of each run. */
+  void beginRun() {
+    runCount++;
+    if (state == State.UNUSED) {
+      commitDelay.cancel();
+      commitDelay = gate.delayCommits();
+    }
+  }
+
+  /** Must precede the requests for {@code entries[index]}. */
+  void beforeOperation(
+      Operation operation,
+      int index,
+      ProfileCache.@Nullable Entry[] entries,
+      ReplyCollector replies) {
+    ProfileCache.Entry entry = entries[index];
+    if (state != State.UNUSED
+        || entry == null
+        || !(operation instanceof Operation.Bind || operation instanceof Operation.Query)
+        || KINDS_WITHOUT_SNAPSHOT.contains(entry.profile.kind())) {
+      return;
+    }
+    protectStatements(
+        hasOnlyShortQueries(entries), replies.createHandler(index, ReplyCollector.Filter.NONE));
+    if (isRepeatable()) {
+      commitDelay.cancel();
+    } else if (state == State.CHECKING) {
+      // The commits wait for this reply.
+      connection.writeWithoutReply(FrontendMessages::writeFlush);
+    }
+  }
+
+  /**
+   * Must precede the first statement that reads rows.
+   *
+   * @param areShortQueries whether the statements of the run take a snapshot and end soon, so that
+   *     they may exclude epochs instead of running the check
+   */
+  public void protectStatements(boolean areShortQueries, ReplyHandler errorHandler) {
+    Cancellable exclusion = areShortQueries ? gate.trySkipCheck(appliedVersion) : null;
+    if (exclusion != null) {
+      state = State.UNCHECKED;
+      epochExclusion = exclusion;
+    } else {
+      state = State.CHECKING;
+      gate.writeCheck(connection, appliedVersion, errorHandler, this);
+    }
+  }
+
+  private static boolean hasOnlyShortQueries(ProfileCache.@Nullable Entry[] entries) {
+    for (ProfileCache.Entry entry : entries) {
+      if (entry != null
+          && !(entry.speed.isShort()
+              && (entry.profile.kind() == StatementKind.QUERY
+                  || entry.profile.kind() == StatementKind.DML))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void onWholeSnapshot() {
+    state = State.WHOLE;
+    commitDelay.cancel();
+  }
+
+  @Override
+  public void onPartialSnapshot() {
+    state = State.PARTIAL;
+  }
+
+  /** Must follow the last reply of each run. An error may have preceded the snapshot. */
+  void endRun(boolean hasError) {
+    if (state == State.UNCHECKED || state == State.CHECKING) {
+      state = state == State.UNCHECKED && !hasError ? State.WHOLE : State.UNUSED;
+    }
+    close();
+  }
+
+  /** Whether the next run can take the snapshot, and so should wait while the gate is closed. */
+  boolean isUnused() {
+    return state == State.UNUSED;
+  }
+
+  /** Whether the check has failed, so that no statement has read a row. */
+  boolean isPartial() {
+    return state == State.PARTIAL;
+  }
+
+  /** Whether a new transaction can repeat everything that this one has run. */
+  boolean isRepeatable() {
+    return runCount == 1;
+  }
+
+  /** The caller must discard all replies that have not arrived. */
+  public void close() {
+    epochExclusion.cancel();
+    commitDelay.cancel();
+  }
+}
