@@ -6,6 +6,8 @@ import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
+import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.core.scope.ScopeType;
 import io.lazyrep.core.simulation.SimulatedReactor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,15 @@ import java.util.Optional;
 
 /** A replica that has applied every commit, unless a test stops it. */
 final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> {
+  private static final List<ScopeKey> ORDER_KEYS =
+      ScopeKey.listPrefixes(
+          "public.orders",
+          List.of(
+              List.of(new ScopeKey.Column("id", 0, ScopeType.INTEGER)),
+              List.of(
+                  new ScopeKey.Column("customer", 1, ScopeType.INTEGER),
+                  new ScopeKey.Column("number", 2, ScopeType.INTEGER))));
+
   private final FakeCertifier certifier;
   private long heldVersion = Long.MAX_VALUE;
   private Link<ReplicaResponse> link;
@@ -26,6 +37,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   boolean isEngineStalled;
   boolean hasFullQueues;
   boolean isFull;
+  long idleDelayNanos;
   boolean isDiskBound;
   String verifier = SimulatedCluster.VERIFIER;
 
@@ -89,7 +101,12 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
               analyze.requestId(),
               table.equals("function")
                   ? Analysis.UNKNOWN
-                  : new Analysis(List.of("public." + table), false, false, true, List.of()),
+                  : new Analysis(
+                      List.of("public." + table),
+                      false,
+                      false,
+                      true,
+                      table.equals("orders") ? ORDER_KEYS : List.of()),
               0));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
       source.send(
@@ -116,7 +133,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
               0,
               getAppliedVersion(),
               attempts.size(),
-              0,
+              idleDelayNanos,
               isFull,
               attempts.values().stream()
                   .mapToLong(FakeAttempt::getSnapshotVersion)

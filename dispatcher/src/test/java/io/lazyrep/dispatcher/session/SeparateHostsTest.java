@@ -46,6 +46,12 @@ class SeparateHostsTest {
     assertThat(countUpdatesDelayedByLag()).isPositive();
   }
 
+  @Test
+  void admitsUpdatesWhileAnUnusedReplicaIsWithinItsDeliberateDelay() {
+    cluster.replicas.get(2).idleDelayNanos = Duration.ofMillis(150).toNanos();
+    assertThat(countUpdatesDelayedByLag()).isZero();
+  }
+
   /** Lets every replica fall behind for 100 ms, during which an update starts each millisecond. */
   private double countUpdatesDelayedByLag() {
     List<TestClient> writers = Stream.generate(cluster::connect).limit(400).toList();
