@@ -113,6 +113,18 @@ public final class DispatcherSettings {
           0,
           "Memory for results of reads, which are reused while their rows are unchanged. 0 disables it.");
 
+  public static final Setting<Boolean> EARLY_SNAPSHOTS =
+      Setting.ofBoolean(
+          "dispatcher.early_snapshots",
+          true,
+          "Whether an interactive transaction waits only for the rows that it is predicted to touch, and moves to a newer snapshot after a wrong prediction.");
+
+  public static final Setting<Boolean> CONSTRAINT_SCOPES =
+      Setting.ofBoolean(
+          "dispatcher.constraint_scopes",
+          true,
+          "Whether a plain INSERT or UPDATE waits only for the keys that its constraints check, instead of its table and all related ones.");
+
   public static final Setting<Boolean> SCOPE_VERSIONS =
       Setting.ofBoolean(
           "dispatcher.scope_versions",
@@ -129,6 +141,8 @@ public final class DispatcherSettings {
       List.of(
           RESULT_CACHE_MB,
           SCOPE_VERSIONS,
+          EARLY_SNAPSHOTS,
+          CONSTRAINT_SCOPES,
           CONTENTION_CONTROL,
           MAX_ROW_QUEUE_LENGTH,
           EVENT_LOOPS,

@@ -84,7 +84,7 @@ class FreshnessTest {
         connection.setAutoCommit(false);
         Sql.execute(connection, "SET LOCAL lazyrep.tables = 'events'");
         assertThat(Sql.queryValue(connection, READ_EVENT)).isEqualTo("0");
-        Sql.assertFails(connection, READ_SEAT, "40001");
+        Sql.assertFails(connection, READ_SEAT, "57P03");
       }
     }
     try (Connection connection = cluster.connect(2)) {

@@ -16,14 +16,39 @@ import org.jspecify.annotations.Nullable;
  *     the id, so that it can share one with other autocommit statements
  * @param scopeKeys those of its one target table, if built-in equality conditions on their columns
  *     would bound the rows of that table that it depends on
+ * @param isRepeatable whether it locks no row that it does not write, and its result and its writes
+ *     depend only on its text, its parameters, the session's state and the rows of {@code tables}
+ * @param checks present if they and {@code scopeKeys} cover all that a write depends on
  */
 public record Analysis(
     @Nullable List<String> tables,
     boolean isPlainRead,
     boolean isDeterministic,
     boolean isGroupable,
-    List<ScopeKey> scopeKeys) {
+    List<ScopeKey> scopeKeys,
+    boolean isRepeatable,
+    @Nullable ConstraintChecks checks) {
+  /**
+   * The rows that the constraints of a write read.
+   *
+   * @param isInsertion whether it is an {@code INSERT} of values, which reads nothing else and
+   *     either inserts them all or fails
+   * @param keys one for each constraint, with the columns of the written table that supply its
+   *     values. A key without columns stands for its whole table.
+   */
+  public record ConstraintChecks(boolean isInsertion, List<ScopeKey> keys) {}
+
   public static final Analysis UNKNOWN = new Analysis(null, false);
+
+  /** Creates an analysis in which only a deterministic read is repeatable. */
+  public Analysis(
+      @Nullable List<String> tables,
+      boolean isPlainRead,
+      boolean isDeterministic,
+      boolean isGroupable,
+      List<ScopeKey> scopeKeys) {
+    this(tables, isPlainRead, isDeterministic, isGroupable, scopeKeys, isDeterministic, null);
+  }
 
   public Analysis(@Nullable List<String> tables, boolean isPlainRead) {
     this(tables, isPlainRead, false, false, List.of());

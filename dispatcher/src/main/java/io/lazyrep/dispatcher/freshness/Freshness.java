@@ -1,18 +1,20 @@
 package io.lazyrep.dispatcher.freshness;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SequenceCaches;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
-import io.lazyrep.dispatcher.statement.ScopeFilter;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.ClusterErrors;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.util.HashSet;
 import java.util.List;
@@ -20,8 +22,22 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which version a transaction's snapshot must have, from its barrier and its tables. */
+/**
+ * Decides which version a transaction's snapshot must have, from its barrier and its statements.
+ *
+ * <p>A snapshot is <em>early</em> if it may be older than the barrier. A statement runs on it only
+ * if the rows that it depends on are the same at both versions, so that the transaction cannot be
+ * told from one whose snapshot is the barrier. Otherwise the transaction moves to a newer snapshot.
+ * It also moves before anything that a later move could not repeat.
+ */
 public final class Freshness {
+  /** What a later batch of the transaction needs before it can run. */
+  public enum Requirement {
+    NONE,
+    ANALYSIS,
+    MOVE
+  }
+
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final VersionVector versions;
@@ -37,6 +53,21 @@ public final class Freshness {
   private final boolean isWholeTransaction;
   private long snapshotVersion;
 
+  /** The version for the first batch of an interactive transaction and its predicted tables. */
+  private long startVersion;
+
+  /** The version that the first batch alone could have started on. */
+  private long firstBatchVersion;
+
+  /** Present until the end of an interactive transaction whose first statement has a shape. */
+  private @Nullable TransactionProfile profile;
+
+  /** The changes up to the barrier, while the snapshot of an interactive transaction is early. */
+  private @Nullable RecentChanges missedChanges;
+
+  private boolean isBlindInsertionAllowed;
+  private boolean hasSkippedChecks;
+
   /**
    * Create it once the transaction's barrier has returned.
    *
@@ -49,8 +80,12 @@ public final class Freshness {
     versions = cluster.versions();
     barrierVersion = versions.getCommittedVersion();
     barrierSchemaVersion = versions.getSchemaVersion();
+    startVersion = barrierVersion;
     String declaration = isWholeTransaction ? "" : session.getSetting(TrackedSetting.TABLES);
     declaredTables = declaration.isEmpty() ? null : parseTables(declaration);
+    if (declaredTables != null) {
+      missedChanges = versions.getRecentChanges().copyAfter(0);
+    }
   }
 
   /**
@@ -75,13 +110,54 @@ public final class Freshness {
   }
 
   /**
+   * Chooses the snapshot of a transaction that starts with {@code batch}. Call it directly after
+   * the constructor.
+   *
+   * @param canGuess whether the batch can run again, and the transaction can move
+   */
+  public void planSnapshot(Batch batch, boolean canGuess) {
+    if (isWholeTransaction) {
+      isBlindInsertionAllowed = canGuess && batch.findOnlyExecution() != null;
+      return;
+    }
+    ParsedStatement first = batch.findFirstAnalyzed();
+    ShapeProfile shape =
+        first != null && declaredTables == null && cluster.freshnessOptions().usesEarlySnapshots()
+            ? findProfile(first)
+            : null;
+    if (shape == null) {
+      return;
+    }
+    profile = shape.getTransactionProfile();
+    RecentChanges recentChanges = versions.getRecentChanges();
+    firstBatchVersion = Math.max(computeBatchVersion(batch), recentChanges.getStartVersion());
+    if (canGuess && !profile.needsBarrier() && isRepeatable(batch)) {
+      startVersion =
+          Math.min(
+              barrierVersion,
+              Math.max(firstBatchVersion, profile.computeRequiredVersion(versions)));
+      missedChanges = startVersion < barrierVersion ? recentChanges.copyAfter(startVersion) : null;
+    }
+  }
+
+  /**
    * Returns a version that suffices for a transaction that starts with {@code batch}. Every result
    * is valid, and a later call returns a lower one if an analysis has arrived since.
    */
   public long computeRequiredVersion(Batch batch) {
-    if (!isWholeTransaction && declaredTables == null) {
-      return barrierVersion;
+    if (isWholeTransaction) {
+      return computeBatchVersion(batch);
+    } else if (declaredTables == null || missedChanges == null) {
+      return startVersion;
     }
+    long required = computeBatchVersion(batch);
+    for (String table : declaredTables) {
+      required = Math.max(required, versions.getUnqualifiedTableVersion(table));
+    }
+    return Math.min(required, barrierVersion);
+  }
+
+  private long computeBatchVersion(Batch batch) {
     // Like that of every table, this version is at least that of the schema.
     long required = versions.getTableVersion(SequenceCaches.TABLE);
     for (ParsedStatement statement : batch.getStatements()) {
@@ -89,23 +165,24 @@ public final class Freshness {
       if (analysis == null || analysis.tables() == null) {
         return barrierVersion;
       }
-      ScopeFilter.Scope scope =
-          isWholeTransaction && cluster.tracksScopes() && batch.findOnlyExecution() != null
-              ? statement.scopeFilter().findScope(analysis.scopeKeys(), batch.getArguments())
-              : null;
-      for (String table : analysis.tables()) {
-        required =
-            Math.max(
-                required,
-                scope != null && scope.key().table().equals(table)
-                    ? versions.getScopeVersion(table, scope.hash())
-                    : versions.getTableVersion(table));
+      for (RowSet rows : listDependencies(batch, statement, analysis)) {
+        if (isBlindInsertionAllowed && rows.isChecked() && !rows.isScope()) {
+          hasSkippedChecks = true;
+        } else {
+          required = Math.max(required, rows.getVersion(versions));
+        }
       }
     }
-    for (String table : declaredTables == null ? Set.<String>of() : declaredTables) {
-      required = Math.max(required, versions.getUnqualifiedTableVersion(table));
-    }
     return Math.min(required, barrierVersion);
+  }
+
+  private List<RowSet> listDependencies(Batch batch, ParsedStatement statement, Analysis analysis) {
+    boolean hasValues = cluster.tracksScopes() && batch.findOnlyExecution() != null;
+    return RowSet.listDependencies(
+        analysis,
+        hasValues ? statement.scopeFilter() : null,
+        batch.getArguments(),
+        cluster.freshnessOptions().usesConstraintScopes());
   }
 
   /**
@@ -116,7 +193,14 @@ public final class Freshness {
   public boolean checkResult(Attempt attempt, long reportedSnapshotVersion) {
     snapshotVersion =
         Math.max(snapshotVersion, Math.max(reportedSnapshotVersion, attempt.getStartVersion()));
-    return snapshotVersion >= barrierVersion || hasAnalyzedSchema(attempt);
+    if (snapshotVersion >= barrierVersion) {
+      missedChanges = null;
+      return true;
+    }
+    if (missedChanges != null && missedChanges.getStartVersion() < snapshotVersion) {
+      missedChanges = missedChanges.copyAfter(snapshotVersion);
+    }
+    return hasAnalyzedSchema(attempt);
   }
 
   /** Whether the latest result of {@code attempt} has the schema that the analyses describe. */
@@ -129,31 +213,143 @@ public final class Freshness {
     return snapshotVersion;
   }
 
+  /** Whether the snapshot of an interactive transaction may be older than its barrier. */
+  public boolean isEarly() {
+    return missedChanges != null;
+  }
+
   /**
-   * Checks a later batch of the transaction against its snapshot. Returns false if an analysis is
-   * still missing, and throws 40001 if the batch could read stale rows.
+   * Whether the failure of a whole transaction may be due to its old snapshot. An insertion does
+   * not wait for checks whose values are unknown, because certification confirms its success.
    */
-  public boolean checkLaterBatch(Batch batch) {
-    if (declaredTables == null || snapshotVersion >= barrierVersion) {
-      return true;
+  public boolean isFailureDoubtful(String sqlState) {
+    return hasSkippedChecks
+        && snapshotVersion < barrierVersion
+        && !sqlState.equals(SqlError.QUERY_CANCELED)
+        && !sqlState.equals(WaitLimit.LOCK_NOT_AVAILABLE);
+  }
+
+  /** Whether a snapshot at the barrier's version may avoid {@code abort}. */
+  public boolean isAvoidable(Verdict.Aborted abort) {
+    return isEarly()
+        && (abort.cause() == Verdict.Cause.SNAPSHOT_TOO_OLD
+            || (abort.cause() == Verdict.Cause.CONFLICT && abort.retryVersion() <= barrierVersion));
+  }
+
+  /**
+   * Checks a later batch of the transaction against its snapshot, and learns from it.
+   *
+   * @param hasShownRows whether the client has seen rows, which a move may not reproduce even if
+   *     nobody writes what the transaction writes
+   */
+  public Requirement checkLaterBatch(Batch batch, boolean hasShownRows) {
+    if (profile == null && !isEarly()) {
+      return Requirement.NONE;
     }
+    // The analyses are those of the newest schema.
+    boolean needsMove =
+        batch.getStatementCount() > 0 && versions.getSchemaVersion() > barrierSchemaVersion;
     for (ParsedStatement statement : batch.getStatements()) {
       Analysis analysis = findAnalysis(statement);
       if (analysis == null) {
-        return false;
-      }
-      if (analysis.tables() == null) {
-        throw createStaleError("The tables that the statement touches are not known.");
-      }
-      for (String table : analysis.tables()) {
-        if (!declaredTables.contains(VersionVector.getUnqualifiedName(table))
-            && versions.getTableVersion(table) > snapshotVersion) {
-          throw createStaleError(
-              "Table " + table + " is not current in the transaction's snapshot.");
+        if (profile != null) {
+          profile.recordMissingAnalysis();
+        }
+        return !isEarly() ? Requirement.NONE : needsMove ? Requirement.MOVE : Requirement.ANALYSIS;
+      } else if (analysis.tables() == null) {
+        recordUnrepeatableStep();
+        needsMove = true;
+      } else {
+        needsMove |= !isRepeatable(statement, analysis) && recordUnrepeatableStep();
+        for (RowSet rows : listDependencies(batch, statement, analysis)) {
+          needsMove |= checkStaleness(rows, hasShownRows);
         }
       }
     }
-    return true;
+    needsMove |= profile != null && batch.hasRelativeTime() && recordUnrepeatableStep();
+    return needsMove && isEarly() ? Requirement.MOVE : Requirement.NONE;
+  }
+
+  /** Returns whether {@code rows} may differ between the snapshot and the barrier. */
+  private boolean checkStaleness(RowSet rows, boolean hasShownRows) {
+    long version = rows.getVersion(versions);
+    boolean isStale =
+        missedChanges != null
+            && version > snapshotVersion
+            && !isDeclared(rows.table())
+            && missedChanges.hasChanged(rows, snapshotVersion, barrierVersion);
+    if (profile == null) {
+      return isStale;
+    }
+    RecentChanges recentChanges = versions.getRecentChanges();
+    long oldestVersion = Math.max(firstBatchVersion, recentChanges.getStartVersion());
+    if (!rows.isScope()) {
+      profile.recordTable(rows.table());
+    } else if (hasShownRows) {
+      // A move could fail, so it suffices that the scope was stale on the oldest allowed snapshot.
+      if (isStale
+          || (version > oldestVersion
+              && recentChanges.hasChanged(rows, oldestVersion, barrierVersion))) {
+        profile.recordTable(rows.table());
+      }
+    } else if (isStale) {
+      profile.recordStaleScope(rows.table());
+    }
+    return isStale;
+  }
+
+  private boolean isDeclared(String table) {
+    return declaredTables != null
+        && declaredTables.contains(VersionVector.getUnqualifiedName(table));
+  }
+
+  /**
+   * Records that the transaction is about to do what a move cannot repeat, and returns whether it
+   * must move first. One that declares its tables expects no move, and does not.
+   */
+  public boolean recordUnrepeatableStep() {
+    if (profile == null) {
+      return false;
+    }
+    profile.recordBarrierNeed();
+    return isEarly();
+  }
+
+  /** Makes {@link #computeRequiredVersion} return the barrier's version, for a move. */
+  public void requireBarrier() {
+    startVersion = barrierVersion;
+    missedChanges = null;
+  }
+
+  public void recordFailedMove() {
+    if (profile != null) {
+      profile.recordFailedMove();
+    }
+  }
+
+  /** Idempotent. */
+  public void recordEnd() {
+    if (profile != null) {
+      profile.recordEnd();
+      profile = null;
+    }
+  }
+
+  private boolean isRepeatable(Batch batch) {
+    for (ParsedStatement statement : batch.getStatements()) {
+      Analysis analysis = findAnalysis(statement);
+      if (analysis == null || !isRepeatable(statement, analysis)) {
+        return false;
+      }
+    }
+    return !batch.hasRelativeTime();
+  }
+
+  /** A savepoint is not, because the transaction could then outlive a failed statement. */
+  private static boolean isRepeatable(ParsedStatement statement, Analysis analysis) {
+    return statement.touchesNoTable()
+        ? statement.kind() == StatementKind.SET || statement.kind() == StatementKind.NOTIFY
+        : analysis.isRepeatable() && !statement.usesObjectIds();
   }
 
   /** Returns every table that the analyses of {@code batch} name. */
@@ -187,10 +383,5 @@ public final class Freshness {
     return profile == null
         ? Analysis.UNKNOWN
         : cluster.analyses().findAnalysis(profile, session.getState(), statement.statement());
-  }
-
-  private static SqlErrorException createStaleError(String detail) {
-    return new SqlErrorException(
-        ClusterErrors.createConflict("a table that lazyrep.tables does not declare", detail));
   }
 }

@@ -15,6 +15,7 @@ public final class ShapeProfile {
   private Analysis analysis = Analysis.UNKNOWN;
   private long schemaVersion = NO_VERSION;
   private long usualLatencyNanos;
+  private @Nullable TransactionProfile transactionProfile;
   boolean isAnalysisPending;
 
   /** Returns the analysis if it was made for exactly {@code currentSchemaVersion}. */
@@ -25,6 +26,14 @@ public final class ShapeProfile {
   void setAnalysis(Analysis newAnalysis, long newSchemaVersion) {
     analysis = newAnalysis;
     schemaVersion = newSchemaVersion;
+  }
+
+  /** Returns the profile of the interactive transactions that start with this shape. */
+  TransactionProfile getTransactionProfile() {
+    if (transactionProfile == null) {
+      transactionProfile = new TransactionProfile();
+    }
+    return transactionProfile;
   }
 
   /** A moving average of the execution time, or 0 before the first execution. */

@@ -18,6 +18,7 @@ public final class VersionVector {
   /** Any scope may have changed up to this version, because barriers did not reach further back. */
   private long unknownScopesVersion;
 
+  private final RecentChanges recentChanges = new RecentChanges();
   private long committedVersion;
   private long schemaVersion;
 
@@ -32,6 +33,7 @@ public final class VersionVector {
       return;
     }
     mergeScopes(barrier.scopes());
+    recentChanges.addBarrier(committedVersion, barrier);
     committedVersion = barrier.committedVersion();
     if (barrier.schemaVersion() > schemaVersion) {
       schemaVersion = barrier.schemaVersion();
@@ -69,6 +71,10 @@ public final class VersionVector {
 
   private static int toSlot(long scope) {
     return (int) scope & (SCOPE_SLOT_COUNT - 1);
+  }
+
+  RecentChanges getRecentChanges() {
+    return recentChanges;
   }
 
   public long getCommittedVersion() {

@@ -103,6 +103,12 @@ public final class HedgedExecution implements Attempt.Listener {
     launch(replica == null ? chooseReplica(null) : replica);
   }
 
+  /** Starts the first attempt on {@code replica}. */
+  public void startOn(ReplicaConnection replica) {
+    updateRequiredVersion();
+    launch(replica);
+  }
+
   /** Starts another attempt if one is needed. */
   public void check(long nowNanos) {
     Attempt current = newer;
@@ -348,6 +354,9 @@ public final class HedgedExecution implements Attempt.Listener {
             first == null ? isReadOnly() : first.isReadOnly(),
             session.getPinnedReplica() != null,
             transaction.mode);
+    if (!finish && transaction.firstStart == null) {
+      cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
+    }
     transaction.firstStart = start;
     newer = replica.createAttempt();
     newer.run(start, 0, batch.getOperations(), finish, this);

@@ -5,9 +5,11 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.ScopeType;
 import io.lazyrep.sql.EqualityFilter;
+import io.lazyrep.sql.InsertedRow;
 import io.lazyrep.sql.Token;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,10 +20,11 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the scope that an execution of a statement is confined to, from its equality conditions.
+ * Computes the scope that an execution of a statement is confined to, from its equality conditions,
+ * and the scopes that an inserted row enters.
  */
 public final class ScopeFilter {
-  static final ScopeFilter NONE = new ScopeFilter(Map.of());
+  static final ScopeFilter NONE = new ScopeFilter(Map.of(), null, List.of());
 
   private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,19}");
   private static final Pattern UUID_TEXT =
@@ -44,8 +47,18 @@ public final class ScopeFilter {
 
   private final Map<String, Operand> operands;
 
-  private ScopeFilter(Map<String, Operand> operands) {
+  private final @Nullable InsertedRow insertedRow;
+
+  /** One for each value of {@link #insertedRow}. */
+  private final List<@Nullable Operand> insertedOperands;
+
+  private ScopeFilter(
+      Map<String, Operand> operands,
+      @Nullable InsertedRow insertedRow,
+      List<@Nullable Operand> insertedOperands) {
     this.operands = operands;
+    this.insertedRow = insertedRow;
+    this.insertedOperands = insertedOperands;
   }
 
   static ScopeFilter parse(Statement statement, List<Token> tokens) {
@@ -54,7 +67,8 @@ public final class ScopeFilter {
       return NONE;
     }
     Map<String, Token> conditions = EqualityFilter.parse(tokens);
-    if (conditions.isEmpty()) {
+    InsertedRow insertedRow = InsertedRow.parse(tokens);
+    if (conditions.isEmpty() && insertedRow == null) {
       return NONE;
     }
     Map<String, Integer> useCounts = new HashMap<>();
@@ -68,23 +82,62 @@ public final class ScopeFilter {
     }
     Map<String, Operand> operands = new HashMap<>();
     conditions.forEach(
-        (column, token) -> {
-          if (token.type() == Token.Type.PARAMETER) {
-            int index = Integer.parseInt(token.value().substring(1)) - 1;
-            int typeOid =
-                index < statement.parameterTypes().size()
-                    ? statement.parameterTypes().get(index)
-                    : 0;
-            // Another use of an untyped parameter can give it any type.
-            if (typeOid != 0 || useCounts.getOrDefault(token.value(), 0) == 1) {
-              operands.put(column, new Parameter(index, typeOid));
-            }
-          } else if (token.type() == Token.Type.NUMBER
-              || statement.text().charAt(token.start()) == '\'') {
-            operands.put(column, new Literal(token.value(), token.type() == Token.Type.NUMBER));
-          }
-        });
-    return new ScopeFilter(operands);
+        (column, token) ->
+            operands.computeIfAbsent(column, name -> createOperand(statement, token, useCounts)));
+    List<@Nullable Operand> insertedOperands = new ArrayList<>(0);
+    if (insertedRow != null) {
+      for (Token token : insertedRow.values()) {
+        insertedOperands.add(token == null ? null : createOperand(statement, token, useCounts));
+      }
+    }
+    return new ScopeFilter(operands, insertedRow, insertedOperands);
+  }
+
+  private static @Nullable Operand createOperand(
+      Statement statement, Token token, Map<String, Integer> useCounts) {
+    if (token.type() == Token.Type.PARAMETER) {
+      int index = Integer.parseInt(token.value().substring(1)) - 1;
+      int typeOid =
+          index < statement.parameterTypes().size() ? statement.parameterTypes().get(index) : 0;
+      // Another use of an untyped parameter can give it any type.
+      return typeOid != 0 || useCounts.getOrDefault(token.value(), 0) == 1
+          ? new Parameter(index, typeOid)
+          : null;
+    }
+    boolean isNumber = token.type() == Token.Type.NUMBER;
+    return isNumber || statement.text().charAt(token.start()) == '\''
+        ? new Literal(token.value(), isNumber)
+        : null;
+  }
+
+  /**
+   * Returns the scope of {@code key} for the values of an inserted row, if they are all known.
+   *
+   * @param arguments those of the Bind, or null for a Query
+   */
+  public @Nullable Scope findInsertedScope(ScopeKey key, byte @Nullable [] arguments) {
+    if (insertedRow == null || key.columns().isEmpty()) {
+      return null;
+    }
+    BoundValues values = arguments == null ? BoundValues.NONE : BoundValues.parse(arguments);
+    long scope = key.seed();
+    for (ScopeKey.Column column : key.columns()) {
+      int index = insertedRow.findIndex(column.name(), column.field());
+      Operand operand = index < 0 ? null : insertedOperands.get(index);
+      OptionalLong hash = hashOperand(scope, column.type(), operand, values);
+      if (hash.isEmpty() || (column.type() == ScopeType.TEXT && endsWithSpace(operand, values))) {
+        return null;
+      }
+      scope = hash.getAsLong();
+    }
+    return new Scope(key, scope);
+  }
+
+  /** An assignment to {@code varchar(n)} removes excess spaces. */
+  private static boolean endsWithSpace(@Nullable Operand operand, BoundValues values) {
+    return operand instanceof Parameter parameter
+        ? values.getText(parameter.index()).endsWith(" ")
+        : operand instanceof Literal literal && literal.text().endsWith(" ");
   }
 
   /**

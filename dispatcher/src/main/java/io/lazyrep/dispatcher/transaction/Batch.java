@@ -111,15 +111,20 @@ public final class Batch {
     return arguments;
   }
 
-  /** Whether a literal or an argument of its last Bind may stand for the transaction's time. */
+  /** Whether a literal or an argument may stand for the transaction's time. */
   public boolean hasRelativeTime() {
     for (ParsedStatement statement : statements) {
       if (statement.hasRelativeTime()) {
         return true;
       }
     }
-    return arguments != null
-        && RelativeTime.occursIn(new String(arguments, StandardCharsets.ISO_8859_1));
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Bind bind
+          && RelativeTime.occursIn(new String(bind.arguments(), StandardCharsets.ISO_8859_1))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the first statement that has a shape. */

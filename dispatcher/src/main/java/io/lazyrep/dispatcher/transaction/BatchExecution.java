@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
@@ -236,6 +235,13 @@ public final class BatchExecution
       return;
     }
     Freshness freshness = new Freshness(cluster, session, finish);
+    // Contended transactions would often have to move, and their moves would fail.
+    freshness.planSnapshot(
+        batch,
+        isRetryAllowed
+            && !hasRetried
+            && transaction.permit == null
+            && transaction.getRevealedId() == null);
     transaction.freshness = freshness;
     cacheableRead =
         finish && !transaction.isExplicit()
@@ -265,19 +271,41 @@ public final class BatchExecution
 
   private void renewSnapshot() {
     if (SnapshotRenewal.isApplicable(transaction, batch)) {
-      SnapshotRenewal renewal =
-          new SnapshotRenewal(
-              cluster,
-              session,
-              transaction,
-              preconditions,
-              this::continueAttempt,
-              this::abortTransaction);
-      machine.transitionTo(new Renewing(renewal));
-      renewal.start(batch);
+      createRenewal().start(batch);
     } else {
       continueAttempt();
     }
+  }
+
+  private SnapshotRenewal createRenewal() {
+    SnapshotRenewal renewal =
+        new SnapshotRenewal(
+            cluster,
+            session,
+            transaction,
+            preconditions,
+            this::continueAttempt,
+            this::abortTransaction);
+    machine.transitionTo(new Renewing(renewal));
+    return renewal;
+  }
+
+  /** Discards the run of the batch, and repeats it on a snapshot that is not early. */
+  private void repeatAtBarrier() {
+    if (isFirstBatch) {
+      retry(Duration.ZERO);
+    } else {
+      suspend();
+      createRenewal().startMove();
+    }
+  }
+
+  /** Whether a later batch has shown nothing, and its transaction can leave an early snapshot. */
+  private boolean canMove() {
+    return !isFirstBatch
+        && !output.isStreaming()
+        && getFreshness().isEarly()
+        && SnapshotRenewal.canReplay(session, transaction);
   }
 
   private void continueAttempt() {
@@ -289,14 +317,14 @@ public final class BatchExecution
               : transaction.abortError);
       return;
     }
-    boolean isAnalyzed;
-    try {
-      isAnalyzed = getFreshness().checkLaterBatch(batch);
-    } catch (SqlErrorException exception) {
-      abortTransaction(exception.getError());
-      return;
-    }
-    if (isAnalyzed) {
+    Freshness freshness = getFreshness();
+    Freshness.Requirement requirement =
+        freshness.checkLaterBatch(batch, transaction.history.hasRows());
+    // A revealed id is certified only once, so no move can follow an abort.
+    if ((finish && transaction.getRevealedId() != null && freshness.recordUnrepeatableStep())
+        || requirement == Freshness.Requirement.MOVE) {
+      createRenewal().startMove();
+    } else if (requirement == Freshness.Requirement.NONE) {
       machine.transitionTo(new Running(open));
       open.run(null, preconditions.getMinimumVersion(), batch.getOperations(), finish, this);
     } else {
@@ -307,6 +335,10 @@ public final class BatchExecution
   @Override
   public void onOutput(Attempt source, byte[] messages) {
     adoptAttempt(source);
+    if (getFreshness().recordUnrepeatableStep()) {
+      repeatAtBarrier();
+      return;
+    }
     output.addPart(source, messages);
     if (output.isStreaming()) {
       transaction.history.discard();
@@ -335,7 +367,15 @@ public final class BatchExecution
       loseSession(lost.reason());
     } else if (batch.needsSnapshot()
         && !getFreshness().checkResult(source, result.snapshotVersion())) {
-      onReplicaAbort(source, ClusterErrors.SCHEMA_CHANGED);
+      if (canMove()) {
+        repeatAtBarrier();
+      } else {
+        onReplicaAbort(source, ClusterErrors.SCHEMA_CHANGED);
+      }
+    } else if (outcome instanceof Outcome.Open
+        && !transaction.history.hasCapacity(batch, messages)
+        && getFreshness().recordUnrepeatableStep()) {
+      repeatAtBarrier();
     } else if (transaction.mode == TransactionStart.Mode.GROUP
         && StatementGroup.hasUngroupableResult(
             transaction, result, source.getReplica().getSchemaVersion())) {
@@ -367,6 +407,10 @@ public final class BatchExecution
       if (canRetry() && retryAfterLoss(null)) {
         return;
       }
+    }
+    if (getFreshness().isFailureDoubtful(failure.sqlState())) {
+      onReplicaAbort(source, ClusterErrors.REPLAY_DIFFERS);
+      return;
     }
     List<Operation> operations = batch.getOperations();
     boolean isCommitFailure = finish && failure.operationIndex() >= operations.size();
@@ -460,6 +504,10 @@ public final class BatchExecution
   @Override
   public void onAborted(Verdict.Aborted abort) {
     preconditions.raiseMinimumVersion(abort.retryVersion());
+    if (canMove() && transaction.getRevealedId() == null && getFreshness().isAvoidable(abort)) {
+      repeatAtBarrier();
+      return;
+    }
     if (abort.cause() == Verdict.Cause.CONFLICT) {
       session.getContention().recordConflict(transaction, getFinished().writeset());
     }

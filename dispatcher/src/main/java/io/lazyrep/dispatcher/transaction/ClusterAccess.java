@@ -10,6 +10,7 @@ import io.lazyrep.dispatcher.freshness.AnalysisCache;
 import io.lazyrep.dispatcher.freshness.BarrierBatcher;
 import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.CommitHistory;
+import io.lazyrep.dispatcher.freshness.FreshnessOptions;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.routing.AdmissionControl;
@@ -38,6 +39,7 @@ public record ClusterAccess(
     NotificationHub notifications,
     TransactionIds ids,
     ResultCache results,
+    FreshnessOptions freshnessOptions,
     boolean tracksScopes) {
 
   /**
@@ -76,6 +78,7 @@ public record ClusterAccess(
             new NotificationHub(certifier),
             new TransactionIds(issuer, versions, config.secret()),
             results,
+            FreshnessOptions.of(config),
             config.get(DispatcherSettings.SCOPE_VERSIONS));
     access.updateReplicas(config);
     return access;

@@ -21,6 +21,10 @@ public final class ClusterErrors {
       createConflict(
           "a commit of the previous holder of an advisory lock",
           "The transaction took its snapshot before that commit.");
+  public static final SqlError STALE_UNDECLARED_TABLE =
+      createConflict(
+          "a table that lazyrep.tables does not declare",
+          "The statement needs a newer snapshot, and the earlier statements cannot be repeated.");
   public static final SqlError REPLAY_DIFFERS =
       createConflict(
           "concurrent update",

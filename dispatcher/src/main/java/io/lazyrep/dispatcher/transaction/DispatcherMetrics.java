@@ -54,6 +54,10 @@ public final class DispatcherMetrics {
   private final Map<Stage, Timer> stages = new EnumMap<>(Stage.class);
   private final Timer startDelay;
   private final Counter retries;
+  private final Counter interactiveStarts;
+  private final Counter heldBackStarts;
+  private final Counter moves;
+  private final Counter failedMoves;
   private final Counter queuedTransactions;
   private final Counter shedTransactions;
   private final Counter groups;
@@ -91,6 +95,13 @@ public final class DispatcherMetrics {
             .description("Time from the arrival of a transaction until it is sent to a replica")
             .serviceLevelObjectives(buckets)
             .register(registry);
+    interactiveStarts = createCounter("interactive_starts", "Started interactive transactions");
+    heldBackStarts =
+        createCounter(
+            "held_back_starts",
+            "Interactive transactions whose replica had not reported their required version");
+    moves = createCounter("moves", "Transactions that were replayed because of a stale snapshot");
+    failedMoves = createCounter("failed_moves", "Those replays that had other results");
     retries = createCounter("retries", "Transactions that were run again after an abort");
     shedTransactions =
         createCounter(
@@ -128,6 +139,21 @@ public final class DispatcherMetrics {
                     .tag("table", key)
                     .register(registry))
         .increment();
+  }
+
+  public void recordInteractiveStart(boolean isHeldBack) {
+    interactiveStarts.increment();
+    if (isHeldBack) {
+      heldBackStarts.increment();
+    }
+  }
+
+  public void recordMove() {
+    moves.increment();
+  }
+
+  public void recordFailedMove() {
+    failedMoves.increment();
   }
 
   public void recordRetry() {

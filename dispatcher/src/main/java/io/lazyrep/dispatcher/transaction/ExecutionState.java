@@ -39,8 +39,7 @@ sealed interface ExecutionState {
         case AWAITING_FENCE, QUEUED -> previous.isPreparing();
         case AWAITING_BARRIER -> previous.isPreparing() || previous == QUEUED;
         case STARTING -> previous == AWAITING_BARRIER || previous == QUEUED;
-        case RENEWING -> previous == AWAITING_BARRIER;
-        case AWAITING_ANALYSIS -> previous.precedesLaterRun();
+        case RENEWING, AWAITING_ANALYSIS -> previous.precedesLaterRun();
         case RUNNING -> previous == STARTING || previous.precedesLaterRun();
         case FINISHED -> previous == RUNNING;
         case CERTIFYING -> previous == FINISHED;

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives an open transaction a newer snapshot before its next batch, by a replay of its {@link
  * TransactionHistory} in another attempt. That is needed for its first query, after an advisory
- * lock whose previous holder committed later than the snapshot, and for a lock of a table that has
- * changed since the snapshot.
+ * lock whose previous holder committed later than the snapshot, for a lock of a table that has
+ * changed since the snapshot, and to move it from an early snapshot (see {@link Freshness}).
  */
 final class SnapshotRenewal implements Attempt.Listener {
   private final ClusterAccess cluster;
@@ -32,13 +32,14 @@ final class SnapshotRenewal implements Attempt.Listener {
   private final Preconditions preconditions;
   private final Runnable readyCallback;
   private final Consumer<SqlError> abortCallback;
-  private final Freshness freshness;
+  private Freshness freshness;
   private final ByteBuf output = Unpooled.buffer();
   private final Deque<TransactionHistory.LockResult> lockResults = new ArrayDeque<>();
   private @Nullable HedgedExecution race;
   private @Nullable ReplicaConnection avoidedReplica;
+  private boolean isMove;
 
-  /** Create it once the batch's barrier has returned. */
+  /** Create it once the batch's barrier has returned, or for {@link #startMove}. */
   SnapshotRenewal(
       ClusterAccess cluster,
       SessionContext session,
@@ -110,6 +111,22 @@ final class SnapshotRenewal implements Attempt.Listener {
     }
   }
 
+  /** Replays the history at the version of the transaction's own barrier, or later. */
+  void startMove() {
+    if (!canReplay(session, transaction)) {
+      abortCallback.accept(ClusterErrors.STALE_UNDECLARED_TABLE);
+      return;
+    }
+    cluster.metrics().recordMove();
+    isMove = true;
+    freshness = Objects.requireNonNull(transaction.freshness);
+    freshness.requireBarrier();
+    // Its row locks would block the replay.
+    Objects.requireNonNull(transaction.attempt).abort();
+    preconditions.renewStartDeadline();
+    startReplay();
+  }
+
   private boolean isOutdatedFor(Batch batch) {
     long requiredVersion =
         batch.takesSnapshot()
@@ -132,7 +149,13 @@ final class SnapshotRenewal implements Attempt.Listener {
             false,
             preconditions.getMinimumVersion(),
             this);
-    race.start(avoidedReplica);
+    ReplicaConnection previous = Objects.requireNonNull(transaction.attempt).getReplica();
+    if (isMove && avoidedReplica == null && previous.isServing()) {
+      // Another replica may return the same rows in another order.
+      race.startOn(previous);
+    } else {
+      race.start(avoidedReplica);
+    }
   }
 
   void check(long nowNanos) {
@@ -207,6 +230,10 @@ final class SnapshotRenewal implements Attempt.Listener {
 
   private void rejectReplay() {
     cancel();
+    if (isMove) {
+      cluster.metrics().recordFailedMove();
+      freshness.recordFailedMove();
+    }
     if (transaction.hasLostAttempt()) {
       abortCallback.accept(ClusterErrors.REPLAY_DIFFERS);
     } else {

@@ -153,6 +153,9 @@ public final class Transaction {
       predictor.recordEnd(!hasEffects);
     }
     predictor = null;
+    if (freshness != null) {
+      freshness.recordEnd();
+    }
     if (permit != null) {
       permit.cancel();
       permit = null;

@@ -48,19 +48,34 @@ final class TransactionHistory {
   private final List<Entry> entries = new ArrayList<>(0);
   private State state = State.BEFORE_SNAPSHOT;
   private long byteCount;
+  private boolean hasRows;
 
   /** Records a batch that has succeeded. */
   void addBatch(Batch batch, byte[] output, List<LockResult> lockResults) {
-    byteCount +=
-        batch.getByteCount()
-            + output.length
-            + (long) BYTES_PER_OPERATION * (batch.getOperations().size() + lockResults.size());
+    byteCount += estimateBytes(batch, output) + (long) BYTES_PER_OPERATION * lockResults.size();
     if (state == State.UNREPEATABLE || byteCount > MAX_BYTES) {
       discard();
       return;
     }
     entries.add(new Entry(batch, output, lockResults));
     state = batch.takesSnapshot() ? State.REPEATABLE : state;
+    hasRows = hasRows || hasRows(output);
+  }
+
+  /** Whether {@link #addBatch} would stay within {@link #MAX_BYTES}. */
+  boolean hasCapacity(Batch batch, byte[] output) {
+    return byteCount + estimateBytes(batch, output) <= MAX_BYTES;
+  }
+
+  /** Whether a recorded result has a row. */
+  boolean hasRows() {
+    return hasRows;
+  }
+
+  private static long estimateBytes(Batch batch, byte[] output) {
+    return batch.getByteCount()
+        + output.length
+        + (long) BYTES_PER_OPERATION * batch.getOperations().size();
   }
 
   /** Follows a result that is not recorded, or an effect that must not be repeated. */

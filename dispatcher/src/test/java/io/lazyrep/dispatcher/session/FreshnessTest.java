@@ -74,12 +74,12 @@ class FreshnessTest {
   }
 
   @Test
-  void aDeclaredTransactionAbortsOnAnUndeclaredStaleTable() {
+  void aDeclaredTransactionWaitsForAnUndeclaredStaleTable() {
     holdAllReplicasBeforeWriteOfSeats();
     assertThat(client.query("BEGIN; SET LOCAL lazyrep.tables = 'public.events'; SELECT events"))
         .endsWith("D:0 Z:T");
     assertThat(client.query("SELECT venues")).isEqualTo("D:0 Z:T");
-    assertThat(client.query("SELECT seats")).isEqualTo("E:40001 Z:E");
+    assertThat(client.query("SELECT seats")).isEqualTo("E:57P03 Z:E");
     assertThat(
             client.query(
                 "ROLLBACK; BEGIN; SET LOCAL lazyrep.tables = 'events, seats'; SELECT events"))

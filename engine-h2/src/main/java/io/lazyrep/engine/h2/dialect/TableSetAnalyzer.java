@@ -54,7 +54,13 @@ public final class TableSetAnalyzer {
             && tables.size() == relations.size()
             && isGroupable(tokens, relations);
     return new Analysis(
-        tables, isPlainRead, isDeterministic, isGroupable, listScopeKeys(tokens, plan));
+        tables,
+        isPlainRead,
+        isDeterministic,
+        isGroupable,
+        listScopeKeys(tokens, plan),
+        isDeterministic || isGroupable,
+        null);
   }
 
   /** Only an insertion and the word DEFAULT evaluate the defaults of columns. */

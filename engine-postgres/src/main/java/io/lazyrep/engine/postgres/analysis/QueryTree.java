@@ -71,6 +71,7 @@ final class QueryTree {
   final Set<Long> userTypes = new HashSet<>();
   boolean writes;
   boolean locksRows;
+  boolean hasOnConflict;
 
   /** The strength of each locking clause, once for each table that it applies to. */
   final List<String> lockStrengths = new ArrayList<>(0);
@@ -118,6 +119,7 @@ final class QueryTree {
   }
 
   private void addNode(String name) {
+    hasOnConflict |= name.equals("ONCONFLICTEXPR");
     if (UNSTABLE_NODES.contains(name)) {
       hasUnstableNode = true;
     } else {

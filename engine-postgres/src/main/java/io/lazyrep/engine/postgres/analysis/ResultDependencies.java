@@ -28,7 +28,9 @@ final class ResultDependencies {
                         || TRANSACTION_INDEPENDENT_FUNCTIONS.contains(oid));
   }
 
-  /** As {@code Analysis.isDeterministic}, for a plain read. Views and catalogs are left out. */
+  /**
+   * Whether only its inputs and its tables decide what it does. Views and catalogs are left out.
+   */
   static boolean isDeterministic(QueryTree tree, Catalog catalog, SchemaFacts facts) {
     return !tree.hasUnstableNode
         && !tree.relations.isEmpty()

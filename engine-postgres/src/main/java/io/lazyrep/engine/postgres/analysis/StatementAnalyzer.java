@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.analysis;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -196,13 +197,20 @@ public final class StatementAnalyzer {
       return StatementFacts.UNKNOWN;
     }
     boolean isPlainRead = !tree.writes && !tree.locksRows && !usesSequence;
+    boolean isRepeatable =
+        !tree.locksRows
+            && !usesSequence
+            && ResultDependencies.isDeterministic(tree, catalog.get(), facts);
+    List<ScopeKey> scopeKeys = ResultDependencies.listScopeKeys(tree, catalog.get(), dml);
     return new StatementFacts(
         new Analysis(
             tables,
             isPlainRead,
-            isPlainRead && ResultDependencies.isDeterministic(tree, catalog.get(), facts),
+            isPlainRead && isRepeatable,
             !usesSequence && ResultDependencies.isGroupable(tree, facts),
-            ResultDependencies.listScopeKeys(tree, catalog.get(), dml)),
+            scopeKeys,
+            isRepeatable,
+            ConstraintDependencies.findChecks(tree, catalog.get(), dml, !scopeKeys.isEmpty())),
         tree.locksRows,
         tree.writes,
         clause);

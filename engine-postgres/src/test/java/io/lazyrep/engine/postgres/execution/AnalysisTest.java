@@ -25,7 +25,15 @@ class AnalysisTest extends SharedReplica {
             "SELECT FROM (SELECT FROM b FOR SHARE) s")) {
       assertThat(session.analyze(text))
           .as(text)
-          .isEqualTo(new Analysis(List.of("public.b"), false, false, true, List.of()));
+          .isEqualTo(
+              new Analysis(
+                  List.of("public.b"),
+                  false,
+                  false,
+                  true,
+                  List.of(),
+                  !text.contains("FOR SHARE"),
+                  null));
     }
   }
 
