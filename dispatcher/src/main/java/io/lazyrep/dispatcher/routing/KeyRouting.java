@@ -1,6 +1,5 @@
 package io.lazyrep.dispatcher.routing;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -30,9 +29,6 @@ public final class KeyRouting {
     }
   }
 
-  /** Routing by key can itself end the disk reads, so it outlasts them by this long. */
-  private static final long HOLD_NANOS = Duration.ofSeconds(30).toNanos();
-
   /** One in this many replicas must read from disk, since a single one may only be cold. */
   private static final int REPLICAS_PER_DISK_BOUND = 2;
 
@@ -49,7 +45,6 @@ public final class KeyRouting {
   private final int[] counters = new int[COUNTER_COUNT];
   private int requestCount;
   private int servingCount;
-  private long diskBoundNanos;
   private boolean isActive;
 
   KeyRouting(Mode mode) {
@@ -58,7 +53,7 @@ public final class KeyRouting {
   }
 
   /** Must be called periodically. */
-  void update(ReplicaConnection[] members, long nowNanos) {
+  void update(ReplicaConnection[] members) {
     int diskBoundCount = 0;
     servingCount = 0;
     for (ReplicaConnection member : members) {
@@ -68,12 +63,7 @@ public final class KeyRouting {
       }
     }
     if (mode == Mode.AUTO) {
-      if (servingCount > 1 && diskBoundCount * REPLICAS_PER_DISK_BOUND >= servingCount) {
-        diskBoundNanos = nowNanos;
-        isActive = true;
-      } else if (nowNanos - diskBoundNanos > HOLD_NANOS) {
-        isActive = false;
-      }
+      isActive = servingCount > 1 && diskBoundCount * REPLICAS_PER_DISK_BOUND >= servingCount;
     }
   }
 

@@ -270,9 +270,8 @@ public final class ReplicaPool {
   }
 
   private void updatePolicies() {
-    long nowNanos = reactor.getNanoTime();
-    longTransactions.update(members, nowNanos);
-    keyRouting.update(members, nowNanos);
+    longTransactions.update(members, reactor.getNanoTime());
+    keyRouting.update(members);
   }
 
   private void maintainLinks() {

@@ -13,6 +13,11 @@ final class UpdateRateLimit {
   private static final double AVERAGING_SECONDS = 0.4;
   private static final double MAX_FACTOR = 4;
 
+  /** For this long after a time without a backlog, the average follows a rising rate quickly. */
+  private static final long RAMP_NANOS = 400_000_000;
+
+  private static final double RAMP_AVERAGING_SECONDS = 0.05;
+
   /** Commits continue at this rate per second even if no replica applies anything. */
   private static final double MIN_RATE = 250;
 
@@ -22,9 +27,9 @@ final class UpdateRateLimit {
   /** The limit is relaxed once the lag has been within its target for this long. */
   private static final long RELAX_DELAY_NANOS = 100_000_000;
 
-  private static final double MIN_RELAXED_RATE = 2000;
+  private static final double MIN_RELAXED_RATE = 1500;
   private static final double MIN_RELAXED_FACTOR = 1.5;
-  private static final int RELAXED_BURST_COUNT = 32;
+  private static final int RELAXED_BURST_COUNT = 16;
   private static final double BURST_SECONDS = 0.01;
 
   private double averageRate;
@@ -32,9 +37,11 @@ final class UpdateRateLimit {
   private int admittedCount;
   private long updateNanos;
   private long excessNanos;
+  private long rampEndNanos;
 
   UpdateRateLimit(long nowNanos) {
     updateNanos = nowNanos;
+    rampEndNanos = nowNanos + RAMP_NANOS;
     excessNanos = nowNanos - RELAX_DELAY_NANOS;
   }
 
@@ -46,23 +53,28 @@ final class UpdateRateLimit {
   void update(long nowNanos, double lagRatio) {
     double seconds = (nowNanos - updateNanos) / NANOS_PER_SECOND;
     updateNanos = nowNanos;
+    double averagingSeconds =
+        nowNanos - rampEndNanos < 0 ? RAMP_AVERAGING_SECONDS : AVERAGING_SECONDS;
     averageRate =
-        (averageRate + admittedCount / AVERAGING_SECONDS) * Math.exp(-seconds / AVERAGING_SECONDS);
+        (averageRate + admittedCount / averagingSeconds) * Math.exp(-seconds / averagingSeconds);
     admittedCount = 0;
     if (lagRatio > 1) {
       excessNanos = nowNanos;
+      rampEndNanos = nowNanos;
     }
     double factor = Math.min(MAX_FACTOR, 1 / Math.sqrt(lagRatio));
     boolean isRelaxed = nowNanos - excessNanos >= RELAX_DELAY_NANOS;
+    if (isRelaxed && lagRatio == 0) {
+      rampEndNanos = nowNanos + RAMP_NANOS;
+      permits = Double.POSITIVE_INFINITY;
+      return;
+    }
     double rate =
         isRelaxed
             ? Math.max(MIN_RELAXED_RATE, averageRate * Math.max(MIN_RELAXED_FACTOR, factor))
             : Math.max(MIN_RATE, averageRate * factor + ADDED_RATE);
     double capacity = (isRelaxed ? RELAXED_BURST_COUNT : 1) + rate * BURST_SECONDS;
-    permits =
-        isRelaxed && lagRatio == 0
-            ? Double.POSITIVE_INFINITY
-            : Math.min(capacity, permits + rate * seconds);
+    permits = Math.min(capacity, permits + rate * seconds);
   }
 
   boolean tryAcquirePermit() {

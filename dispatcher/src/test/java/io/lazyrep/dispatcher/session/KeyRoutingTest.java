@@ -64,7 +64,7 @@ class KeyRoutingTest {
   }
 
   @Test
-  void routesByKeyWhileMostReplicasReadFromDiskAndForSomeTimeAfterwards() {
+  void routesByKeyWhileMostReplicasReadFromDisk() {
     startCluster("on");
     List<String> owners = findReplicas("customer = %d");
     startCluster("auto");
@@ -74,11 +74,10 @@ class KeyRoutingTest {
 
     cluster.replicas.get(1).isDiskBound = true;
     cluster.runForMillis(200);
-    cluster.replicas.forEach(replica -> replica.isDiskBound = false);
-    cluster.runForMillis(10_000);
     assertThat(findReplicas("customer = %d")).isEqualTo(owners);
 
-    cluster.runForMillis(30_000);
+    cluster.replicas.forEach(replica -> replica.isDiskBound = false);
+    cluster.runForMillis(200);
     assertThat(findReplicas("customer = %d")).isNotEqualTo(owners);
   }
 
