@@ -89,6 +89,23 @@ class BackupTest {
   }
 
   @Test
+  void followerTakesTheBackupAndIsTheSourceOfTheOtherCopies() {
+    try (TestCluster cluster =
+        configureCluster(EngineKind.EMBEDDED)
+            .replicas(2)
+            .set("certifier.election_timeout_ms", 3000)
+            .start()) {
+      String leaderId = cluster.getLeaderId();
+      waitForTruncation(cluster);
+      assertThat(cluster.readLog(leaderId)).contains("fetching backup");
+      for (String certifierId : cluster.getNodeIds(Role.CERTIFIER)) {
+        assertThat(cluster.readLog(certifierId)).doesNotContain(" from " + leaderId + "\n");
+      }
+      assertThat(cluster.readLog(leaderId)).doesNotContain("taking backup");
+    }
+  }
+
+  @Test
   void updatesAreRefusedWhileTheLogDisksAreLow() throws SQLException {
     try (TestCluster cluster =
             TestCluster.builder(EngineKind.EMBEDDED)
@@ -110,6 +127,7 @@ class BackupTest {
         .set("backup.interval_kb", 2048)
         .set("backup.interval_percent", 0)
         .set("certifier.log_retention_kb", 0)
+        .set("certifier.replicas_per_sender", 1)
         .set("certifier.segment_kb", 64)
         .set("certifier.stream_memory_kb", 0)
         .set("certifier.snapshot_interval_kb", 256);

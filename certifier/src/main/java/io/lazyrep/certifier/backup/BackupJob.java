@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,7 @@ final class BackupJob {
   private final Reactor reactor;
   private final BackupStore store;
   private final List<String> replicaIds;
-  private final LongSupplier committedVersion;
+  private final Supplier<CompletableFuture<Long>> committedVersion;
   private final ImageDownload.Pace pace;
   private final List<Session> sessions = new ArrayList<>();
 
@@ -52,7 +52,7 @@ final class BackupJob {
       Reactor reactor,
       BackupStore store,
       List<String> replicaIds,
-      LongSupplier committedVersion,
+      Supplier<CompletableFuture<Long>> committedVersion,
       ImageDownload.Pace pace) {
     this.reactor = reactor;
     this.store = store;
@@ -145,11 +145,14 @@ final class BackupJob {
    */
   private CompletableFuture<List<Session>> captureVersion(
       Session source, List<Session> witnesses, int attempt) {
-    long earlierVersion = committedVersion.getAsLong();
-    CompletableFuture<Long> version = new CompletableFuture<>();
-    reactor.schedule(
-        CAPTURE_LEAD, () -> version.complete(2 * committedVersion.getAsLong() - earlierVersion));
-    return version
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    reactor.schedule(CAPTURE_LEAD, () -> delay.complete(null));
+    return committedVersion
+        .get()
+        .thenCombine(
+            delay.thenCompose(ignored -> committedVersion.get()),
+            (earlierVersion, laterVersion) ->
+                Math.max(laterVersion, 2 * laterVersion - earlierVersion))
         .thenCompose(
             target ->
                 collectSuccesses(

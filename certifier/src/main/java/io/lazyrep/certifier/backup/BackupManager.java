@@ -14,7 +14,9 @@ import io.lazyrep.core.backup.ImageRequest;
 import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
+import io.lazyrep.core.certification.message.CertifierRequest;
 import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -25,8 +27,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,14 +41,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings this certifier's backups in line with the log, one job at a time: it fetches the logged
- * ones, deletes the superseded ones and, on the leader, takes a new one when the log has grown. It
- * also logs whether the disk is low.
+ * ones, deletes the superseded ones, and takes a new one when the leader asks for it. It also logs
+ * whether the disk is low.
  */
 public final class BackupManager {
   private static final Logger LOG = LoggerFactory.getLogger(BackupManager.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
-  private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(5);
+  private static final Duration FETCH_RETRY_DELAY = Duration.ofSeconds(1);
 
   /** The Raft log shares the disk, and its syncs wait behind these. */
   private static final long SYNC_INTERVAL_BYTES = 4 << 20;
@@ -58,6 +61,7 @@ public final class BackupManager {
   private final RemoteCertifierClient client;
   private final Counter failures;
   private final ImageDownload.Pace pace;
+  private final BackupSchedule schedule;
   private boolean isJobRunning;
   private boolean isReporting;
   private boolean isInspecting;
@@ -65,10 +69,12 @@ public final class BackupManager {
   /** The free space above {@code certifier.min_free_disk_mb}. */
   private long spareBytes = Long.MAX_VALUE;
 
-  private long nextBackupNanoTime;
   private long nextFetchNanoTime;
-  private Duration retryDelay = MIN_RETRY_DELAY;
-  private int backupAttempts;
+  private CompletableFuture<?> ownBackup = CompletableFuture.completedFuture(null);
+
+  /** The logged backups that no other certifier offered at the last attempt to fetch them. */
+  private List<BackupInfo> unofferedBackups = List.of();
+
   private long verifiedBlocks;
 
   /** Whether this process has held the logged backup. A later one is fetched while it is up. */
@@ -96,9 +102,10 @@ public final class BackupManager {
     pace =
         new ImageDownload.Pace(
             (long) cluster.get().get(CertifierSettings.BACKUP_RATE_MB) << 20, SYNC_INTERVAL_BYTES);
-    nextBackupNanoTime = reactor.getNanoTime();
-    nextFetchNanoTime = nextBackupNanoTime;
-    reactor.serve(ImageRequest.PROTOCOL, () -> new ImageConnection(reactor, reactor, store));
+    nextFetchNanoTime = reactor.getNanoTime();
+    schedule = new BackupSchedule(cluster.get(), nextFetchNanoTime);
+    reactor.serve(
+        ImageRequest.PROTOCOL, () -> new ImageConnection(reactor, reactor, this::handleRequest));
     reactor.scheduleRepeating(TICK_INTERVAL, this::onTick);
   }
 
@@ -133,17 +140,38 @@ public final class BackupManager {
     if (isReporting) {
       return;
     }
-    BackupInfo missing =
-        Stream.of(backup, candidate)
-            .filter(info -> info != null && !store.holdsBackup(info))
-            .findFirst()
-            .orElse(null);
     long now = reactor.getNanoTime();
-    if (missing != null && isFetchAllowed()) {
+    boolean isDeferred =
+        view.isLeader()
+            && candidate != null
+            && !storage.isRefusingUpdates()
+            && !store.holdsBackup(candidate)
+            && schedule.isFetchDeferred(candidate, now);
+    List<BackupInfo> missing =
+        Stream.of(backup, isDeferred ? null : candidate)
+            .filter(info -> info != null && !store.holdsBackup(info))
+            .toList();
+    if (!missing.isEmpty() && isFetchAllowed()) {
       startFetch(missing);
-    } else if (view.isLeader() && now - nextBackupNanoTime >= 0 && isBackupDue(view)) {
-      runJob(takeBackup(), this::delayNextBackup);
+    } else if (view.isLeader()
+        && !isDeferred
+        && schedule.isBackupDue(view, isBackupUrgent(storage), now)) {
+      runJob(
+          delegateBackup(), succeeded -> schedule.recordResult(succeeded, reactor.getNanoTime()));
     }
+  }
+
+  private CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request) {
+    if (!(request instanceof ImageRequest.TakeBackup take)) {
+      return store.handleRequest(request);
+    }
+    if (ownBackup.isDone()) {
+      if (isJobRunning || !service.getConsensus().hasCaughtUp()) {
+        throw new ImageTransferException("it is catching up, or busy with another backup");
+      }
+      runJob(takeBackup(take.replicaRotation()), succeeded -> {});
+    }
+    return ownBackup.thenApply(ignored -> new ImageResponse.Done());
   }
 
   /** The state may be old, so nothing is deleted or reported until the node has caught up. */
@@ -153,7 +181,7 @@ public final class BackupManager {
         && backup != null
         && store.listImages().stream().noneMatch(image -> isReplacement(image, backup))
         && isFetchAllowed()) {
-      startFetch(backup);
+      startFetch(List.of(backup));
     }
   }
 
@@ -169,12 +197,12 @@ public final class BackupManager {
     return !isJobRunning && reactor.getNanoTime() - nextFetchNanoTime >= 0;
   }
 
-  private void startFetch(BackupInfo backup) {
+  private void startFetch(List<BackupInfo> backups) {
     runJob(
-        fetchBackup(backup),
+        fetchBackup(backups),
         succeeded ->
             nextFetchNanoTime =
-                reactor.getNanoTime() + (succeeded ? 0 : MIN_RETRY_DELAY.toNanos()));
+                reactor.getNanoTime() + (succeeded ? 0 : FETCH_RETRY_DELAY.toNanos()));
   }
 
   /**
@@ -239,8 +267,7 @@ public final class BackupManager {
         } else if (image.isComplete()
             && position != null
             && (latest == null || position.version() > latest.position().version())) {
-          reportBackup(
-              new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), view.logBytes()));
+          reportBackup(describeBackup(manifest));
         } else if (!isNeeded) {
           store.deleteImage(manifest.id());
         }
@@ -255,61 +282,98 @@ public final class BackupManager {
     }
   }
 
-  private boolean isBackupDue(CertifierService.View view) {
-    BackupInfo latest = view.storage().getLatestBackup();
-    long grownBytes = view.logBytes() - (latest == null ? 0 : latest.logBytes());
-    long sizeBytes = latest == null ? 0 : latest.sizeBytes();
-    ClusterConfig config = cluster.get();
-    long intervalBytes =
-        Math.max(
-            config.get(CertifierSettings.BACKUP_INTERVAL_KB) * 1024L,
-            sizeBytes / 100 * config.get(CertifierSettings.BACKUP_INTERVAL_PERCENT));
-    // Truncation is the only remedy for a low disk, and a new backup for a backup or a
-    // writeset that no node offers.
-    boolean isUrgent =
-        view.storage().isRefusingUpdates()
-            || stream.isFetchStalled()
-            || (latest != null && !store.holdsBackup(latest));
-    return grownBytes >= (isUrgent ? 1 : intervalBytes);
+  /**
+   * Truncation is the only remedy for a low disk, and a new backup for a backup or a writeset that
+   * no node offers.
+   */
+  private boolean isBackupUrgent(StorageState storage) {
+    BackupInfo latest = storage.getLatestBackup();
+    return storage.isRefusingUpdates()
+        || (latest == null || store.holdsBackup(latest)
+            ? stream.isFetchStalled()
+            : unofferedBackups.contains(latest));
   }
 
-  private CompletableFuture<?> takeBackup() {
-    // Every replica has its turn, and so has its checksums compared.
-    List<String> replicaIds = new ArrayList<>(listNodeIds(Role.REPLICA));
-    Collections.rotate(replicaIds, -backupAttempts++);
-    return new BackupJob(
-            reactor, store, replicaIds, () -> service.getView().committedVersion(), pace)
-        .takeBackup()
-        .thenAccept(
-            manifest -> LOG.info("stored backup {} at {}", manifest.id(), manifest.position()));
-  }
-
-  private void delayNextBackup(boolean succeeded) {
-    nextBackupNanoTime = reactor.getNanoTime() + (succeeded ? 0 : retryDelay.toNanos());
-    retryDelay =
-        succeeded
-            ? MIN_RETRY_DELAY
-            : Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
-  }
-
-  private CompletableFuture<?> fetchBackup(BackupInfo backup) {
+  private CompletableFuture<?> delegateBackup() {
+    int replicaRotation = schedule.advanceReplicaRotation();
     return ImageClient.collectOffers(reactor, listNodeIds(Role.CERTIFIER))
         .thenCompose(
             offers -> {
-              for (Map.Entry<String, ImageResponse.Offer> offer : offers.entrySet()) {
-                for (ImageManifest manifest : offer.getValue().backups()) {
-                  if (manifest.id().equals(backup.id())) {
-                    return copyBackup(offer.getKey(), manifest);
+              String followerId = schedule.chooseFollower(List.copyOf(offers.keySet()));
+              if (followerId == null) {
+                return takeBackup(replicaRotation).thenRun(() -> {});
+              }
+              ImageClient follower = new ImageClient(reactor, followerId);
+              return follower
+                  .call(new ImageRequest.TakeBackup(replicaRotation))
+                  .whenComplete((done, failure) -> follower.close())
+                  .thenRun(() -> {});
+            });
+  }
+
+  /** Completes once the backup is logged, so that the leader no longer finds one due. */
+  private CompletableFuture<?> takeBackup(int replicaRotation) {
+    List<String> replicaIds = new ArrayList<>(listNodeIds(Role.REPLICA));
+    Collections.rotate(replicaIds, -replicaRotation);
+    ownBackup =
+        new BackupJob(reactor, store, replicaIds, this::readCommittedVersion, pace)
+            .takeBackup()
+            .thenCompose(
+                manifest -> {
+                  LOG.info("stored backup {} at {}", manifest.id(), manifest.position());
+                  CompletableFuture<CommandResult> logged = new CompletableFuture<>();
+                  client.submit(
+                      new Command.ReportBackup(nodeId, describeBackup(manifest)), logged::complete);
+                  return logged;
+                });
+    return ownBackup;
+  }
+
+  private BackupInfo describeBackup(ImageManifest manifest) {
+    return new BackupInfo(
+        manifest.id(),
+        Objects.requireNonNull(manifest.position()),
+        manifest.getSizeBytes(),
+        service.getView().logBytes());
+  }
+
+  /** A follower's own state may trail the replicas'. */
+  private CompletableFuture<Long> readCommittedVersion() {
+    CompletableFuture<Long> version = new CompletableFuture<>();
+    client.requestBarrier(
+        CertifierRequest.ReadBarrier.NO_VERSIONS,
+        barrier -> version.complete(barrier.committedVersion()));
+    return version;
+  }
+
+  /** Copies the first of {@code backups} that is offered, from the leader only as a last resort. */
+  private CompletableFuture<?> fetchBackup(List<BackupInfo> backups) {
+    List<String> sourceIds = new ArrayList<>(listNodeIds(Role.CERTIFIER));
+    String leaderId = service.getConsensus().getLeaderId();
+    sourceIds.sort(Comparator.comparing(sourceId -> sourceId.equals(leaderId)));
+    return ImageClient.collectOffers(reactor, sourceIds)
+        .thenCompose(
+            offers -> {
+              unofferedBackups = List.of();
+              for (BackupInfo backup : backups) {
+                for (Map.Entry<String, ImageResponse.Offer> offer : offers.entrySet()) {
+                  for (ImageManifest manifest : offer.getValue().backups()) {
+                    if (manifest.id().equals(backup.id())) {
+                      return copyBackup(offer.getKey(), manifest);
+                    }
                   }
                 }
               }
-              throw new ImageTransferException("no other certifier offers backup " + backup.id());
+              unofferedBackups = backups;
+              throw new ImageTransferException(
+                  "no other certifier offers backup " + backups.get(0).id());
             });
   }
 
   private CompletableFuture<Void> copyBackup(String sourceId, ImageManifest manifest) {
     ImageDirectory partial = store.findImage(manifest.id());
     ImageDownload.Pace fetchPace = hasCaughtUp ? pace : ImageDownload.Pace.UNLIMITED;
+    LOG.info("fetching backup {} from {}", manifest.id(), sourceId);
     ImageClient source = new ImageClient(reactor, sourceId);
     return (partial != null
             ? CompletableFuture.completedFuture(partial)

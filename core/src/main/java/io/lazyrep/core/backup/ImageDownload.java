@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 public final class ImageDownload {
   static final int BLOCKS_IN_FLIGHT = 16;
 
+  /** How much of a timer's lateness is made up for. */
+  private static final long MAX_CATCH_UP_NANOS = 2_000_000;
+
   /**
    * How fast a download may be.
    *
@@ -29,6 +32,7 @@ public final class ImageDownload {
   private final ImageClient source;
   private final ImageDirectory target;
   private final Pace pace;
+  private final BlockLayout layout;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private long nextBlockIndex;
   private long writtenBlocks;
@@ -49,6 +53,7 @@ public final class ImageDownload {
     this.source = source;
     this.target = target;
     this.pace = pace;
+    layout = new BlockLayout(target.getManifest().files());
     nextBlockIndex = target.getDurableBlocks();
     writtenBlocks = nextBlockIndex;
     nextRequestNanoTime = scheduler.getNanoTime();
@@ -94,6 +99,13 @@ public final class ImageDownload {
   }
 
   private void requestBlock(long blockIndex) {
+    // Counted at the request. Counted on arrival, a whole window would travel as one burst.
+    long now = scheduler.getNanoTime();
+    nextRequestNanoTime =
+        now
+            + Math.max(-MAX_CATCH_UP_NANOS, nextRequestNanoTime - now)
+            + TimeUnit.SECONDS.toNanos(layout.getBlock(blockIndex).length())
+                / pace.bytesPerSecond();
     var request = new ImageRequest.Read(target.getManifest().id(), blockIndex);
     lastSubmission =
         lastSubmission.thenAcceptBoth(
@@ -108,11 +120,6 @@ public final class ImageDownload {
 
   private void writeBlock(long blockIndex, ImageResponse.Block block) {
     int length = block.bytes().length;
-    long now = scheduler.getNanoTime();
-    nextRequestNanoTime =
-        now
-            + Math.max(0, nextRequestNanoTime - now)
-            + TimeUnit.SECONDS.toNanos(length) / pace.bytesPerSecond();
     unsyncedBytes += length;
     boolean isSyncDue =
         unsyncedBytes >= pace.syncIntervalBytes() || blockIndex + 1 == target.getBlockCount();

@@ -44,6 +44,14 @@ public sealed interface ImageRequest {
   /** Takes a replica whose checksums differ from the majority's out of service and rebuilds it. */
   record Rebuild(String reason) implements ImageRequest {}
 
+  /**
+   * Makes a certifier take a backup, or join the one that it is taking. Answered once the backup is
+   * logged.
+   *
+   * @param replicaRotation the index of the replica that is preferred as the source
+   */
+  record TakeBackup(int replicaRotation) implements ImageRequest {}
+
   /** Begins the upload of a seed to a certifier, or extends its manifest with the final files. */
   record StoreManifest(ImageManifest manifest) implements ImageRequest {}
 

@@ -1,0 +1,80 @@
+package io.lazyrep.certifier.backup;
+
+import io.lazyrep.certifier.CertifierSettings;
+import io.lazyrep.certifier.service.CertifierService;
+import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.config.ClusterConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's decisions about backups: when one is due, which certifier takes it, and when the
+ * leader fetches its own copy. See journal/leader-load.md.
+ */
+final class BackupSchedule {
+  private static final long MIN_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_RETRY_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** The time for a follower to notice a backup, and to report its copy. */
+  private static final long REPORT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final ClusterConfig config;
+  private long nextBackupNanoTime;
+  private long retryDelayNanos = MIN_RETRY_NANOS;
+  private int failureCount;
+  private int attemptCount;
+  private @Nullable BackupInfo deferredBackup;
+  private long deferralEndNanoTime;
+
+  BackupSchedule(ClusterConfig config, long nowNanos) {
+    this.config = config;
+    nextBackupNanoTime = nowNanos;
+  }
+
+  /** If {@code isUrgent}, any growth of the log makes a backup due. */
+  boolean isBackupDue(CertifierService.View view, boolean isUrgent, long nowNanos) {
+    BackupInfo latest = view.storage().getLatestBackup();
+    long grownBytes = view.logBytes() - (latest == null ? 0 : latest.logBytes());
+    long sizeBytes = latest == null ? 0 : latest.sizeBytes();
+    long intervalBytes =
+        Math.max(
+            config.get(CertifierSettings.BACKUP_INTERVAL_KB) * 1024L,
+            sizeBytes / 100 * config.get(CertifierSettings.BACKUP_INTERVAL_PERCENT));
+    return nowNanos - nextBackupNanoTime >= 0 && grownBytes >= (isUrgent ? 1 : intervalBytes);
+  }
+
+  /** Returns null for the leader itself, whose turn comes after each follower has failed. */
+  @Nullable String chooseFollower(List<String> followerIds) {
+    int index = failureCount % (followerIds.size() + 1);
+    return index < followerIds.size() ? followerIds.get(index) : null;
+  }
+
+  /** Every replica has its turn as the source, and so has its checksums compared. */
+  int advanceReplicaRotation() {
+    return attemptCount++;
+  }
+
+  void recordResult(boolean succeeded, long nowNanos) {
+    failureCount = succeeded ? 0 : failureCount + 1;
+    nextBackupNanoTime = nowNanos + (succeeded ? 0 : retryDelayNanos);
+    retryDelayNanos = succeeded ? MIN_RETRY_NANOS : Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
+  }
+
+  /**
+   * Whether the leader leaves {@code candidate} to the followers for now. While only one certifier
+   * writes a backup, the other two commit entries at full speed.
+   */
+  boolean isFetchDeferred(BackupInfo candidate, long nowNanos) {
+    if (!candidate.equals(deferredBackup)) {
+      deferredBackup = candidate;
+      long bytesPerSecond = (long) config.get(CertifierSettings.BACKUP_RATE_MB) << 20;
+      deferralEndNanoTime =
+          nowNanos
+              + REPORT_NANOS
+              + TimeUnit.MILLISECONDS.toNanos(2 * candidate.sizeBytes() * 1000 / bytesPerSecond);
+    }
+    return nowNanos - deferralEndNanoTime < 0;
+  }
+}
