@@ -10,6 +10,7 @@ import io.lazyrep.certifier.stream.StreamService;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.storage.RecordFiles;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A certifier node: it creates the threads and connects the parts. */
@@ -50,7 +52,11 @@ public final class Certifier implements RunningNode {
             cluster.get(CertifierSettings.SEGMENT_KB) * 1024L,
             FileOpener.DEFAULT);
     Reactor streamReactor = context.transport().createReactor("certifier-stream");
-    stream = StreamService.start(streamReactor, cluster, node, store, storeWorker);
+    List<? extends Reactor> senders =
+        IntStream.rangeClosed(1, getSenderCount(cluster))
+            .mapToObj(number -> context.transport().createReactor("certifier-sender-" + number))
+            .toList();
+    stream = StreamService.start(streamReactor, senders, cluster, node, store, storeWorker);
     Reactor reactor = context.transport().createReactor("certifier");
     service =
         CompletableFuture.supplyAsync(
@@ -96,6 +102,16 @@ public final class Certifier implements RunningNode {
         .register(context.metrics());
     Gauge.builder("lazyrep.certifier.writeset_log_bytes", stream::getStoredBytes)
         .register(context.metrics());
+  }
+
+  /** For a few replicas, the hand-off to a sender costs more than the writes. */
+  private static int getSenderCount(ClusterConfig cluster) {
+    int count =
+        Math.min(
+            cluster.getNodes(Role.REPLICA).size()
+                / cluster.get(CertifierSettings.REPLICAS_PER_SENDER),
+            Runtime.getRuntime().availableProcessors() / 2);
+    return count > 1 ? count : 0;
   }
 
   public static RunningNode start(NodeContext context) {

@@ -57,6 +57,14 @@ public final class CertifierSettings {
           0,
           "How much of the writeset log is streamed from memory instead of from disk.");
 
+  public static final Setting<Integer> REPLICAS_PER_SENDER =
+      Setting.ofInt(
+          "certifier.replicas_per_sender",
+          8,
+          1,
+          "How many replicas share a thread that sends the writeset stream. At most half of the"
+              + " cores get such a thread.");
+
   public static final Setting<Integer> LOG_RETENTION_KB =
       Setting.ofInt(
           "certifier.log_retention_kb",
@@ -104,6 +112,7 @@ public final class CertifierSettings {
                   SNAPSHOT_INTERVAL_KB,
                   SEGMENT_KB,
                   STREAM_MEMORY_KB,
+                  REPLICAS_PER_SENDER,
                   LOG_RETENTION_KB,
                   MIN_FREE_DISK_MB,
                   BACKUP_INTERVAL_KB,

@@ -14,7 +14,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +46,7 @@ public final class NettyTransport implements Transport {
   private final @Nullable SslContext clientTls;
   private final Map<String, NodeConfig> nodes = new ConcurrentHashMap<>();
   private final String localId;
-  private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
+  private final Map<String, Deque<Service<?, ?>>> services = new HashMap<>();
   private final List<EventLoopReactor> reactors = new CopyOnWriteArrayList<>();
   private final Set<Channel> pendingHandshakes = new LinkedHashSet<>();
 
@@ -163,14 +166,22 @@ public final class NettyTransport implements Transport {
     return localId;
   }
 
-  void addService(Service<?, ?> service) {
-    if (services.putIfAbsent(service.protocol().name(), service) != null) {
-      throw new IllegalStateException(
-          "protocol " + service.protocol().name() + " is already served");
+  synchronized void addService(Service<?, ?> service) {
+    String name = service.protocol().name();
+    Deque<Service<?, ?>> rotation = services.computeIfAbsent(name, key -> new ArrayDeque<>());
+    if (rotation.stream().anyMatch(other -> other.reactor() == service.reactor())) {
+      throw new IllegalStateException("protocol " + name + " is already served");
     }
+    rotation.add(service);
   }
 
-  @Nullable Service<?, ?> findService(String protocolName) {
-    return services.get(protocolName);
+  /** Returns the services of one protocol in turn. */
+  synchronized @Nullable Service<?, ?> findService(String protocolName) {
+    Deque<Service<?, ?>> rotation = services.get(protocolName);
+    if (rotation == null) {
+      return null;
+    }
+    rotation.add(rotation.remove());
+    return rotation.getLast();
   }
 }

@@ -72,9 +72,15 @@ public final class StreamService {
     retentionBytes = cluster.get(CertifierSettings.LOG_RETENTION_KB) * 1024L;
   }
 
-  /** From now on, only {@code storeWorker} may use {@code store}. */
+  /**
+   * From now on, only {@code storeWorker} may use {@code store}.
+   *
+   * @param senders the reactors that encrypt and write the subscribers' messages; if there is none,
+   *     {@code reactor} does
+   */
   public static StreamService start(
       Reactor reactor,
+      List<? extends Reactor> senders,
       ClusterConfig cluster,
       NodeConfig node,
       WritesetStore store,
@@ -82,14 +88,17 @@ public final class StreamService {
     long memoryBytes = cluster.get(CertifierSettings.STREAM_MEMORY_KB) * 1024L;
     WritesetLog log = new WritesetLog(store, new DiskQueue(storeWorker, reactor), memoryBytes);
     StreamService service = new StreamService(reactor, cluster, node, log);
-    reactor.execute(service::startServing);
+    reactor.execute(() -> service.startServing(senders));
     return service;
   }
 
-  private void startServing() {
-    reactor.serve(
-        StreamRequest.PROTOCOL,
-        () -> new SubscriberSession(log, compressor, sessions, this::getProgress));
+  private void startServing(List<? extends Reactor> senders) {
+    if (senders.isEmpty()) {
+      reactor.serve(StreamRequest.PROTOCOL, this::createSession);
+    }
+    for (Reactor sender : senders) {
+      sender.serve(StreamRequest.PROTOCOL, () -> new ForwardingHandler<>(reactor, createSession()));
+    }
     reactor.scheduleRepeating(
         StreamResponse.PROGRESS_INTERVAL,
         () -> {
@@ -106,6 +115,10 @@ public final class StreamService {
                   return true;
                 },
                 ignored -> {}));
+  }
+
+  private SubscriberSession createSession() {
+    return new SubscriberSession(log, compressor, sessions, this::getProgress);
   }
 
   /** Appends the lists of writesets that some log entries committed. */

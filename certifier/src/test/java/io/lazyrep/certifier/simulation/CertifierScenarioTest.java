@@ -153,6 +153,19 @@ class CertifierScenarioTest {
   }
 
   @Test
+  void slowLeaderGetsEachBarrierRequestOnce() {
+    network.setMaxDelay(Duration.ofMillis(10));
+    double initialCount = certifiers.countBarriers("certifier-1");
+    for (int count = 0; count < 50; count++) {
+      List<Barrier> barriers = new ArrayList<>();
+      client.requestBarrier(0, barriers::add);
+      certifiers.waitUntil(() -> !barriers.isEmpty(), TIMEOUT);
+    }
+    network.runFor(Duration.ofMillis(100));
+    assertThat(certifiers.countBarriers("certifier-1") - initialCount).isEqualTo(50);
+  }
+
+  @Test
   void streamLeavesSilentSourceWithin100Milliseconds() {
     RecordingSubscriber subscriber = subscribe("replica", LogPosition.START);
     network.runFor(Duration.ofSeconds(2));

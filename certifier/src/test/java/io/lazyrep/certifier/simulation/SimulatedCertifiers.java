@@ -14,6 +14,7 @@ import io.lazyrep.core.config.Role;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.core.storage.RecordFiles;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -32,7 +33,8 @@ import java.util.stream.IntStream;
 
 /** The production certifier classes on a simulated network, with real files. */
 public final class SimulatedCertifiers {
-  private record Node(CertifierService service, StreamService stream, WritesetStore store) {}
+  private record Node(
+      CertifierService service, StreamService stream, WritesetStore store, MeterRegistry metrics) {}
 
   public final SimulatedNetwork network;
   public final FakeConsensusGroup consensus;
@@ -72,9 +74,13 @@ public final class SimulatedCertifiers {
     NodeConfig node = cluster.getNode(nodeId);
     try {
       WritesetStore store = new WritesetStore(getStoreDirectory(nodeId), 64 << 10, getDisk(nodeId));
+      // Every other node passes its subscribers' events through a task, as a sender thread does.
+      List<SimulatedReactor> senders =
+          nodeIds.indexOf(nodeId) % 2 == 0 ? List.of(reactor) : List.of();
       StreamService stream =
           StreamService.start(
-              reactor, cluster, node, store, task -> runDiskTask(nodeId, reactor, task));
+              reactor, senders, cluster, node, store, task -> runDiskTask(nodeId, reactor, task));
+      MeterRegistry metrics = new SimpleMeterRegistry();
       CertifierService service =
           new CertifierService(
               reactor,
@@ -83,8 +89,8 @@ public final class SimulatedCertifiers {
               machine -> consensus.join(reactor, machine, () -> recordSyncedLengths(nodeId)),
               stream,
               reactor,
-              new SimpleMeterRegistry());
-      nodes.put(nodeId, new Node(service, stream, store));
+              metrics);
+      nodes.put(nodeId, new Node(service, stream, store, metrics));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -121,6 +127,10 @@ public final class SimulatedCertifiers {
 
   FaultyDisk getDisk(String nodeId) {
     return disks.computeIfAbsent(nodeId, id -> new FaultyDisk());
+  }
+
+  double countBarriers(String nodeId) {
+    return nodes.get(nodeId).metrics().counter("lazyrep.certifier.barriers").count();
   }
 
   StreamService getStream(String nodeId) {

@@ -11,7 +11,10 @@ public interface Link<M> {
    */
   void send(M message);
 
-  /** False while more than 1 MiB is unsent. Senders of unbounded data must respect it. */
+  /**
+   * False while more than 1 MiB is unsent. Senders of unbounded data must respect it. May be called
+   * from any thread.
+   */
   boolean isWritable();
 
   String getPeerId();

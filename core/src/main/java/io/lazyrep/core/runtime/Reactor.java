@@ -11,6 +11,9 @@ public interface Reactor extends Scheduler {
    */
   <Q, R> Cancellable connect(Protocol<Q, R> protocol, String nodeId, LinkHandler<R, Q> handler);
 
-  /** Accepts {@code protocol} on this node's port, and gets a handler for each connection. */
+  /**
+   * Accepts {@code protocol} on this node's port, and gets a handler for each connection. Several
+   * reactors that serve one protocol get its connections in turn.
+   */
   <Q, R> void serve(Protocol<Q, R> protocol, Supplier<LinkHandler<Q, R>> handlerFactory);
 }
