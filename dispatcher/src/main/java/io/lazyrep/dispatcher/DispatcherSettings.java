@@ -137,10 +137,17 @@ public final class DispatcherSettings {
           true,
           "Whether one thread reads the barriers of all event loops. Otherwise each loop reads its own.");
 
+  public static final Setting<Boolean> SPECULATION =
+      Setting.ofBoolean(
+          "dispatcher.speculation",
+          true,
+          "Whether an autocommit statement runs during its barrier, and again only if that shows its result to be stale.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           RESULT_CACHE_MB,
           SCOPE_VERSIONS,
+          SPECULATION,
           EARLY_SNAPSHOTS,
           CONSTRAINT_SCOPES,
           CONTENTION_CONTROL,

@@ -9,6 +9,7 @@ import java.util.Arrays;
  */
 public enum InjectedFault {
   SKIP_BARRIER,
+  SKIP_VALIDATION,
   SKIP_FSYNC,
   SKIP_CONFLICT_KEYS,
   SKIP_SNAPSHOT_CHECK,

@@ -21,6 +21,7 @@ public final class BarrierBatcher {
     final long number;
     final List<Waiter> waiters = new ArrayList<>();
     int cancelledCount;
+    boolean isSendAwaited;
 
     Round(long number) {
       this.number = number;
@@ -29,9 +30,11 @@ public final class BarrierBatcher {
 
   private static final class Waiter implements Cancellable {
     final Round round;
+    @Nullable Runnable sendCallback;
     @Nullable Runnable callback;
 
-    Waiter(Round round, Runnable callback) {
+    Waiter(Round round, @Nullable Runnable sendCallback, Runnable callback) {
+      this.sendCallback = sendCallback;
       this.round = round;
       this.callback = callback;
     }
@@ -69,9 +72,21 @@ public final class BarrierBatcher {
 
   /** Runs {@code callback} once the vector includes every commit that preceded this call. */
   public Cancellable await(Runnable callback) {
+    return await(null, callback);
+  }
+
+  /**
+   * Also runs {@code sendCallback}, at most once and before {@code callback}, when the round is
+   * sent. The callers of a round then start their requests together, so that these share packets.
+   */
+  public Cancellable await(@Nullable Runnable sendCallback, Runnable callback) {
     Round round = InjectedFault.SKIP_BARRIER.isEnabled() ? skipRound() : joinNextRound();
-    Waiter waiter = new Waiter(round, callback);
+    Waiter waiter = new Waiter(round, sendCallback, callback);
     round.waiters.add(waiter);
+    if (sendCallback != null && !round.isSendAwaited) {
+      round.isSendAwaited = true;
+      feed.runAtSend(round.number, () -> scheduler.execute(() -> reportSend(round)));
+    }
     return waiter;
   }
 
@@ -105,6 +120,14 @@ public final class BarrierBatcher {
     history.addSample(barrier.committedVersion(), lastAnswerNanos);
     while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {
       releaseWaiters(openRounds.removeFirst());
+    }
+  }
+
+  private static void reportSend(Round round) {
+    for (Waiter waiter : round.waiters.toArray(new Waiter[0])) {
+      if (waiter.sendCallback != null && waiter.callback != null) {
+        waiter.sendCallback.run();
+      }
     }
   }
 

@@ -46,6 +46,7 @@ public final class BarrierFeed {
   private List<Subscriber> subscribers = List.of();
   private volatile long nextRound = 1;
   private boolean isRoundRequested;
+  private List<Runnable> sendListeners = new ArrayList<>();
 
   // Confined to the scheduler.
   private boolean isSendPending;
@@ -89,6 +90,17 @@ public final class BarrierFeed {
     return round;
   }
 
+  /** Runs {@code listener}, on any thread, once the requested {@code round} is being sent. */
+  void runAtSend(long round, Runnable listener) {
+    synchronized (this) {
+      if (round == nextRound) {
+        sendListeners.add(listener);
+        return;
+      }
+    }
+    listener.run();
+  }
+
   private void sendIfDue() {
     if (!isSendPending || inFlightCount >= MAX_ROUNDS_IN_FLIGHT) {
       return;
@@ -110,12 +122,16 @@ public final class BarrierFeed {
   private void sendRound() {
     long round;
     List<Subscriber> recipients;
+    List<Runnable> listeners;
     synchronized (this) {
       round = nextRound;
       nextRound = round + 1;
       isRoundRequested = false;
       recipients = subscribers;
+      listeners = sendListeners;
+      sendListeners = new ArrayList<>();
     }
+    listeners.forEach(Runnable::run);
     isSendPending = false;
     inFlightCount++;
     long sendNanos = scheduler.getNanoTime();

@@ -12,6 +12,7 @@ public final class ShapeProfile {
   private static final long NO_VERSION = -1;
 
   private final DurationHistory transactionDurations = new DurationHistory();
+  private final SpeculationBudget speculationBudget = new SpeculationBudget();
   private Analysis analysis = Analysis.UNKNOWN;
   private long schemaVersion = NO_VERSION;
   private long usualLatencyNanos;
@@ -34,6 +35,10 @@ public final class ShapeProfile {
       transactionProfile = new TransactionProfile();
     }
     return transactionProfile;
+  }
+
+  public SpeculationBudget getSpeculationBudget() {
+    return speculationBudget;
   }
 
   /** A moving average of the execution time, or 0 before the first execution. */

@@ -158,6 +158,11 @@ public final class Attempt {
     takeOfferedMemory().cancel();
   }
 
+  /** Whether memory is reserved for the response that is being delivered. */
+  public boolean hasOfferedMemory() {
+    return offer != null;
+  }
+
   /**
    * Keeps the memory of the response that is being delivered reserved, until the result is
    * cancelled.

@@ -183,6 +183,11 @@ public final class HedgedExecution implements Attempt.Listener {
     return isProgressing(newer, nowNanos) || isProgressing(older, nowNanos);
   }
 
+  /** The version that the replica of the latest attempt must have applied. */
+  public long getRequiredVersion() {
+    return requiredVersion;
+  }
+
   public void abortBlockers() {
     if (newer != null) {
       newer.abortBlockers();

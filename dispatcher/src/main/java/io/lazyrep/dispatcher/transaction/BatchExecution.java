@@ -26,7 +26,9 @@ import io.lazyrep.dispatcher.transaction.ExecutionState.Finished;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Renewing;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Running;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Speculating;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Starting;
+import io.lazyrep.dispatcher.transaction.ExecutionState.Validating;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
@@ -95,7 +97,8 @@ public final class BatchExecution
             arrivalNanos,
             machine,
             this::tryQueue,
-            isFirstBatch ? this::startRace : this::renewSnapshot,
+            isFirstBatch && finish && cluster.speculates() ? this::startSpeculation : null,
+            isFirstBatch ? this::startTransaction : this::renewSnapshot,
             this::fail);
     output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);
     retryPolicy = new RetryPolicy(cluster, arrivalNanos);
@@ -160,6 +163,14 @@ public final class BatchExecution
       certifying.certification().check(nowNanos);
     } else if (state instanceof Renewing renewing) {
       renewing.renewal().check(nowNanos);
+    } else if (state instanceof Speculating speculating) {
+      speculating.speculation().check(nowNanos);
+    } else if (state instanceof Validating validating) {
+      if (isLate && !validating.speculation().isProgressing(nowNanos)) {
+        fail(ClusterErrors.NO_FRESH_REPLICA);
+      } else {
+        validating.speculation().check(nowNanos);
+      }
     } else if (state instanceof Starting starting) {
       starting.race().check(nowNanos);
       if (isLate && !starting.race().isProgressing(nowNanos)) {
@@ -225,7 +236,28 @@ public final class BatchExecution
     abortTransaction(ClusterErrors.ROW_QUEUE_FULL);
   }
 
-  private void startRace() {
+  private void startSpeculation() {
+    Speculation speculation =
+        hasRetried
+            ? null
+            : Speculation.tryCreate(
+                cluster, session, transaction, batch, this, this::onSpeculationRejected);
+    if (speculation != null) {
+      machine.transitionTo(new Speculating(speculation));
+      speculation.start();
+    }
+  }
+
+  private void onSpeculationRejected() {
+    if (machine.getPhase() == Phase.SPECULATING) {
+      machine.transitionTo(Phase.AWAITING_BARRIER);
+    } else {
+      startRace();
+    }
+  }
+
+  /** Continues the first batch after its barrier. */
+  private void startTransaction() {
     if (!hasRetried) {
       cluster.metrics().recordStartDelay(cluster.getNanoTime() - arrivalNanos);
     }
@@ -247,6 +279,18 @@ public final class BatchExecution
         finish && !transaction.isExplicit()
             ? CacheableRead.find(cluster, session, freshness, batch)
             : null;
+    if (machine.getState() instanceof Speculating speculating) {
+      machine.transitionTo(new Validating(speculating.speculation()));
+      speculating
+          .speculation()
+          .validate(
+              Math.max(preconditions.getMinimumVersion(), freshness.computeRequiredVersion(batch)));
+    } else {
+      startRace();
+    }
+  }
+
+  private void startRace() {
     byte[] cachedResult = cacheableRead == null ? null : cacheableRead.findResult();
     if (cachedResult != null) {
       cluster.metrics().recordCachedRead();
@@ -260,7 +304,7 @@ public final class BatchExecution
             cluster,
             session,
             transaction,
-            freshness,
+            getFreshness(),
             batch,
             finish,
             preconditions.getMinimumVersion(),
@@ -588,6 +632,10 @@ public final class BatchExecution
     Attempt attempt = state.findAttempt();
     if (state instanceof Starting starting) {
       starting.race().abort();
+    } else if (state instanceof Speculating speculating) {
+      speculating.speculation().cancel();
+    } else if (state instanceof Validating validating) {
+      validating.speculation().cancel();
     } else if (state instanceof Renewing renewing) {
       renewing.renewal().cancel();
     } else if (attempt != null && !attempt.hasEnded()) {

@@ -39,6 +39,7 @@ public record ClusterAccess(
     NotificationHub notifications,
     TransactionIds ids,
     ResultCache results,
+    boolean speculates,
     FreshnessOptions freshnessOptions,
     boolean tracksScopes) {
 
@@ -78,6 +79,7 @@ public record ClusterAccess(
             new NotificationHub(certifier),
             new TransactionIds(issuer, versions, config.secret()),
             results,
+            config.get(DispatcherSettings.SPECULATION),
             FreshnessOptions.of(config),
             config.get(DispatcherSettings.SCOPE_VERSIONS));
     access.updateReplicas(config);

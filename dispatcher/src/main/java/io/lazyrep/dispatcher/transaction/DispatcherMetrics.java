@@ -62,6 +62,8 @@ public final class DispatcherMetrics {
   private final Counter shedTransactions;
   private final Counter groups;
   private final Counter groupedStatements;
+  private final Counter speculations;
+  private final Counter failedSpeculations;
   private final Counter resends;
   private final Counter cachedReads;
   private final Counter delayedUpdates;
@@ -92,7 +94,7 @@ public final class DispatcherMetrics {
     }
     startDelay =
         Timer.builder(PREFIX + "start_delay")
-            .description("Time from the arrival of a transaction until it is sent to a replica")
+            .description("Time from the arrival of a transaction until its barrier has returned")
             .serviceLevelObjectives(buckets)
             .register(registry);
     interactiveStarts = createCounter("interactive_starts", "Started interactive transactions");
@@ -111,6 +113,8 @@ public final class DispatcherMetrics {
     groups = createCounter("groups", "Committed groups of contended autocommit updates");
     groupedStatements = createCounter("grouped_statements", "The statements of those groups");
     cachedReads = createCounter("cached_reads", "Reads that the result cache answered");
+    speculations = createCounter("speculations", "Statements that ran during their barrier");
+    failedSpeculations = createCounter("failed_speculations", "Those that had to run again");
     resends = createCounter("resends", "Duplicate attempts after a slow or silent replica");
     delayedUpdates = createCounter("delayed_updates", "Updates that waited for admission");
   }
@@ -177,6 +181,13 @@ public final class DispatcherMetrics {
   public void recordCachedRead() {
     cachedReads.increment();
     recordTransaction(TransactionOutcome.READ);
+  }
+
+  void recordSpeculation(boolean isValid) {
+    speculations.increment();
+    if (!isValid) {
+      failedSpeculations.increment();
+    }
   }
 
   public void recordResend() {

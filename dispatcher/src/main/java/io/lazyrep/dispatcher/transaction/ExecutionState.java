@@ -15,6 +15,8 @@ sealed interface ExecutionState {
     AWAITING_FENCE(Stage.QUEUE),
     QUEUED(Stage.QUEUE),
     AWAITING_BARRIER(Stage.BARRIER),
+    SPECULATING(Stage.BARRIER),
+    VALIDATING(Stage.REPLICA),
     STARTING(Stage.REPLICA),
     RENEWING(Stage.REPLICA),
     AWAITING_ANALYSIS(Stage.REPLICA),
@@ -37,10 +39,15 @@ sealed interface ExecutionState {
         case CREATED -> false;
         case AWAITING_ADMISSION -> previous == CREATED;
         case AWAITING_FENCE, QUEUED -> previous.isPreparing();
-        case AWAITING_BARRIER -> previous.isPreparing() || previous == QUEUED;
-        case STARTING -> previous == AWAITING_BARRIER || previous == QUEUED;
+        case AWAITING_BARRIER ->
+            previous.isPreparing() || previous == QUEUED || previous == SPECULATING;
+        case SPECULATING -> previous == AWAITING_BARRIER;
+        case VALIDATING -> previous == SPECULATING;
+        case STARTING ->
+            previous == AWAITING_BARRIER || previous == VALIDATING || previous == QUEUED;
         case RENEWING, AWAITING_ANALYSIS -> previous.precedesLaterRun();
-        case RUNNING -> previous == STARTING || previous.precedesLaterRun();
+        case RUNNING ->
+            previous == STARTING || previous == VALIDATING || previous.precedesLaterRun();
         case FINISHED -> previous == RUNNING;
         case CERTIFYING -> previous == FINISHED;
         case SUSPENDED -> previous == RUNNING || previous == CERTIFYING;
@@ -82,6 +89,22 @@ sealed interface ExecutionState {
 
   /** A phase without data. */
   record Idle(Phase phase) implements ExecutionState {}
+
+  /** The batch runs during its barrier. */
+  record Speculating(Speculation speculation) implements ExecutionState {
+    @Override
+    public Phase phase() {
+      return Phase.SPECULATING;
+    }
+  }
+
+  /** The barrier has returned, and no reply to the speculation has been validated yet. */
+  record Validating(Speculation speculation) implements ExecutionState {
+    @Override
+    public Phase phase() {
+      return Phase.VALIDATING;
+    }
+  }
 
   /** The first batch has been routed, and no replica has replied yet. */
   record Starting(HedgedExecution race) implements ExecutionState {

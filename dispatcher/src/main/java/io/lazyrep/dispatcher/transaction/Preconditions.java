@@ -29,6 +29,7 @@ final class Preconditions {
   private final long arrivalNanos;
   private final ExecutionStateMachine machine;
   private final BooleanSupplier queueHook;
+  private final @Nullable Runnable barrierSendCallback;
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
   private final Batch batch;
@@ -50,6 +51,7 @@ final class Preconditions {
       long arrivalNanos,
       ExecutionStateMachine machine,
       BooleanSupplier queueHook,
+      @Nullable Runnable barrierSendCallback,
       Runnable readyCallback,
       Consumer<SqlError> errorCallback) {
     this.cluster = cluster;
@@ -64,6 +66,7 @@ final class Preconditions {
     this.arrivalNanos = arrivalNanos;
     this.machine = machine;
     this.queueHook = queueHook;
+    this.barrierSendCallback = barrierSendCallback;
     this.readyCallback = readyCallback;
     this.errorCallback = errorCallback;
     renewStartDeadline();
@@ -120,7 +123,7 @@ final class Preconditions {
   private void awaitBarrier() {
     machine.transitionTo(Phase.AWAITING_BARRIER);
     setTimedWait(
-        cluster.barriers().await(this::onBarrier),
+        cluster.barriers().await(barrierSendCallback, this::onBarrier),
         cluster.timeouts().startNanos(),
         ClusterErrors.NO_QUORUM);
   }

@@ -1,0 +1,202 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.dispatcher.freshness.CacheableRead;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.ShapeProfile;
+import io.lazyrep.dispatcher.freshness.SpeculationBudget;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.HedgedExecution;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an autocommit statement during its barrier, on the required version of the previous barrier.
+ * A reply passes only if its snapshot has the required version of the statement's own barrier, so
+ * that it equals the reply to an execution after that barrier. See
+ * journal/execution-during-the-barrier.md.
+ */
+final class Speculation implements Attempt.Listener {
+  /** The value of {@link #requiredVersion} until the barrier returns. No snapshot has it. */
+  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+
+  private record HeldResult(Attempt attempt, byte[] messages, Completion completion) {}
+
+  private final ClusterAccess cluster;
+  private final SpeculationBudget budget;
+  private final Attempt.Listener listener;
+  private final Runnable rejectionCallback;
+  private final HedgedExecution race;
+  private final long analyzedSchemaVersion;
+  private long requiredVersion = UNKNOWN_VERSION;
+  private long barrierNanos;
+  private boolean isAccepted;
+  private @Nullable HeldResult heldResult;
+
+  private Speculation(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      Freshness freshness,
+      SpeculationBudget budget,
+      Attempt.Listener listener,
+      Runnable rejectionCallback) {
+    this.cluster = cluster;
+    this.budget = budget;
+    this.listener = listener;
+    this.rejectionCallback = rejectionCallback;
+    analyzedSchemaVersion = cluster.versions().getSchemaVersion();
+    race = new HedgedExecution(cluster, session, transaction, freshness, batch, true, 0, this);
+  }
+
+  /**
+   * Returns null unless {@code batch}, which is a whole transaction, is safe and worth speculation.
+   *
+   * @param listener gets the replies that have passed validation
+   * @param rejectionCallback runs instead, before or after the barrier, once the attempt is aborted
+   */
+  static @Nullable Speculation tryCreate(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      Attempt.Listener listener,
+      Runnable rejectionCallback) {
+    ParsedStatement statement = batch.findOnlyExecution();
+    if (statement == null
+        || transaction.isExplicit()
+        || transaction.permit != null
+        || transaction.mode != TransactionStart.Mode.NORMAL
+        || !batch.getFences().tables().isEmpty()) {
+      return null;
+    }
+    Freshness freshness = new Freshness(cluster, session, true);
+    ShapeProfile profile = freshness.findProfile(statement);
+    if (profile == null || !isRepeatable(freshness.findAnalysis(statement))) {
+      return null;
+    }
+    CacheableRead read = CacheableRead.find(cluster, session, freshness, batch);
+    SpeculationBudget budget = profile.getSpeculationBudget();
+    return (read != null && read.findResult() != null) || !budget.tryAcquire()
+        ? null
+        : new Speculation(
+            cluster, session, transaction, batch, freshness, budget, listener, rejectionCallback);
+  }
+
+  /** Whether a discarded execution leaves no effect, such as a drawn sequence value. */
+  private static boolean isRepeatable(@Nullable Analysis analysis) {
+    return analysis != null
+        && analysis.tables() != null
+        && (analysis.isPlainRead() || analysis.isGroupable());
+  }
+
+  void start() {
+    race.start(null);
+  }
+
+  /** Takes the version that the barrier requires. A callback can run inside this call. */
+  void validate(long barrierRequiredVersion) {
+    requiredVersion = InjectedFault.SKIP_VALIDATION.isEnabled() ? 0 : barrierRequiredVersion;
+    barrierNanos = cluster.getNanoTime();
+    HeldResult result = heldResult;
+    if (result == null) {
+      return;
+    }
+    heldResult = null;
+    // The object ids in the result belong to the database that the replica had then.
+    if (result.attempt().getReplica().hasServedSince(result.attempt().getSentNanos())) {
+      onDone(result.attempt(), result.messages(), result.completion());
+    } else {
+      reject();
+    }
+  }
+
+  /**
+   * Hedges a slow attempt. One that may be stale gets only one more round trip after the barrier,
+   * so that a long statement does not run to its end twice.
+   */
+  void check(long nowNanos) {
+    if (heldResult != null) {
+      return;
+    }
+    if (requiredVersion != UNKNOWN_VERSION
+        && requiredVersion > race.getRequiredVersion()
+        && nowNanos - barrierNanos > cluster.barriers().getRoundTripNanos()) {
+      reject();
+    } else {
+      race.check(nowNanos);
+    }
+  }
+
+  boolean isProgressing(long nowNanos) {
+    return race.isProgressing(nowNanos);
+  }
+
+  /** Aborts the attempts. No callback follows. */
+  void cancel() {
+    heldResult = null;
+    race.abort();
+  }
+
+  @Override
+  public void onOutput(Attempt attempt, byte[] messages) {
+    if (acceptSnapshot(attempt.getStartVersion())) {
+      listener.onOutput(attempt, messages);
+    }
+  }
+
+  @Override
+  public void onLockCall(Attempt attempt, LockCall call) {
+    if (acceptSnapshot(attempt.getStartVersion())) {
+      listener.onLockCall(attempt, call);
+    }
+  }
+
+  @Override
+  public void onDone(Attempt attempt, byte[] messages, Completion completion) {
+    if (requiredVersion == UNKNOWN_VERSION && canHold(attempt, completion)) {
+      heldResult = new HeldResult(attempt, messages, completion);
+    } else if (acceptSnapshot(Math.max(attempt.getStartVersion(), completion.snapshotVersion()))) {
+      listener.onDone(attempt, messages, completion);
+    }
+  }
+
+  /** The memory of an offered response is reserved only during its delivery. */
+  private boolean canHold(Attempt attempt, Completion completion) {
+    ReplicaConnection replica = attempt.getReplica();
+    Outcome outcome = completion.outcome();
+    return (outcome instanceof Outcome.Finished || outcome instanceof Outcome.Failed)
+        && attempt.hasEnded()
+        && !attempt.hasOfferedMemory()
+        && replica.getSchemaVersion() <= analyzedSchemaVersion;
+  }
+
+  /** Returns whether a reply may pass, and rejects the speculation otherwise. */
+  private boolean acceptSnapshot(long snapshotVersion) {
+    if (isAccepted) {
+      return true;
+    }
+    if (snapshotVersion < requiredVersion) {
+      reject();
+      return false;
+    }
+    isAccepted = true;
+    budget.recordSuccess();
+    cluster.metrics().recordSpeculation(true);
+    return true;
+  }
+
+  private void reject() {
+    cancel();
+    budget.recordFailure();
+    cluster.metrics().recordSpeculation(false);
+    rejectionCallback.run();
+  }
+}
