@@ -51,7 +51,7 @@ public final class SequenceLease {
     return changeNumber;
   }
 
-  synchronized long getNextValue() {
+  public synchronized long getNextValue() {
     return nextValue;
   }
 

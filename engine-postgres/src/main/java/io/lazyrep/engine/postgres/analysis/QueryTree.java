@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a rewritten query tree or a stored expression refers to. The input is PostgreSQL's text form
@@ -71,6 +72,7 @@ final class QueryTree {
   final Set<Long> userTypes = new HashSet<>();
   boolean writes;
   boolean locksRows;
+  @Nullable SequenceDraw draw;
   boolean hasOnConflict;
 
   /** The strength of each locking clause, once for each table that it applies to. */

@@ -39,6 +39,7 @@ final class QueryTreeReader {
         .thenApply(
             ignored -> {
               treeTexts.forEach(tree::scan);
+              tree.draw = SequenceDraw.find(String.join(" ", treeTexts));
               tree.hasUnknownPart |= treeTexts.isEmpty();
               statement.parameterTypes().stream()
                   .map(Integer::toUnsignedLong)

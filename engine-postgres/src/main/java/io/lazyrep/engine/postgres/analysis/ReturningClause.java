@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param text in UTF-8, one char for each byte
  * @param extendsResult whether it adds a last column to the client's own result. That column is
  *     hexadecimal text, which is the same in both result formats.
+ * @param draw present if the statement is an {@code INSERT} with exactly one
  */
-public record ReturningClause(long tableOid, Effect effect, String text, boolean extendsResult) {
+public record ReturningClause(
+    long tableOid, Effect effect, String text, boolean extendsResult, @Nullable SequenceDraw draw) {
   /** What the statement does to each row that it returns. */
   public enum Effect {
     INSERT,
@@ -39,7 +41,7 @@ public record ReturningClause(long tableOid, Effect effect, String text, boolean
    *
    * @param table the result of {@code lazyrep_internal.find_returning_table} for {@code statement}
    */
-  static @Nullable ReturningClause create(SimpleDml statement, Table table) {
+  static @Nullable ReturningClause create(SimpleDml statement, Table table, QueryTree tree) {
     if (!canReturnImages(table)
         || (statement.command() == SimpleDml.Command.UPDATE
             && !listNonKeyColumns(table).containsAll(statement.assignedColumns()))) {
@@ -53,7 +55,12 @@ public record ReturningClause(long tableOid, Effect effect, String text, boolean
           case UPDATE -> Effect.UPDATE;
           case DELETE -> Effect.DELETE;
         };
-    return new ReturningClause(table.oid(), effect, text, statement.hasResult());
+    return new ReturningClause(
+        table.oid(),
+        effect,
+        text,
+        statement.hasResult(),
+        effect == Effect.INSERT ? tree.draw : null);
   }
 
   /** Like {@link #create}, for a {@link LockingSelect}. */
@@ -61,7 +68,9 @@ public record ReturningClause(long tableOid, Effect effect, String text, boolean
       Effect effect, @Nullable String alias, Table table) {
     // ORDER BY prefers an output column to a column of the table with the same name.
     String text = formatLastColumn(formatImage(alias, table)) + " AS \"lazyrep:image\" ";
-    return canReturnImages(table) ? new ReturningClause(table.oid(), effect, text, true) : null;
+    return canReturnImages(table)
+        ? new ReturningClause(table.oid(), effect, text, true, null)
+        : null;
   }
 
   private static boolean canReturnImages(Table table) {

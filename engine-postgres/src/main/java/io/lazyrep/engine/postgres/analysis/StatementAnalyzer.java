@@ -35,9 +35,6 @@ public final class StatementAnalyzer {
 
   private record Key(StatementShape shape, List<Integer> parameterTypes, String parsingKey) {}
 
-  /** The OID that sequences.sql gives its replacement of {@code nextval}. */
-  private static final long NEXTVAL_OID = 9574;
-
   private static final String FIND_RETURNING_TABLE =
       "SELECT lazyrep_internal.find_returning_table($1::pg_catalog.text, $2::pg_catalog.bool)";
 
@@ -183,7 +180,9 @@ public final class StatementAnalyzer {
     } else if (select != null) {
       return select.createClause(tree, table);
     }
-    return dml != null && tree.writingQueryCount == 1 ? ReturningClause.create(dml, table) : null;
+    return dml != null && tree.writingQueryCount == 1
+        ? ReturningClause.create(dml, table, tree)
+        : null;
   }
 
   private StatementFacts classifyTree(
@@ -191,7 +190,7 @@ public final class StatementAnalyzer {
       SchemaFacts facts,
       @Nullable SimpleDml dml,
       @Nullable ReturningClause clause) {
-    boolean usesSequence = tree.functions.remove(NEXTVAL_OID);
+    boolean usesSequence = tree.functions.remove(SequenceDraw.NEXTVAL_OID);
     List<String> tables = facts.safeObjects().findTableSet(tree, catalog.get());
     if (tables == null) {
       return StatementFacts.UNKNOWN;

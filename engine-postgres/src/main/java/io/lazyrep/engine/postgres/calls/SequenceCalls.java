@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.replica.sequence.SequenceAllocator;
@@ -14,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the sequence functions of one transaction. See sequences.sql. */
 final class SequenceCalls {
@@ -26,7 +28,7 @@ final class SequenceCalls {
   /** The index of the first field after those of {@code describe_sequence}. */
   private static final int ARGUMENT_INDEX = 12;
 
-  private record Sequence(String oid, String name, String key, SequenceDefinition definition) {
+  record Sequence(String oid, String name, String key, SequenceDefinition definition) {
     static Sequence parse(String[] fields) {
       return new Sequence(
           fields[1],
@@ -47,11 +49,15 @@ final class SequenceCalls {
 
   private record SequenceAndLease(Sequence sequence, SequenceLease lease) {}
 
+  /** {@code lease} has the first value, if the agent had one at once. */
+  private record PlannedDraw(Sequence sequence, @Nullable SequenceLease lease) {}
+
   private final SequenceAllocator allocator;
   private final TransactionSequences leases;
   private final CallEffects effects;
   private final Supplier<Map<String, String>> sessionVariables;
   private final Map<String, SequenceAndLease> leasesByOid = new HashMap<>();
+  private final Map<String, PlannedDraw> plannedDraws = new HashMap<>(0);
   private final Map<String, String> newVariables = new HashMap<>();
 
   SequenceCalls(
@@ -93,6 +99,44 @@ final class SequenceCalls {
     }
     recordDraw(entry.sequence(), entry.lease().getEpoch(), value);
     return true;
+  }
+
+  /** See {@link TransactionCalls#planDraw}. */
+  @Nullable String planDraw(
+      SequenceRefresher.SharedSequence shared, SequenceDraw draw, boolean isFirstOfRun) {
+    Sequence sequence = shared.sequence();
+    String sessionValue = getCurrentValue(sequence.key());
+    // Only a busy sequence has a cache, so a value that stays unused is one gap among others.
+    SequenceLease lease =
+        isFirstOfRun && draw.hasRow()
+            ? leases.leaseFromCache(
+                sequence.definition(), sessionValue.isEmpty() ? null : Long.valueOf(sessionValue))
+            : null;
+    if (lease == null && !draw.isIdentity()) {
+      return null;
+    }
+    String plan =
+        sequence.oid()
+            + ":"
+            + (draw.isIdentity() ? shared.identityColumn() : "")
+            + ":"
+            + (lease == null ? "" : Long.toString(lease.getNextValue()));
+    plannedDraws.put(plan, new PlannedDraw(sequence, lease));
+    return plan;
+  }
+
+  /** Returns false unless {@code plan} is one of this run whose value is still unused. */
+  boolean confirmPlan(String plan) {
+    PlannedDraw draw = plannedDraws.get(plan);
+    if (draw != null && draw.lease() != null) {
+      plannedDraws.remove(plan);
+      recordDraw(draw.sequence(), draw.lease().getEpoch(), draw.lease().takeValue().orElseThrow());
+    }
+    return draw != null;
+  }
+
+  void discardPlans() {
+    plannedDraws.clear();
   }
 
   void setValue(String[] fields, Consumer<String> reply) {

@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.replica.sequence.TransactionSequences;
@@ -101,6 +102,11 @@ public final class TransactionCalls {
           listener.onCallFailure(INVALID_LEASE);
         }
       }
+      case "planned" -> {
+        if (!sequences.confirmPlan(fields[1])) {
+          listener.onCallFailure(INVALID_LEASE);
+        }
+      }
       case "setval" -> sequences.setValue(fields, reply);
       case "position" -> sequences.readPosition(fields, reply);
       case "current" -> sequences.setCurrentValue(fields[1], Long.parseLong(fields[2]));
@@ -120,6 +126,18 @@ public final class TransactionCalls {
     }
   }
 
+  /**
+   * Returns the value of {@code lazyrep_internal.planned_draw} for a statement with {@code draw},
+   * or null if it would gain nothing. The transaction's schema must be the replica's current one.
+   *
+   * @param isFirstOfRun whether no earlier statement can still draw, which keeps values in order
+   */
+  public @Nullable String planDraw(SequenceDraw draw, boolean isFirstOfRun) {
+    SequenceRefresher.SharedSequence sequence =
+        shared.getSequenceRefresher().findSequence(draw.sequenceOid());
+    return sequence == null ? null : sequences.planDraw(sequence, draw, isFirstOfRun);
+  }
+
   /** Returns the session variables that changed since the last call. */
   public Map<String, String> takeNewVariables() {
     return sequences.takeNewVariables();
@@ -127,6 +145,7 @@ public final class TransactionCalls {
 
   /** As {@link TransactionSequences#releaseLeases}. The backend must have ended its statements. */
   public CompletableFuture<Void> releaseLeases() {
+    sequences.discardPlans();
     return leases.releaseLeases();
   }
 

@@ -35,8 +35,7 @@ final class CaptureMemory {
     if (refusal != null) {
       return false;
     }
-    // A returned update has one array in both roles.
-    imageBytes += event.getByteCount() / (event.kind() == CaptureEvent.RETURNED_UPDATE ? 2 : 1);
+    imageBytes += countImageBytes(event);
     long neededBytes = COPY_COUNT * imageBytes + EVENT_OVERHEAD_BYTES * ++eventCount;
     // Another update has two images, of which the writeset keeps one.
     if (imageBytes > 2L * Writeset.MAX_BYTES) {
@@ -48,6 +47,17 @@ final class CaptureMemory {
     }
     reservation.release();
     return false;
+  }
+
+  /** The reservation shrinks with the next event. */
+  void remove(CaptureEvent event) {
+    imageBytes -= countImageBytes(event);
+    eventCount--;
+  }
+
+  /** A returned update has one array in both roles. */
+  private static long countImageBytes(CaptureEvent event) {
+    return event.getByteCount() / (event.kind() == CaptureEvent.RETURNED_UPDATE ? 2 : 1);
   }
 
   long estimateWritesetBytes() {

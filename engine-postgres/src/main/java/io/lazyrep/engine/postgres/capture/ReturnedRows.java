@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.changes.RowImage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,13 +11,15 @@ import java.util.List;
  */
 final class ReturnedRows {
   private final List<CaptureEvent> events = new ArrayList<>();
+  private final IntArrayList savepointNumbers = new IntArrayList();
   private final CaptureMemory memory;
 
   ReturnedRows(CaptureMemory memory) {
     this.memory = memory;
   }
 
-  void add(ReturningClause clause, byte[] image) {
+  /** {@code savepointNumber} never decreases. */
+  void add(ReturningClause clause, byte[] image, int savepointNumber) {
     RowImage.normalizeImage(image);
     long oid = clause.tableOid();
     int commandId = CaptureEvent.RETURNED_COMMAND_ID;
@@ -35,8 +38,18 @@ final class ReturnedRows {
         };
     if (memory.tryAdd(event)) {
       events.add(event);
+      savepointNumbers.add(savepointNumber);
     } else {
       events.clear();
+      savepointNumbers.clear();
+    }
+  }
+
+  /** Removes the rows that were added with {@code savepointNumber} or a higher one. */
+  void removeFrom(int savepointNumber) {
+    while (!events.isEmpty() && savepointNumbers.topInt() >= savepointNumber) {
+      savepointNumbers.popInt();
+      memory.remove(events.remove(events.size() - 1));
     }
   }
 

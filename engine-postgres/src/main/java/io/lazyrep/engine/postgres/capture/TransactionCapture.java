@@ -104,8 +104,13 @@ public final class TransactionCapture {
   /**
    * Takes a row that a statement with {@code clause} returned while the triggers were suspended.
    */
-  public void onReturnedRow(ReturningClause clause, byte[] image) {
-    returnedRows.add(clause, image);
+  public void onReturnedRow(ReturningClause clause, byte[] image, int savepointNumber) {
+    returnedRows.add(clause, image, savepointNumber);
+  }
+
+  /** Discards the rows that were returned since the savepoint with {@code savepointNumber}. */
+  public void onRollbackToSavepoint(int savepointNumber) {
+    returnedRows.removeFrom(savepointNumber);
   }
 
   /** Whether it needs {@link #enqueueExtraction} even if the row triggers have stayed suspended. */

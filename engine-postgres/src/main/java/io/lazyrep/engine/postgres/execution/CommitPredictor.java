@@ -16,7 +16,9 @@ public final class CommitPredictor {
   /** Returns the index that the other methods take. */
   public static int computeIndex(StatementProfile profile) {
     int hash =
-        profile.shape() == null ? profile.kind().ordinal() : profile.shape().text().hashCode();
+        profile.shape() == null
+            ? profile.kind().name().hashCode()
+            : profile.shape().text().hashCode();
     return (hash ^ (hash >>> 16)) & (ENTRY_COUNT - 1);
   }
 

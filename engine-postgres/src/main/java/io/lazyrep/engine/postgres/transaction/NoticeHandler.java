@@ -14,6 +14,7 @@ import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
     this.replies = replies;
     this.variables = variables;
     effects.getTrace().setRefusalHandler(this::refuse);
+    effects.getDrawPlanner().setCallSource(this::getCalls);
   }
 
   /** Drops the server's debug output, which shows the engine's statements and their parameters. */
@@ -83,17 +85,21 @@ final class NoticeHandler implements TransactionCalls.Listener {
     if (isClosed) {
       return;
     }
-    TransactionCapture capture = effects.getCapture();
-    if (capture == null) {
+    if (effects.getCapture() == null) {
       transaction.abortWith(ExecutionErrors.SCHEMA_CHANGED);
-      return;
+    } else {
+      getCalls().handleCall(notice);
     }
+  }
+
+  private TransactionCalls getCalls() {
     if (calls == null) {
+      TransactionCapture capture = Objects.requireNonNull(effects.getCapture());
       calls =
           new TransactionCalls(
               agentCalls, processId, session, capture.getCallEffects(), variables::getAll, this);
     }
-    calls.handleCall(notice);
+    return calls;
   }
 
   @Override

@@ -59,6 +59,7 @@ public final class OperationWriter {
 
   private final TransactionEffects effects;
   private final Portals portals;
+  private final SavepointNumbers savepoints;
   private final LaterDefaults laterDefaults;
   private final SnapshotCheck snapshotCheck;
   private final SignatureWriter signatures;
@@ -94,6 +95,7 @@ public final class OperationWriter {
     this.variables = variables;
     effects = new TransactionEffects(executor, start, backend, variables);
     portals = new Portals();
+    savepoints = new SavepointNumbers(connection);
     laterDefaults =
         new LaterDefaults(
             context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
@@ -130,6 +132,7 @@ public final class OperationWriter {
     alteringIndex = -1;
     signatures.beginRun();
     snapshotCheck.beginRun();
+    effects.getDrawPlanner().beginRun();
     unnamedStatement = null;
     if (backend.schemaEpoch != executor.getSchemaEpoch()) {
       backend.schemaEpoch = executor.getSchemaEpoch();
@@ -375,6 +378,8 @@ public final class OperationWriter {
       effects.getTrace().resume();
     } else if (profile != null && profile.readsStandardInput()) {
       beginCopy(index, portal, profile);
+    } else if (profile != null && profile.kind() == StatementKind.SAVEPOINT) {
+      savepoints.writeNextNumber(createHiddenHandler(index));
     }
     ReturningClause clause = portals.findReturningClause(portal);
     if (clause != null && !clause.extendsResult() && !portals.markExecuted(portal)) {
@@ -389,19 +394,24 @@ public final class OperationWriter {
     int rowLimit = clause == null || clause.extendsResult() ? maxRows : 0;
     if (clause != null
         && Objects.requireNonNull(effects.getCaptureMode())
-            .beforeExecute(rowLimit, createHiddenHandler(index))) {
+            .beforeExecute(clause, rowLimit, createHiddenHandler(index))) {
       TransactionCapture receiver = Objects.requireNonNull(capture);
+      int savepointNumber = savepoints.getLastNumber();
+      if (clause.draw() != null) {
+        effects.getDrawPlanner().writePlan(clause.draw(), createHiddenHandler(index));
+      }
       connection.writeExecute(
           portal,
           rowLimit,
           ReturnedRowFilter.create(
-              clause, handler, image -> receiver.onReturnedRow(clause, image)));
+              clause, handler, image -> receiver.onReturnedRow(clause, image, savepointNumber)));
     } else {
       if (clause != null && clause.isLock()) {
         Objects.requireNonNull(capture).trackRowLocks(connection);
       }
       connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
     }
+    effects.getDrawPlanner().afterExecute(() -> createHiddenHandler(index));
     unnamedStatement = null;
     alteringIndex = effects.isParsingAltered() ? index : alteringIndex;
     if (profile == null) {
@@ -413,7 +423,7 @@ public final class OperationWriter {
     if (profile.settingChange() != null) {
       effects.getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
     } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
-      effects.onSubtransactionRollback();
+      afterRollbackToSavepoint(index);
     } else if (profile.kind() == StatementKind.DECLARE) {
       BinaryCursors.recordDeclaration(profile.statement().text(), variables, index);
     } else if (profile.kind() == StatementKind.NOTIFY) {
@@ -430,6 +440,18 @@ public final class OperationWriter {
       capture.enqueueAfterStatement(connection);
       // If those statements fail, the skipped Close attributes the error to this operation.
       connection.writeClose('P', "lazyrep:none", createHiddenHandler(index));
+    }
+  }
+
+  private void afterRollbackToSavepoint(int index) {
+    effects.onSubtransactionRollback();
+    TransactionCapture capture = effects.getCapture();
+    if (capture != null) {
+      savepoints.readRestoredNumber(createHiddenHandler(index), capture::onRollbackToSavepoint);
+    }
+    RowCaptureMode captureMode = effects.getCaptureMode();
+    if (captureMode != null) {
+      captureMode.afterRollbackToSavepoint(createHiddenHandler(index));
     }
   }
 

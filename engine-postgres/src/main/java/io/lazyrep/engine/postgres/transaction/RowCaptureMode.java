@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pooled backend starts each transaction with the row triggers suspended, and simple DML
  * returns its row images. The triggers are resumed for good before any other statement that can
- * write, and before a savepoint. So the returned images precede all other events, and no partial
- * rollback can undo them.
+ * write. So the returned images of writes precede all other events. {@link SavepointNumbers} tells
+ * which of them a partial rollback undoes.
  */
 final class RowCaptureMode {
   private enum State {
@@ -25,6 +25,7 @@ final class RowCaptureMode {
 
   private final BackendConnection connection;
   private State state = State.RETURNING;
+  private boolean hasOpaqueStatement;
   private boolean runReliesOnAnalysis;
   private boolean mayHaveMissedRows;
 
@@ -38,6 +39,12 @@ final class RowCaptureMode {
    */
   @Nullable ReturningClause beforeStatement(
       StatementKind kind, StatementFacts facts, ReplyHandler errorHandler) {
+    hasOpaqueStatement |= facts.isOpaque();
+    ReturningClause clause = facts.returningClause();
+    if (clause != null && canReturnLocksBesideTriggers(clause)) {
+      runReliesOnAnalysis = true;
+      return clause;
+    }
     if (state == State.TRIGGERS || kind == StatementKind.LOCK) {
       return null;
     }
@@ -47,17 +54,22 @@ final class RowCaptureMode {
       return null;
     }
     boolean needsNoTriggers =
-        (facts.mayWriteRows() || facts.returningClause() != null)
-            ? facts.returningClause() != null
-                && state == State.RETURNING
-                && "UTF8".equals(connection.getReportedParameters().get("client_encoding"))
-            : kind != StatementKind.SAVEPOINT;
+        clause == null ? !facts.mayWriteRows() : state == State.RETURNING && isClientUtf8();
     if (needsNoTriggers) {
       runReliesOnAnalysis = true;
-      return facts.returningClause();
+      return clause;
     }
     resumeTriggers(errorHandler);
     return null;
+  }
+
+  /** No trigger reports a lock, and its place among the events does not matter. */
+  private boolean canReturnLocksBesideTriggers(ReturningClause clause) {
+    return state == State.TRIGGERS && clause.isLock() && !hasOpaqueStatement && isClientUtf8();
+  }
+
+  private boolean isClientUtf8() {
+    return "UTF8".equals(connection.getReportedParameters().get("client_encoding"));
   }
 
   /**
@@ -66,11 +78,18 @@ final class RowCaptureMode {
    *
    * @param rowLimit 0, or the limit after which the remaining images would stay in the portal
    */
-  boolean beforeExecute(int rowLimit, ReplyHandler errorHandler) {
+  boolean beforeExecute(ReturningClause clause, int rowLimit, ReplyHandler errorHandler) {
     if (state == State.UNKNOWN || (state == State.RETURNING && rowLimit > 0)) {
       resumeTriggers(errorHandler);
     }
-    return state == State.RETURNING;
+    return state == State.RETURNING || (rowLimit <= 0 && canReturnLocksBesideTriggers(clause));
+  }
+
+  /** Must follow the Execute of a {@code ROLLBACK TO}, which can undo the resumption. */
+  void afterRollbackToSavepoint(ReplyHandler errorHandler) {
+    if (state == State.TRIGGERS) {
+      resumeTriggers(errorHandler);
+    }
   }
 
   /**

@@ -26,6 +26,7 @@ final class TransactionEffects {
   private final PooledBackend backend;
   private final SessionVariables variables;
   private final NestedStatementTrace trace;
+  private final DrawPlanner drawPlanner;
 
   /** Null outside a transaction block, where statements have no replicated effect. */
   private @Nullable RowCaptureMode captureMode;
@@ -48,6 +49,7 @@ final class TransactionEffects {
     this.backend = backend;
     this.variables = variables;
     trace = new NestedStatementTrace(backend);
+    drawPlanner = new DrawPlanner(executor, backend.connection);
     isParsingAltered = start.isPinned();
     if (!start.isPinned()) {
       backend.code.privateEffects = SessionEffects.NONE;
@@ -210,6 +212,10 @@ final class TransactionEffects {
     if (capture != null) {
       capture.close();
     }
+  }
+
+  DrawPlanner getDrawPlanner() {
+    return drawPlanner;
   }
 
   NestedStatementTrace getTrace() {

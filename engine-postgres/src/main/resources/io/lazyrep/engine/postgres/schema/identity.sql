@@ -273,7 +273,30 @@ DECLARE
   context text;
   depth int;
   value bigint;
+  plan text[] := string_to_array(current_setting('lazyrep_internal.planned_draw', true), ':');
 BEGIN
+  -- With a plan, every row has the default of one identity column, and nothing else draws. No code of
+  -- a client, which could change the plan, runs while the capture triggers are suspended.
+  IF plan[2] <> '' AND current_setting('log_replication_commands') = 'on' THEN
+    IF TG_LEVEL = 'STATEMENT' THEN
+      PERFORM lazyrep_internal.send_to_agent('planned ' || array_to_string(plan, ':'));
+      IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
+        -- The native draws of this statement outdate the observations.
+        context := lazyrep_set_config('lazyrep_internal.identity_values', '', true);
+        value := lazyrep_nextval('lazyrep_internal.identity_tickets');
+      END IF;
+      RETURN NULL;
+    ELSIF plan[3] <> '' THEN
+      value := plan[3];
+      context := lazyrep_set_config(
+        'lazyrep_internal.planned_draw', plan[1] || ':' || plan[2] || ':', true);
+    ELSE
+      value := lazyrep_internal.exchange_value(plan[1]::oid, lazyrep_currval(plan[1]::oid));
+    END IF;
+    NEW := (SELECT jsonb_populate_record(
+      NEW, jsonb_build_object(convert_from(decode(plan[2], 'hex'), 'UTF8'), value)));
+    RETURN NEW;
+  END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;
   -- It matches "PL/pgSQL function " too, so a client's own statement has depth 1.
   depth := cardinality(string_to_array(context, 'SQL function ')) - 1;

@@ -178,13 +178,32 @@ BEGIN ATOMIC
   RETURNING value;
 END;
 
+-- DrawPlanner.java sets planned_draw to "sequence:identity column:first value" around an INSERT. The
+-- agent aborts a transaction that reports a plan which it has not made.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_take_planned_value() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  plan text := current_setting('lazyrep_internal.planned_draw');
+  ignored text := lazyrep_set_config('lazyrep_internal.planned_draw', '', true);
+BEGIN
+  PERFORM lazyrep_internal.send_to_agent('planned ' || plan);
+  RETURN split_part(plan, ':', 3);
+END $$;
+
+-- It runs with the caller's rights and search_path.
 CREATE OR REPLACE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE plpgsql STRICT AS $$
 BEGIN
+  IF pg_catalog.starts_with(pg_catalog.current_setting('lazyrep_internal.planned_draw', true),
+      pg_catalog.concat($1::pg_catalog.oid, '::'))
+    AND pg_catalog.has_sequence_privilege($1, 'USAGE, UPDATE')
+  THEN
+    RETURN pg_catalog.lazyrep_take_planned_value();
+  END IF;
   RETURN pg_catalog.lazyrep_call_sequence($1, NULL, NULL);
 END $$;
 
 -- With an OID from the range that releases leave unused, it counts as built in, so a table with a
--- serial column has a known table set. StatementAnalyzer.java has the same number.
+-- serial column has a known table set. SequenceDraw.java has the same number.
 DELETE FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = 'pg_catalog.nextval'::regproc;
 UPDATE pg_proc SET oid = 9574 WHERE oid = 'pg_catalog.nextval'::regproc;
 

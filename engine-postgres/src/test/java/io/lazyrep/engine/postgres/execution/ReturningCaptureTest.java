@@ -12,6 +12,8 @@ import io.lazyrep.engine.postgres.transaction.OperationWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReturningCaptureTest extends SharedReplica {
   private static final String CONTENT =
       "SELECT t::text FROM t UNION ALL SELECT 'child' || child::text FROM child ORDER BY 1";
+
+  /** Resumes the triggers, and changes nothing. */
+  private static final String KEY_UPDATE = "UPDATE t SET id = id WHERE false";
 
   @BeforeEach
   void createTables() {
@@ -51,6 +56,10 @@ class ReturningCaptureTest extends SharedReplica {
         "INSERT INTO t VALUES (1, 1, 'x'), (4, 4, 'd') ON CONFLICT DO NOTHING",
         "INSERT INTO t VALUES (1, 1, 'x'), (4, 4, 'd') ON CONFLICT (id) DO UPDATE SET v = 'x'",
         "UPDATE t SET v = 'x' WHERE id = 1 # SAVEPOINT s # UPDATE t SET v = 'y' # ROLLBACK TO s # INSERT INTO t VALUES (4)",
+        "SAVEPOINT s # UPDATE t SET id = 9 WHERE id = 3 # ROLLBACK TO s # UPDATE t SET id = 8 WHERE id = 3",
+        "SAVEPOINT s # INSERT INTO t VALUES (4) # SAVEPOINT u # SAVEPOINT s # INSERT INTO t VALUES (5) # RELEASE u # ROLLBACK TO s # INSERT INTO t VALUES (6)",
+        "SAVEPOINT s # INSERT INTO t VALUES (4) # RESET ALL # INSERT INTO t VALUES (5) # ROLLBACK TO s # INSERT INTO t VALUES (6)",
+        "INSERT INTO t VALUES (4) # SAVEPOINT s # INSERT INTO t VALUES (5) # SET lazyrep_internal.savepoint_number = 0 # ROLLBACK TO s",
         "INSERT INTO t VALUES (4) # RESET ALL # INSERT INTO t VALUES (5)",
         "INSERT INTO t VALUES (4) # DO $$ BEGIN INSERT INTO t VALUES (5); END $$",
         "UPDATE t SET v = 'x' # ALTER TABLE t ADD added int DEFAULT 7 # UPDATE t SET v = 'y' WHERE id = 1",
@@ -80,7 +89,7 @@ class ReturningCaptureTest extends SharedReplica {
     analyzeAll(statement);
     assertThat(captureWriteset(statement))
         .usingRecursiveComparison()
-        .isEqualTo(captureWriteset("SAVEPOINT s", statement));
+        .isEqualTo(captureWriteset(KEY_UPDATE, statement));
   }
 
   /** Without the old image, an update that changes nothing cannot be omitted. */
@@ -89,7 +98,7 @@ class ReturningCaptureTest extends SharedReplica {
     String statement = "UPDATE t SET v = v";
     analyzeAll(statement);
     assertThat(countUpdatedRows(captureWriteset(statement))).isEqualTo(3);
-    assertThat(countUpdatedRows(captureWriteset("SAVEPOINT s", statement))).isZero();
+    assertThat(countUpdatedRows(captureWriteset(KEY_UPDATE, statement))).isZero();
   }
 
   @Test
@@ -229,9 +238,71 @@ class ReturningCaptureTest extends SharedReplica {
     observer.finishWithoutCommit();
   }
 
+  @Test
+  void savepointKeepsTheTriggersSuspended() {
+    String statement = "UPDATE t SET v = v";
+    analyzeAll(statement);
+    assertThat(countUpdatedRows(captureWriteset("SAVEPOINT s", "ROLLBACK TO s", statement)))
+        .isEqualTo(3);
+  }
+
+  /** Errors skip the rest of a run, with the statements that the engine has added to it. */
+  @Test
+  void appliesWhatRandomSavepointScriptsSaw() {
+    List<String> statements =
+        List.of(
+            "SAVEPOINT a",
+            "SAVEPOINT b",
+            "RELEASE b",
+            "ROLLBACK TO a",
+            "ROLLBACK TO b",
+            "INSERT INTO t VALUES (%d)",
+            "UPDATE t SET v = '%d' WHERE id < 3",
+            "UPDATE child SET v = %d",
+            "UPDATE t SET code = %d WHERE id = 3",
+            "INSERT INTO t VALUES (%d), (1)");
+    statements.forEach(statement -> session.analyze(statement.replace("%d", "10")));
+    session.analyze(CONTENT);
+    Random random = new Random(1);
+    AtomicInteger nextValue = new AtomicInteger(10);
+    for (int round = 0; round < 60; round++) {
+      TestSession.Transaction transaction = session.begin();
+      transaction.query(
+          "INSERT INTO t VALUES (" + nextValue.getAndIncrement() + ")", "SAVEPOINT a");
+      for (int run = 0; run < 6; run++) {
+        String[] script =
+            random
+                .ints(1 + random.nextInt(3), 0, statements.size())
+                .mapToObj(
+                    index -> statements.get(index).replace("%d", "" + nextValue.getAndIncrement()))
+                .toArray(String[]::new);
+        if (transaction.run(script).getOutcome() instanceof Outcome.Failed
+            && transaction.run("ROLLBACK TO b").getOutcome() instanceof Outcome.Failed) {
+          transaction.query("ROLLBACK TO a");
+        }
+      }
+      List<String> expectedRows = transaction.query(CONTENT);
+      assertThat(transaction.commit().getSqlState()).isEqualTo("ok");
+      assertThat(otherSession.query(CONTENT)).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  void lockAfterTheResumptionHasTheKeysThatTheWalShows() {
+    String lock = "SELECT id FROM t WHERE id = 1 FOR UPDATE";
+    String subquery = "SELECT * FROM (" + lock + ") locked";
+    analyzeAll(lock, subquery);
+    assertThat(captureWriteset(KEY_UPDATE, lock))
+        .isNotNull()
+        .usingRecursiveComparison()
+        .isEqualTo(captureWriteset(KEY_UPDATE, subquery));
+    assertThat(captureWriteset(KEY_UPDATE, "SAVEPOINT s", lock, "ROLLBACK TO s")).isNull();
+  }
+
   private void analyzeAll(String... statements) {
     Arrays.stream(statements).forEach(session::analyze);
     session.analyze(CONTENT);
+    session.analyze(KEY_UPDATE);
   }
 
   private Writeset captureWriteset(String... statements) {

@@ -1,0 +1,65 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.engine.postgres.analysis.SequenceDraw;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the backend before an {@code INSERT} which column takes a sequence value, and if possible
+ * that value. This saves the observation of identity sequences and the wait for the agent's reply.
+ * See {@code journal/interactive-transaction-cost.md}.
+ */
+final class DrawPlanner {
+  private static final String STORE_PLAN =
+      "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.planned_draw', $1, true)";
+
+  private final TransactionExecutor executor;
+  private final BackendConnection connection;
+
+  /** That of the transaction's start. A later definition of a sequence is not in its snapshot. */
+  private final long schemaEpoch;
+
+  private @Nullable Supplier<TransactionCalls> callSource;
+  private boolean hasRunExecuted;
+  private boolean hasPlan;
+
+  DrawPlanner(TransactionExecutor executor, BackendConnection connection) {
+    this.executor = executor;
+    this.connection = connection;
+    schemaEpoch = executor.getSchemaEpoch();
+  }
+
+  void setCallSource(Supplier<TransactionCalls> source) {
+    callSource = source;
+  }
+
+  void beginRun() {
+    hasRunExecuted = false;
+  }
+
+  /** Must directly precede the Execute of a statement whose capture triggers are suspended. */
+  void writePlan(SequenceDraw draw, ReplyHandler errorHandler) {
+    if (executor.isSchemaChanging() || schemaEpoch != executor.getSchemaEpoch()) {
+      return;
+    }
+    String plan = Objects.requireNonNull(callSource).get().planDraw(draw, !hasRunExecuted);
+    if (plan != null) {
+      hasPlan = true;
+      connection.writeInternalStatement(STORE_PLAN, errorHandler, plan);
+    }
+  }
+
+  /** Must follow each Execute. After a failure, the rollback removes the plan. */
+  void afterExecute(Supplier<ReplyHandler> errorHandler) {
+    hasRunExecuted = true;
+    if (hasPlan) {
+      hasPlan = false;
+      connection.writeInternalStatement(STORE_PLAN, errorHandler.get(), "");
+    }
+  }
+}
