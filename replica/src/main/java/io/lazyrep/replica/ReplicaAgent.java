@@ -325,7 +325,8 @@ public final class ReplicaAgent {
             pacing.getIdleDelayNanos(),
             isServing && engine.isFull(),
             oldestSnapshotVersion,
-            isServing && engine.isDiskBound());
+            isServing && engine.isDiskBound(),
+            images.hasOpenImage());
     dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
   }
 

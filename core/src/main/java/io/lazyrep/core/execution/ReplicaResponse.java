@@ -22,6 +22,7 @@ public sealed interface ReplicaResponse {
    * @param oldestSnapshotVersion the applied version at the start of its oldest open transaction,
    *     or {@code Long.MAX_VALUE} without one
    * @param isDiskBound whether the engine has recently read many pages from disk
+   * @param hasOpenImage whether it is being copied or checksummed, for a backup or a rebuild
    */
   record Heartbeat(
       boolean isServing,
@@ -31,7 +32,8 @@ public sealed interface ReplicaResponse {
       long idleDelayNanos,
       boolean isFull,
       long oldestSnapshotVersion,
-      boolean isDiskBound)
+      boolean isDiskBound,
+      boolean hasOpenImage)
       implements ReplicaResponse {}
 
   /** The first parts of a large result, as whole backend messages. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Confines old snapshots to a few replicas. An old snapshot stops the pruning of row versions,
  * which slows both apply and reads, so its replica is <em>reserved</em>: it gets the transactions
- * that are expected to be long, and others only if the remaining replicas are saturated.
+ * that are expected to be long, and others only if the remaining replicas are saturated. In a large
+ * cluster, so is a replica that a backup or a rebuild reads.
  *
  * <p>Ages are counted in versions, because a snapshot does no harm while nothing is updated. See
  * journal/old-snapshots.md.
@@ -21,6 +22,9 @@ final class LongTransactionRouting {
 
   /** At most one in this many replicas is reserved, or one of two or three. */
   private static final int REPLICAS_PER_RESERVED = 4;
+
+  /** A copy can take hours, for which a smaller cluster would lose too much capacity. */
+  private static final int MIN_REPLICAS_TO_SPARE_SOURCE = 8;
 
   /** The expected wait that it is worth not to reserve a further replica. */
   private static final long UNRESERVED_BIAS_NANOS = 3_000_000;
@@ -49,7 +53,11 @@ final class LongTransactionRouting {
     int limit = serving.size() < 2 ? 0 : Math.max(1, serving.size() / REPLICAS_PER_RESERVED);
     List<ReplicaConnection> reserved =
         serving.stream()
-            .filter(member -> needsReservation(member, nowNanos))
+            .filter(
+                member ->
+                    needsReservation(member, nowNanos)
+                        || (member.hasOpenImage()
+                            && serving.size() >= MIN_REPLICAS_TO_SPARE_SOURCE))
             .sorted(Comparator.comparingLong(ReplicaConnection::getOldestSnapshotVersion))
             .limit(limit)
             .toList();

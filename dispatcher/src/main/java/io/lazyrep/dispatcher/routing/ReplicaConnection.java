@@ -60,6 +60,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean isUnused;
   private boolean isReserved;
   private boolean isDiskBound;
+  private boolean hasOpenImage;
   private long oldestSnapshotVersion = Long.MAX_VALUE;
   private long servingSinceNanos;
   private long appliedVersion;
@@ -147,6 +148,10 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   long getOldestSnapshotVersion() {
     return oldestSnapshotVersion;
+  }
+
+  boolean hasOpenImage() {
+    return hasOpenImage;
   }
 
   boolean isDiskBound() {
@@ -336,6 +341,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     appliedVersion = heartbeat.appliedVersion();
     isFull = heartbeat.isFull();
     isDiskBound = heartbeat.isDiskBound();
+    hasOpenImage = heartbeat.hasOpenImage();
     oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
     long sampleNanos =

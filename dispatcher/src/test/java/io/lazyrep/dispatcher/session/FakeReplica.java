@@ -39,6 +39,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   boolean isFull;
   long idleDelayNanos;
   boolean isDiskBound;
+  boolean hasOpenImage;
   String verifier = SimulatedCluster.VERIFIER;
 
   FakeReplica(SimulatedReactor reactor, FakeCertifier certifier) {
@@ -140,7 +141,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   .filter(version -> version >= 0)
                   .min()
                   .orElse(Long.MAX_VALUE),
-              isDiskBound));
+              isDiskBound,
+              hasOpenImage));
     }
   }
 }

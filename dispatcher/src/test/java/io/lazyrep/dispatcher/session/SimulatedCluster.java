@@ -45,10 +45,15 @@ final class SimulatedCluster {
   }
 
   SimulatedCluster(Map<String, String> settings, boolean hasSeparateHosts) {
+    this(settings, hasSeparateHosts, 3);
+  }
+
+  SimulatedCluster(Map<String, String> settings, boolean hasSeparateHosts, int replicaCount) {
     SimulatedReactor dispatcher = network.startNode("dispatcher-1");
     certifier = new FakeCertifier(dispatcher);
     List<NodeConfig> nodes = new ArrayList<>();
-    for (String id : List.of("replica-1", "replica-2", "replica-3")) {
+    for (int number = 1; number <= replicaCount; number++) {
+      String id = "replica-" + number;
       nodes.add(new NodeConfig(id, Role.REPLICA, hasSeparateHosts ? id : "", 0, 0, 0, Path.of(id)));
       replicas.add(new FakeReplica(network.startNode(id), certifier));
     }

@@ -71,8 +71,15 @@ public final class ImageService {
   }
 
   private boolean canOpen() {
-    long attachedCount = entries.values().stream().filter(entry -> entry.user != null).count();
-    return agent.isServing() && attachedCount + openingCount < MAX_IMAGES;
+    return agent.isServing() && countImagesInUse() < MAX_IMAGES;
+  }
+
+  public boolean hasOpenImage() {
+    return countImagesInUse() > 0;
+  }
+
+  private long countImagesInUse() {
+    return openingCount + entries.values().stream().filter(entry -> entry.user != null).count();
   }
 
   private final class Peer implements ImageConnection.Handler {
