@@ -29,3 +29,4 @@ INSERT INTO shop_customers (email, name)
 SELECT number || '@example.com', 'Customer ' || number FROM generate_series(1, 50000) number;
 INSERT INTO shop_products (title, price, stock)
 SELECT 'Product ' || number, 9.99, 1000000 FROM generate_series(1, 50000) number;
+ANALYZE shop_customers, shop_products;
