@@ -28,6 +28,15 @@ public final class DataLoader {
 
   private static final int PROGRESS_BATCH_COUNT = 250;
 
+  /** Sends no rows. The order keeps the seats of a section on adjacent pages. */
+  private static final String COPY_SEATS =
+      "INSERT INTO seats (event_id, section_id, seat_no, price_cents, status) SELECT event_id + ?, section_id, seat_no, price_cents, status FROM seats WHERE event_id=1 ORDER BY section_id, seat_no";
+
+  @FunctionalInterface
+  private interface BatchInserter {
+    void insertBatch(Session session, long batchIndex) throws SQLException;
+  }
+
   private DataLoader() {}
 
   /** Replaces the data of an earlier load. Refuses to drop rows that it did not create. */
@@ -39,29 +48,45 @@ public final class DataLoader {
     createTables(session);
     List<Session> sessions = Stream.generate(pool::createSession).limit(connectionCount).toList();
     for (TableRows rows : describeRows(scale)) {
-      var nextBatch = new AtomicLong();
-      Parallel.runThreads(
-          connectionCount,
-          index -> {
-            for (long batch = nextBatch.getAndIncrement();
-                batch < rows.countBatches() && !Thread.interrupted();
-                batch = nextBatch.getAndIncrement()) {
-              rows.insertBatch(sessions.get(index), batch);
-              if (batch > 0 && batch % PROGRESS_BATCH_COUNT == 0) {
-                listener.onProgress(
-                    "loading "
-                        + rows.table().replaceFirst(" .*", "")
-                        + ": "
-                        + 100 * batch / rows.countBatches()
-                        + "%");
-              }
-            }
-          });
+      insertBatches(sessions, rows.table(), rows.countBatches(), rows::insertBatch, listener);
     }
+    insertBatches(
+        sessions,
+        "seats",
+        scale - 1,
+        (loader, batchIndex) -> loader.insertOnce(COPY_SEATS, (int) batchIndex + 1),
+        listener);
     session.insertOnce("INSERT INTO " + MARKER_TABLE + " VALUES (?)", scale);
     sessions.forEach(Session::close);
     listener.onProgress(
         String.format(Locale.ROOT, "loaded in %.1f s", (System.nanoTime() - startNanos) / 1e9));
+  }
+
+  private static void insertBatches(
+      List<Session> sessions,
+      String table,
+      long batchCount,
+      BatchInserter inserter,
+      BenchListener listener)
+      throws SQLException, InterruptedException {
+    var nextBatch = new AtomicLong();
+    Parallel.runThreads(
+        sessions.size(),
+        index -> {
+          for (long batch = nextBatch.getAndIncrement();
+              batch < batchCount && !Thread.interrupted();
+              batch = nextBatch.getAndIncrement()) {
+            inserter.insertBatch(sessions.get(index), batch);
+            if (batch > 0 && batch % PROGRESS_BATCH_COUNT == 0) {
+              listener.onProgress(
+                  "loading "
+                      + table.replaceFirst(" .*", "")
+                      + ": "
+                      + 100 * batch / batchCount
+                      + "%");
+            }
+          }
+        });
   }
 
   /** Returns the scale of the last complete load. */
@@ -119,6 +144,7 @@ public final class DataLoader {
     }
   }
 
+  /** Has the seats of only the first event. */
   private static List<TableRows> describeRows(int scale) {
     int venueCount = Math.max(1, scale / 10);
     int seatsPerEvent = Inventory.SECTIONS_PER_EVENT * Inventory.SEATS_PER_SECTION;
@@ -145,11 +171,11 @@ public final class DataLoader {
                 List.of(index + 1, "fan" + (index + 1) + "@example.com", "Fan " + (index + 1))),
         new TableRows(
             "seats (event_id, section_id, seat_no, price_cents, status)",
-            (long) scale * seatsPerEvent,
+            seatsPerEvent,
             index -> {
-              int sectionId = (int) (index % seatsPerEvent) / Inventory.SEATS_PER_SECTION + 1;
+              int sectionId = (int) index / Inventory.SEATS_PER_SECTION + 1;
               return List.of(
-                  (int) (index / seatsPerEvent) + 1,
+                  1,
                   sectionId,
                   (int) (index % Inventory.SEATS_PER_SECTION) + 1,
                   Inventory.getPriceCents(sectionId),
