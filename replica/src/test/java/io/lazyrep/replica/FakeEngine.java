@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 final class FakeEngine implements Engine {
   final List<Integer> batchSizes = new ArrayList<>();
   LogPosition position = LogPosition.START;
+  LogPosition incompleteBatchEnd;
   boolean failsApply;
   int imageBytes;
   long imageBytesRead;
@@ -87,10 +88,16 @@ final class FakeEngine implements Engine {
           if (failsApply) {
             throw new IllegalStateException("a row is missing");
           }
+          incompleteBatchEnd = null;
           batchSizes.add(batch.size());
           position = batch.get(batch.size() - 1).getPosition();
         },
         scheduler);
+  }
+
+  @Override
+  public LogPosition getIncompleteBatchEnd() {
+    return incompleteBatchEnd;
   }
 
   @Override

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaAgentTest {
   private static final SessionState STATE = new SessionState("user", Map.of(), Map.of(), Map.of());
@@ -143,6 +145,33 @@ class ReplicaAgentTest {
     assertThat(agent.getStatus().isUp()).isFalse();
     assertThat(agent.getStatus().detail()).contains("row is missing");
     assertThat(agent.getStatus().appliedVersion()).isZero();
+  }
+
+  @Test
+  void repeatsExactlyTheBatchOfWhichTheEngineHoldsAPart() {
+    restartWithIncompleteBatch(new LogPosition(4, 0));
+    assertThat(engine.batchSizes).containsExactly(3, 2);
+    assertThat(agent.getStatus().isUp()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 99", "7, 0"})
+  void neverServesAPartOfABatchThatTheLogLacks(long endVersion, long endHash) {
+    restartWithIncompleteBatch(new LogPosition(endVersion, endHash));
+    assertThat(engine.batchSizes).isEmpty();
+    assertThat(agent.getStatus().isUp()).isFalse();
+    assertThat(agent.getStatus().detail()).contains("partly applied version " + endVersion);
+  }
+
+  /** The log has six versions, and the engine restarts at version 1. */
+  private void restartWithIncompleteBatch(LogPosition batchEnd) {
+    IntStream.range(0, 6).forEach(index -> certifier.commit("seats", false));
+    runOneSecond();
+    engine.batchSizes.clear();
+    engine.position = new LogPosition(1, 0);
+    engine.incompleteBatchEnd = batchEnd;
+    agent.onEngineFailure(new IllegalStateException("killed"));
+    runOneSecond();
   }
 
   private void startAttempt(long attemptId, long requiredVersion) {

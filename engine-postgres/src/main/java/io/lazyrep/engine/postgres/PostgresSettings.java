@@ -109,8 +109,8 @@ public final class PostgresSettings {
       Setting.ofInt(
           "postgres.writesets_per_lane",
           32,
-          1,
-          "A batch gets one apply connection for each multiple of this number of writesets. Smaller lanes cost more CPU.");
+          0,
+          "A batch gets one apply connection for each multiple of this number of writesets. Smaller lanes cost more CPU. 0 always uses the maximum.");
 
   public static final Setting<String> ATTACHED_REPLICAS =
       Setting.ofString(

@@ -128,7 +128,10 @@ final class ParallelApplier {
   }
 
   private int chooseLaneCount(List<CommittedWriteset> batch) {
-    int laneCount = Math.min(maxLaneCount, batch.size() / writesetsPerLane);
+    int laneCount =
+        writesetsPerLane == 0
+            ? maxLaneCount
+            : Math.min(maxLaneCount, batch.size() / writesetsPerLane);
     return laneCount <= 1
             || batch.get(0).changesSchema()
             || Applier.countBytes(batch) > MAX_EPOCH_BYTES

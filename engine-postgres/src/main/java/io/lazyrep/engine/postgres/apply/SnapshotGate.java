@@ -58,7 +58,7 @@ public final class SnapshotGate {
 
   /** Null while the gate is open. Otherwise the future completes after the epoch's commits. */
   public @Nullable CompletableFuture<Void> getOpening() {
-    return InjectedFault.SKIP_SNAPSHOT_CHECK.isEnabled() ? null : opening;
+    return opening;
   }
 
   /**

@@ -33,6 +33,7 @@ final class TestReplica implements AutoCloseable {
   final PostgresEngine engine;
   final NettyReactor reactor;
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   private final NettyTransport transport;
   private long version;
   private long sessionCount;
@@ -45,13 +46,7 @@ final class TestReplica implements AutoCloseable {
     engine =
         new PostgresEngine(
             new EngineContext(
-                cluster,
-                node,
-                directory,
-                reactor,
-                createCertifier(),
-                new SimpleMeterRegistry(),
-                failures::add));
+                cluster, node, directory, reactor, createCertifier(), metrics, failures::add));
     start();
   }
 
