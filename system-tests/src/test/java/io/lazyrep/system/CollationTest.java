@@ -73,7 +73,7 @@ class CollationTest {
       runSql(
           cluster,
           replica,
-          "UPDATE pg_database SET datcollversion = '1.0' WHERE datname = 'lazyrep'; CHECKPOINT");
+          "UPDATE pg_database SET datcollversion = '1.0' WHERE datname = 'lazyrep'");
       cluster.restart("replica-2");
       cluster.waitUntil(
           "the refusal",
@@ -136,7 +136,7 @@ class CollationTest {
   private static ProgramResult runPsql(TestCluster cluster, String connectionString, String sql)
       throws IOException {
     String psql = PostgresInstallation.locate(cluster.getConfig()).locateProgram("psql").toString();
-    String options = " options='-c default_transaction_read_only=off'";
+    String options = " options='-c default_transaction_read_only=off -c synchronous_commit=on'";
     return cluster.runProgram(psql, "-X", connectionString + options, "-c", sql);
   }
 }
