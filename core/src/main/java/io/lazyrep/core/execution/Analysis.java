@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     would bound the rows of that table that it depends on
  * @param isRepeatable whether it locks no row that it does not write, and its result and its writes
  *     depend only on its text, its parameters, the session's state and the rows of {@code tables}
+ * @param isDiscardable whether {@code tables} are known and an execution that is rolled back leaves
+ *     no effect, such as a drawn sequence value
  * @param checks present if they and {@code scopeKeys} cover all that a write depends on
  */
 public record Analysis(
@@ -27,6 +29,7 @@ public record Analysis(
     boolean isGroupable,
     List<ScopeKey> scopeKeys,
     boolean isRepeatable,
+    boolean isDiscardable,
     @Nullable ConstraintChecks checks) {
   /**
    * The rows that the constraints of a write read.
@@ -47,7 +50,15 @@ public record Analysis(
       boolean isDeterministic,
       boolean isGroupable,
       List<ScopeKey> scopeKeys) {
-    this(tables, isPlainRead, isDeterministic, isGroupable, scopeKeys, isDeterministic, null);
+    this(
+        tables,
+        isPlainRead,
+        isDeterministic,
+        isGroupable,
+        scopeKeys,
+        isDeterministic,
+        tables != null && (isPlainRead || isGroupable),
+        null);
   }
 
   public Analysis(@Nullable List<String> tables, boolean isPlainRead) {

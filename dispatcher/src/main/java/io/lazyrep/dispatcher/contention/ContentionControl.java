@@ -72,14 +72,14 @@ public final class ContentionControl {
   /** Records that an attempt of {@code transaction} has lost to a concurrent writer. */
   public void recordConflict(Transaction transaction, @Nullable Writeset writeset) {
     recordWriteset(transaction, writeset, 0);
-    String shape = transaction.firstShape;
+    String shape = transaction.contention.firstShape;
     if (!isEnabled || shape == null || shape.length() > MAX_SHAPE_CHARS) {
       return;
     }
     long nowNanos = cluster.getNanoTime();
     shapes
         .computeIfAbsent(shape, key -> new Contention(key, nowNanos))
-        .recordAttempt(true, transaction.isLimitedByShape, nowNanos);
+        .recordAttempt(true, transaction.contention.isLimitedByShape, nowNanos);
     if (shapes.size() > MAX_SHAPE_COUNT) {
       shapes.remove(shapes.keySet().iterator().next());
     }
@@ -88,32 +88,37 @@ public final class ContentionControl {
   /** Records that {@code transaction} has committed {@code writeset} as {@code version}. */
   public void recordCommit(Transaction transaction, Writeset writeset, long version) {
     recordWriteset(transaction, writeset, version);
-    Contention contention = shapes.get(transaction.firstShape);
+    Contention contention = shapes.get(transaction.contention.firstShape);
     if (contention != null) {
-      contention.recordAttempt(false, transaction.isLimitedByShape, cluster.getNanoTime());
+      contention.recordAttempt(
+          false, transaction.contention.isLimitedByShape, cluster.getNanoTime());
     }
   }
 
   private static void recordWriteset(
       Transaction transaction, @Nullable Writeset writeset, long version) {
-    if (transaction.predictor != null && writeset != null) {
-      transaction.predictor.recordWriteset(transaction.firstStatementHash, writeset);
+    if (transaction.contention.predictor != null && writeset != null) {
+      transaction.contention.predictor.recordWriteset(
+          transaction.contention.firstStatementHash, writeset);
     }
-    if (transaction.permit != null && transaction.mode == TransactionStart.Mode.NORMAL) {
-      transaction.permit.recordVersion(version);
+    if (transaction.contention.permit != null
+        && transaction.contention.mode == TransactionStart.Mode.NORMAL) {
+      transaction.contention.permit.recordVersion(version);
     }
   }
 
   /** Returns the history of the shape that {@code firstBatch} begins with, if that is contended. */
   public @Nullable Contention findContention(
       Transaction transaction, Batch firstBatch, boolean finish) {
-    Contention contention = shapes.get(transaction.firstShape);
+    ParsedStatement statement = firstBatch.findFirstAnalyzed();
+    transaction.contention.firstShape = statement == null ? null : statement.shape();
+    Contention contention = shapes.get(transaction.contention.firstShape);
     if (contention == null || Boolean.TRUE.equals(transaction.getReadOnly())) {
       return null;
     }
     if (!finish && !contention.skipsLockedRows()) {
-      transaction.predictor = contention.getPredictor();
-      transaction.firstStatementHash = firstBatch.hashFirstStatement();
+      transaction.contention.predictor = contention.getPredictor();
+      transaction.contention.firstStatementHash = firstBatch.hashFirstStatement();
     }
     return contention.isContended(cluster.getNanoTime()) ? contention : null;
   }
@@ -122,8 +127,8 @@ public final class ContentionControl {
   public boolean tryQueue(Contention contention, QueuedBatch queued) {
     Transaction transaction = queued.transaction();
     SessionContext session = queued.session();
-    if (transaction.permit != null
-        || transaction.mode == TransactionStart.Mode.GROUP
+    if (transaction.contention.permit != null
+        || transaction.contention.mode == TransactionStart.Mode.GROUP
         // Others may be waiting for its locks while they hold the permits.
         || session.getLocks().hasSessionLocks()
         || session.getLocks().hasTransactionLocks()) {
@@ -141,7 +146,7 @@ public final class ContentionControl {
     if (analysis.isGroupable()
         && contention.isGroupable(cluster.getNanoTime())
         && isGroupable(queued)) {
-      transaction.analyzedSchemaVersion = cluster.versions().getSchemaVersion();
+      transaction.contention.analyzedSchemaVersion = cluster.versions().getSchemaVersion();
       queues
           .computeIfAbsent(
               new QueueKey(shape, statement.statement().parameterTypes(), session.getState()),
@@ -149,25 +154,26 @@ public final class ContentionControl {
                   new StatementQueue(
                       cluster, this, contention, ~key, () -> queues.remove(queueKey)))
           .add(queued);
-    } else if (transaction.predictor != null && transaction.predictor.isPredictive()) {
+    } else if (transaction.contention.predictor != null
+        && transaction.contention.predictor.isPredictive()) {
       cluster.metrics().recordQueuedTransaction();
       // A first statement that locks the row would wait for it on one server too.
       boolean locksRow = queued.batch().isUpdate() || shape.contains(" for ");
-      transaction.permit =
+      transaction.contention.permit =
           Permit.acquire(
               cluster,
-              transaction.firstStatementHash,
+              transaction.contention.firstStatementHash,
               1,
               locksRow ? Integer.MAX_VALUE : maxRowQueueLength,
               () -> onRowPermit(contention, queued, key));
     } else {
       cluster.metrics().recordQueuedTransaction();
-      transaction.isLimitedByShape = true;
+      transaction.contention.isLimitedByShape = true;
       if (contention.skipsLockedRows() && canRunAnywhere(session)) {
-        transaction.mode = TransactionStart.Mode.RETAIN_LOCKS;
-        transaction.followsPermit = true;
+        transaction.contention.mode = TransactionStart.Mode.RETAIN_LOCKS;
+        transaction.contention.followsPermit = true;
       }
-      transaction.permit =
+      transaction.contention.permit =
           Permit.acquire(cluster, key, contention.getCapacity(), queued.runAlone());
     }
     return true;
@@ -175,24 +181,34 @@ public final class ContentionControl {
 
   private void onRowPermit(Contention contention, QueuedBatch queued, long shapeKey) {
     Transaction transaction = queued.transaction();
-    Permit permit = Objects.requireNonNull(transaction.permit);
+    Permit permit = Objects.requireNonNull(transaction.contention.permit);
     contention.recordRowPermit(permit.hasWaited() || permit.isRefused(), cluster.getNanoTime());
-    transaction.isShed = permit.isRefused();
-    transaction.followsPermit = permit.hasWaited() && canRunAnywhere(queued.session());
-    if (!transaction.isShed) {
+    transaction.contention.isShed = permit.isRefused();
+    transaction.contention.followsPermit = permit.hasWaited() && canRunAnywhere(queued.session());
+    if (!transaction.contention.isShed) {
       queued.runAlone().run();
     } else if (isRetryOfShedWrite(queued)) {
       queued.shed().run();
     } else {
-      transaction.permit = Permit.acquire(cluster, shapeKey, SHED_CAPACITY, queued.runAlone());
+      transaction.contention.permit =
+          Permit.acquire(cluster, shapeKey, SHED_CAPACITY, queued.runAlone());
     }
+  }
+
+  /** Returns whether a write of {@code transaction} must fail, because its row's queue was full. */
+  public boolean shedsWrite(SessionContext session, Transaction transaction) {
+    if (transaction.contention.isShed) {
+      session.shedWrite =
+          new ShedWrite(transaction.contention.firstStatementHash, cluster.getNanoTime());
+    }
+    return transaction.contention.isShed;
   }
 
   /** Only a refused write starts the window, so a session that only reads is never refused. */
   private boolean isRetryOfShedWrite(QueuedBatch queued) {
     ShedWrite previous = queued.session().shedWrite;
     return previous != null
-        && previous.firstStatementHash() == queued.transaction().firstStatementHash
+        && previous.firstStatementHash() == queued.transaction().contention.firstStatementHash
         && cluster.getNanoTime() - previous.timeNanos() < RETRY_WINDOW_NANOS;
   }
 

@@ -62,9 +62,10 @@ public final class StatementGroup implements ResultListener {
     this.cluster = cluster;
     this.listener = listener;
     session = new SessionContext(cluster, control, first.session().getState(), Map.of());
-    transaction.mode = TransactionStart.Mode.GROUP;
+    transaction.contention.mode = TransactionStart.Mode.GROUP;
     transaction.isAdmitted = true;
-    transaction.analyzedSchemaVersion = first.transaction().analyzedSchemaVersion;
+    transaction.contention.analyzedSchemaVersion =
+        first.transaction().contention.analyzedSchemaVersion;
     add(first);
   }
 
@@ -90,14 +91,9 @@ public final class StatementGroup implements ResultListener {
     return isOneExecution && batch.isUpdate() && !batch.isFull();
   }
 
-  /**
-   * Whether a group's result has effects that belong to one session, or may have run client code
-   * that a schema change added after the analysis.
-   */
-  public static boolean hasUngroupableResult(
-      Transaction group, Completion completion, long replicaSchemaVersion) {
-    return replicaSchemaVersion > group.analyzedSchemaVersion
-        || completion.variables() != null
+  /** Whether a group's result has effects that belong to one session. */
+  static boolean hasSessionEffects(Completion completion) {
+    return completion.variables() != null
         || !completion.reportedParameters().isEmpty()
         || (completion.outcome() instanceof Outcome.Finished finished
             && (finished.settings() != null
@@ -225,7 +221,7 @@ public final class StatementGroup implements ResultListener {
 
   /** Returns false if the member's client has gone. */
   private static boolean endMember(QueuedBatch member, byte[] messages) {
-    boolean isAwaited = member.transaction().leaveQueue();
+    boolean isAwaited = member.transaction().contention.leaveQueue();
     if (isAwaited) {
       member.endExecution().run();
       member.listener().onOutput(messages);

@@ -50,7 +50,7 @@ public final class StatementQueue implements StatementGroup.Listener {
   }
 
   void add(QueuedBatch member) {
-    member.transaction().queue = this;
+    member.transaction().contention.queue = this;
     waiters.add(member);
     if (permit == null) {
       requestPermit();
@@ -75,7 +75,7 @@ public final class StatementQueue implements StatementGroup.Listener {
   /** Drops a member whose client has gone. One that is already running may commit. */
   public void remove(Transaction transaction) {
     waiters.removeIf(member -> member.transaction() == transaction);
-    transaction.queue = null;
+    transaction.contention.queue = null;
   }
 
   private void requestPermit() {
@@ -135,7 +135,7 @@ public final class StatementQueue implements StatementGroup.Listener {
     waiters.clear();
     releasePermit();
     for (QueuedBatch member : released) {
-      if (member.transaction().leaveQueue()) {
+      if (member.transaction().contention.leaveQueue()) {
         member.runAlone().run();
       }
     }

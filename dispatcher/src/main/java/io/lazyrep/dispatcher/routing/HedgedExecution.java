@@ -86,7 +86,8 @@ public final class HedgedExecution implements Attempt.Listener {
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
   public void start(@Nullable ReplicaConnection avoided) {
     updateRequiredVersion();
-    ReplicaConnection permitReplica = findPermitReplica(cluster.getNanoTime());
+    ReplicaConnection permitReplica =
+        transaction.contention.findPermitReplica(cluster.getNanoTime());
     if (permitReplica != null) {
       launch(permitReplica);
       return;
@@ -117,7 +118,7 @@ public final class HedgedExecution implements Attempt.Listener {
       return;
     }
     ReplicaConnection replica = current.getReplica();
-    if (replica == findPermitReplica(nowNanos)) {
+    if (replica == transaction.contention.findPermitReplica(nowNanos)) {
       return;
     }
     endLongRace(current, nowNanos);
@@ -295,13 +296,6 @@ public final class HedgedExecution implements Attempt.Listener {
     }
   }
 
-  /** Returns the healthy replica on which the holders of the transaction's permit meet. */
-  private @Nullable ReplicaConnection findPermitReplica(long nowNanos) {
-    return transaction.followsPermit && transaction.permit != null
-        ? transaction.permit.findReplica(nowNanos)
-        : null;
-  }
-
   private void updateRequiredVersion() {
     requiredVersion =
         Math.max(
@@ -358,7 +352,7 @@ public final class HedgedExecution implements Attempt.Listener {
             transaction.isExplicit(),
             first == null ? isReadOnly() : first.isReadOnly(),
             session.getPinnedReplica() != null,
-            transaction.mode);
+            transaction.contention.getMode());
     if (!finish && transaction.firstStart == null) {
       cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
     }

@@ -6,21 +6,17 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.contention.Contention;
-import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.contention.QueuedBatch;
-import io.lazyrep.dispatcher.contention.StatementGroup;
 import io.lazyrep.dispatcher.freshness.CacheableRead;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HedgedExecution;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
-import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Certifying;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Finished;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
@@ -111,9 +107,7 @@ public final class BatchExecution
     if (isFirstBatch && batch.isUpdate()) {
       machine.transitionTo(Phase.AWAITING_ADMISSION);
       preconditions.awaitAdmission(preconditions::await);
-    } else if (transaction.isShed && batch.isUpdate()) {
-      session.shedWrite =
-          new ContentionControl.ShedWrite(transaction.firstStatementHash, arrivalNanos);
+    } else if (batch.isUpdate() && session.getContention().shedsWrite(session, transaction)) {
       shedTransaction();
     } else {
       preconditions.await();
@@ -122,9 +116,10 @@ public final class BatchExecution
 
   /** Handles a CancelRequest. A commit that has begun completes. */
   public void cancel() {
-    if (transaction.queue != null) {
-      transaction.queue.cancel(transaction);
-    } else if (machine.getState() instanceof Certifying certifying) {
+    if (transaction.contention.cancelInQueue(transaction)) {
+      return;
+    }
+    if (machine.getState() instanceof Certifying certifying) {
       certifying.certification().cancel();
     } else if (machine.getState() instanceof Running running && !isFirstBatch) {
       stopWaiting();
@@ -136,9 +131,7 @@ public final class BatchExecution
 
   /** Ends the execution without a result, because the client has gone. */
   public void abandon() {
-    if (transaction.queue != null) {
-      transaction.queue.remove(transaction);
-    }
+    transaction.contention.abandonQueue(transaction);
     if (machine.getState() instanceof Certifying certifying) {
       certifying.certification().abandon();
     }
@@ -212,8 +205,6 @@ public final class BatchExecution
   }
 
   private boolean tryQueue() {
-    ParsedStatement statement = batch.findFirstAnalyzed();
-    transaction.firstShape = statement == null ? null : statement.shape();
     Contention contention = session.getContention().findContention(transaction, batch, finish);
     return contention != null
         && session
@@ -272,7 +263,7 @@ public final class BatchExecution
         batch,
         isRetryAllowed
             && !hasRetried
-            && transaction.permit == null
+            && !transaction.contention.hasPermit()
             && transaction.getRevealedId() == null);
     transaction.freshness = freshness;
     cacheableRead =
@@ -420,9 +411,8 @@ public final class BatchExecution
         && !transaction.history.hasCapacity(batch, messages)
         && getFreshness().recordUnrepeatableStep()) {
       repeatAtBarrier();
-    } else if (transaction.mode == TransactionStart.Mode.GROUP
-        && StatementGroup.hasUngroupableResult(
-            transaction, result, source.getReplica().getSchemaVersion())) {
+    } else if (transaction.contention.isUngroupable(
+        result, source.getReplica().getSchemaVersion())) {
       session.discardAttempt(source);
       abortTransaction(ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Finished) {
@@ -503,14 +493,17 @@ public final class BatchExecution
       reportCommit(state, null);
       return;
     }
-    machine.transitionTo(state);
     writesetMemory = source.takeOfferedMemory();
     if (finished.writeset() != null
         && finished.writeset().changes().length > 0
         && transaction.lockHolderVersion > transaction.getSnapshotVersion()) {
       // A deferred trigger may have read under the lock, in a batch that only seemed to lock.
+      machine.transitionTo(state);
       fail(ClusterErrors.STALE_LOCK_HOLDER);
       return;
+    }
+    if (!transaction.isAdmitted) {
+      machine.transitionTo(state);
     }
     preconditions.awaitAdmission(
         () -> {
@@ -716,9 +709,7 @@ public final class BatchExecution
     if (machine.getPhase() == Phase.ENDED) {
       return;
     }
-    if (transaction.permit != null) {
-      transaction.permit.stopWaiting();
-    }
+    transaction.contention.stopWaiting();
     writesetMemory.cancel();
     machine.transitionTo(Phase.ENDED);
     cluster.watchdog().remove(this);

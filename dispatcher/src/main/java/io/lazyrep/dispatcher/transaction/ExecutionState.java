@@ -49,7 +49,7 @@ sealed interface ExecutionState {
         case RUNNING ->
             previous == STARTING || previous == VALIDATING || previous.precedesLaterRun();
         case FINISHED -> previous == RUNNING;
-        case CERTIFYING -> previous == FINISHED;
+        case CERTIFYING -> previous == RUNNING || previous == FINISHED;
         case SUSPENDED -> previous == RUNNING || previous == CERTIFYING;
         case ENDED -> previous != ENDED;
       };

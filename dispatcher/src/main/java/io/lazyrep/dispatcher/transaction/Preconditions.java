@@ -101,7 +101,7 @@ final class Preconditions {
       awaitBarrier();
     } else {
       machine.transitionTo(Phase.QUEUED);
-      if (transaction.permit != null) {
+      if (transaction.contention.hasPermit()) {
         pending = cluster.barriers().await(() -> hasEarlyBarrier = true);
       }
     }
@@ -112,8 +112,8 @@ final class Preconditions {
     renewStartDeadline();
     stopWaiting();
     // The barrier of its arrival makes it fresh, and the permit gives its predecessors' version.
-    if (hasEarlyBarrier && transaction.followsPermit && transaction.permit != null) {
-      raiseMinimumVersion(transaction.permit.getVersion());
+    if (hasEarlyBarrier && transaction.contention.followsPermit()) {
+      raiseMinimumVersion(transaction.contention.getPermitVersion());
       proceed(readyCallback);
     } else {
       awaitBarrier();

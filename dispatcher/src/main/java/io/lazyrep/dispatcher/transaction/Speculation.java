@@ -72,29 +72,24 @@ final class Speculation implements Attempt.Listener {
     ParsedStatement statement = batch.findOnlyExecution();
     if (statement == null
         || transaction.isExplicit()
-        || transaction.permit != null
-        || transaction.mode != TransactionStart.Mode.NORMAL
+        || transaction.contention.hasPermit()
+        || transaction.contention.getMode() != TransactionStart.Mode.NORMAL
         || !batch.getFences().tables().isEmpty()) {
       return null;
     }
     Freshness freshness = new Freshness(cluster, session, true);
     ShapeProfile profile = freshness.findProfile(statement);
-    if (profile == null || !isRepeatable(freshness.findAnalysis(statement))) {
+    Analysis analysis = freshness.findAnalysis(statement);
+    if (profile == null || analysis == null || !analysis.isDiscardable()) {
       return null;
     }
+    freshness.planSnapshot(batch, transaction.getRevealedId() == null);
     CacheableRead read = CacheableRead.find(cluster, session, freshness, batch);
     SpeculationBudget budget = profile.getSpeculationBudget();
     return (read != null && read.findResult() != null) || !budget.tryAcquire()
         ? null
         : new Speculation(
             cluster, session, transaction, batch, freshness, budget, listener, rejectionCallback);
-  }
-
-  /** Whether a discarded execution leaves no effect, such as a drawn sequence value. */
-  private static boolean isRepeatable(@Nullable Analysis analysis) {
-    return analysis != null
-        && analysis.tables() != null
-        && (analysis.isPlainRead() || analysis.isGroupable());
   }
 
   void start() {

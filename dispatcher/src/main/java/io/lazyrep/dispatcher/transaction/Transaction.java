@@ -4,10 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.TransactionId;
-import io.lazyrep.dispatcher.contention.Contention;
-import io.lazyrep.dispatcher.contention.Permit;
-import io.lazyrep.dispatcher.contention.RowPredictor;
-import io.lazyrep.dispatcher.contention.StatementQueue;
+import io.lazyrep.dispatcher.contention.ContentionState;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.Identifiers;
@@ -51,34 +48,7 @@ public final class Transaction {
   /** The time that its completed Runs took. */
   public long runNanos;
 
-  /** The key of its {@link Contention}. */
-  public @Nullable String firstShape;
-
-  /** Present until its end, if it is interactive and its shape has lost a conflict before. */
-  public @Nullable RowPredictor predictor;
-
-  /** Valid while {@link #predictor} is present. */
-  public long firstStatementHash;
-
-  /** Held from before its snapshot until its end, if its shape is contended. */
-  public @Nullable Permit permit;
-
-  /** Whether {@link #permit} is one of those whose number adapts to the losses of its shape. */
-  public boolean isLimitedByShape;
-
-  /** Whether it runs on the replica of {@link #permit}. */
-  public boolean followsPermit;
-
-  /** Whether its row's queue was full, so that it may only read. */
-  public boolean isShed;
-
-  /** Present while it waits for a group or runs in one. */
-  public @Nullable StatementQueue queue;
-
-  /** The schema version at which its statement was found fit for a group. */
-  public long analyzedSchemaVersion;
-
-  public TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
+  public final ContentionState contention = new ContentionState();
 
   public boolean isExplicit() {
     return isExplicit;
@@ -149,24 +119,13 @@ public final class Transaction {
     if (attempt != null) {
       attempt.abort();
     }
-    if (predictor != null && attempt != null && abortError == null) {
-      predictor.recordEnd(!hasEffects);
+    if (attempt != null && abortError == null) {
+      contention.recordEnd(!hasEffects);
     }
-    predictor = null;
     if (freshness != null) {
       freshness.recordEnd();
     }
-    if (permit != null) {
-      permit.cancel();
-      permit = null;
-    }
-  }
-
-  /** Returns false if it had already left, because its client has gone. */
-  public boolean leaveQueue() {
-    boolean wasQueued = queue != null;
-    queue = null;
-    return wasQueued;
+    contention.release();
   }
 
   public void addSavepoint(Savepoint savepoint) {

@@ -60,6 +60,7 @@ public final class TableSetAnalyzer {
         isGroupable,
         listScopeKeys(tokens, plan),
         isDeterministic || isGroupable,
+        isPlainRead || isGroupable,
         null);
   }
 

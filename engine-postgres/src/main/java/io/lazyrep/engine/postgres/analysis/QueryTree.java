@@ -74,6 +74,7 @@ final class QueryTree {
   boolean locksRows;
   @Nullable SequenceDraw draw;
   boolean hasOnConflict;
+  boolean hasIdentityDefault;
 
   /** The strength of each locking clause, once for each table that it applies to. */
   final List<String> lockStrengths = new ArrayList<>(0);
@@ -122,6 +123,7 @@ final class QueryTree {
 
   private void addNode(String name) {
     hasOnConflict |= name.equals("ONCONFLICTEXPR");
+    hasIdentityDefault |= name.equals("NEXTVALUEEXPR");
     if (UNSTABLE_NODES.contains(name)) {
       hasUnstableNode = true;
     } else {

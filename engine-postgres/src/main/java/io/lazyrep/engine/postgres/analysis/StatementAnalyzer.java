@@ -209,6 +209,7 @@ public final class StatementAnalyzer {
             !usesSequence && ResultDependencies.isGroupable(tree, facts),
             scopeKeys,
             isRepeatable,
+            !usesSequence && !tree.hasIdentityDefault,
             ConstraintDependencies.findChecks(tree, catalog.get(), dml, !scopeKeys.isEmpty())),
         tree.locksRows,
         tree.writes,
