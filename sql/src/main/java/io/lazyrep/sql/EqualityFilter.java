@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Finds the conditions {@code column = value} that every row must meet for a {@code SELECT} or
@@ -32,8 +31,10 @@ public final class EqualityFilter {
       Set.of("group", "having", "window", "order", "limit", "offset", "fetch", "for", "returning");
 
   /** The words that are no column unless they are quoted. */
-  private static final Pattern VALUE_WORD =
-      Pattern.compile("(current_|session_|system_|local).*|user|true|false|null");
+  private static final Set<String> VALUE_WORDS = Set.of("user", "true", "false", "null");
+
+  private static final List<String> VALUE_WORD_PREFIXES =
+      List.of("current_", "session_", "system_", "local");
 
   private final List<Token> tokens;
   private final Map<String, Token> values = new HashMap<>();
@@ -46,10 +47,13 @@ public final class EqualityFilter {
    * Returns a parameter, number or string token by column name. It is empty for other statements.
    */
   public static Map<String, Token> parse(List<Token> tokens) {
-    boolean hasOneSource =
-        tokens.stream().skip(1).noneMatch(token -> isAnyWord(token, OTHER_SOURCES));
-    if (tokens.isEmpty() || !hasOneSource) {
+    if (tokens.isEmpty() || !(tokens.get(0).isWord("select") || tokens.get(0).isWord("update"))) {
       return Map.of();
+    }
+    for (int index = 1; index < tokens.size(); index++) {
+      if (isAnyWord(tokens.get(index), OTHER_SOURCES)) {
+        return Map.of();
+      }
     }
     EqualityFilter filter = new EqualityFilter(tokens);
     filter.parseStatement();
@@ -83,9 +87,12 @@ public final class EqualityFilter {
 
   /** Whether the range is a name with an optional alias, which renames no column. */
   private boolean isTableName(int start, int end) {
-    return start < end
-        && tokens.subList(start, end).stream()
-            .allMatch(token -> token.isIdentifier() || token.isSymbol("."));
+    for (int index = start; index < end; index++) {
+      if (!tokens.get(index).isIdentifier() && !tokens.get(index).isSymbol(".")) {
+        return false;
+      }
+    }
+    return start < end;
   }
 
   private void parseConjunction(int start, int end, int depth) {
@@ -132,7 +139,7 @@ public final class EqualityFilter {
     boolean isColumn =
         column.isIdentifier()
             && (name.size() == 1
-                ? column.type() != Token.Type.WORD || !VALUE_WORD.matcher(column.value()).matches()
+                ? column.type() != Token.Type.WORD || !isValueWord(column.value())
                 : name.size() == 3 && name.get(0).isIdentifier() && name.get(1).isSymbol("."));
     boolean isValue =
         value.type() == Token.Type.PARAMETER
@@ -162,7 +169,22 @@ public final class EqualityFilter {
   }
 
   private List<Integer> findWord(List<Integer> indexes, String word) {
-    return indexes.stream().filter(index -> tokens.get(index).isWord(word)).toList();
+    List<Integer> found = new ArrayList<>(0);
+    for (int index : indexes) {
+      if (tokens.get(index).isWord(word)) {
+        found.add(index);
+      }
+    }
+    return found;
+  }
+
+  private static boolean isValueWord(String word) {
+    for (String prefix : VALUE_WORD_PREFIXES) {
+      if (word.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return VALUE_WORDS.contains(word);
   }
 
   private static boolean isAnyWord(Token token, Set<String> words) {

@@ -8,9 +8,10 @@ import java.util.List;
  */
 public record StatementShape(String text) {
   public static StatementShape of(List<Token> tokens) {
-    StringBuilder shape = new StringBuilder();
+    StringBuilder shape = new StringBuilder(8 * tokens.size());
     int previousEnd = 0;
-    for (Token token : tokens) {
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
       // Adjacent symbols can form one operator, so adjacency is part of the shape.
       if (token.start() != previousEnd) {
         shape.append(' ');
@@ -20,7 +21,8 @@ public record StatementShape(String text) {
         case STRING -> shape.append("''");
         case BIT_STRING -> shape.append("b''");
         case NUMBER ->
-            shape.append(endsWithFloat(shape) ? token.value() : getTypeExample(token.value()));
+            shape.append(
+                isFloatPrecision(tokens, index) ? token.value() : getTypeExample(token.value()));
         case QUOTED_IDENTIFIER -> shape.append(SqlText.quoteIdentifier(token.value()));
         default -> shape.append(token.value());
       }
@@ -29,9 +31,10 @@ public record StatementShape(String text) {
   }
 
   /** The precision in {@code float(p)} selects the type. */
-  private static boolean endsWithFloat(StringBuilder shape) {
-    String end = shape.substring(Math.max(0, shape.length() - "float ( ".length()));
-    return end.replace(" ", "").endsWith("float(");
+  private static boolean isFloatPrecision(List<Token> tokens, int index) {
+    return index >= 2
+        && tokens.get(index - 1).isSymbol("(")
+        && tokens.get(index - 2).isWord("float");
   }
 
   /** Returns one number for each type. Those at a type's limit, where a sign matters, stay. */

@@ -22,7 +22,7 @@ public enum BlockRule {
   }
 
   static BlockRule find(StatementKind kind, List<Token> tokens) {
-    TokenCursor cursor = new TokenCursor(tokens);
+    CommandCursor cursor = new CommandCursor(tokens);
     if (kind == StatementKind.DECLARE) {
       return cursor.skipPast("cursor") && cursor.accept("with", "hold") ? NONE : DECLARE_CURSOR;
     } else if (kind == StatementKind.LOCK) {

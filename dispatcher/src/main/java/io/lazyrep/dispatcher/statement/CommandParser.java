@@ -16,10 +16,10 @@ public final class CommandParser {
   private static final Set<String> ACCEPTED_ISOLATION_LEVELS =
       Set.of("repeatable read", "read committed", "read uncommitted");
 
-  private final TokenCursor cursor;
+  private final CommandCursor cursor;
 
   private CommandParser(List<Token> tokens) {
-    cursor = new TokenCursor(tokens);
+    cursor = new CommandCursor(tokens);
   }
 
   /** Returns null for a statement of the engine. Throws for a malformed or unsupported command. */
@@ -86,7 +86,7 @@ public final class CommandParser {
       }
       case UNLISTEN -> {
         cursor.readToken();
-        yield new Command.Unlisten(cursor.acceptSymbol("*") ? null : cursor.readIdentifier());
+        yield new Command.Unlisten(cursor.accept("*") ? null : cursor.readIdentifier());
       }
       case QUERY -> cursor.accept("select") ? parseFunctionCall() : null;
       default -> null;
@@ -129,7 +129,7 @@ public final class CommandParser {
       } else {
         cursor.require(cursor.accept("deferrable") || cursor.accept("not", "deferrable"));
       }
-      cursor.acceptSymbol(",");
+      cursor.accept(",");
     }
     return isReadOnly;
   }
@@ -157,7 +157,7 @@ public final class CommandParser {
     if (cursor.accept("from", "current")) {
       return null;
     }
-    cursor.require(cursor.accept("to") || cursor.acceptSymbol("="));
+    cursor.require(cursor.accept("to") || cursor.accept("="));
     String value = cursor.accept("default") ? null : parseValue();
     if (setting == null) {
       checkIsolationSetting(key, value);
@@ -197,7 +197,7 @@ public final class CommandParser {
   }
 
   private @Nullable Command parseFunctionCall() {
-    if (cursor.acceptSymbol("*") && !cursor.accept("from")) {
+    if (cursor.accept("*") && !cursor.accept("from")) {
       return null;
     }
     List<String> name = cursor.acceptQualifiedName();
@@ -205,9 +205,9 @@ public final class CommandParser {
     if (!isId && !name.equals(List.of("lazyrep", "transaction_status"))) {
       return null;
     }
-    requireSimpleCall(cursor.acceptSymbol("("));
+    requireSimpleCall(cursor.accept("("));
     String id = isId ? null : parseArgument();
-    requireSimpleCall(cursor.acceptSymbol(")"));
+    requireSimpleCall(cursor.accept(")"));
     skipTextCast();
     String column = cursor.accept("as") ? cursor.readIdentifier() : name.get(1);
     requireSimpleCall(cursor.isAtEnd());
@@ -218,17 +218,17 @@ public final class CommandParser {
 
   /** Returns the literal, or null for {@code $1}. Drivers that inline values add parentheses. */
   private @Nullable String parseArgument() {
-    boolean isParenthesized = cursor.acceptSymbol("(");
+    boolean isParenthesized = cursor.accept("(");
     String literal = cursor.acceptValue(Token.Type.STRING);
     requireSimpleCall(literal != null || "$1".equals(cursor.acceptValue(Token.Type.PARAMETER)));
     skipTextCast();
-    requireSimpleCall(!isParenthesized || cursor.acceptSymbol(")"));
+    requireSimpleCall(!isParenthesized || cursor.accept(")"));
     skipTextCast();
     return literal;
   }
 
   private void skipTextCast() {
-    requireSimpleCall(!cursor.acceptSymbol("::") || cursor.acceptAny("text", "varchar"));
+    requireSimpleCall(!cursor.accept("::") || cursor.acceptAny("text", "varchar"));
   }
 
   private static void requireSimpleCall(boolean condition) {

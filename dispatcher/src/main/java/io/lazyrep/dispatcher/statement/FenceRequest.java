@@ -56,7 +56,7 @@ public record FenceRequest(Set<String> tables, boolean waits) {
     if (kind != StatementKind.DDL && kind != StatementKind.TRUNCATE && kind != StatementKind.LOCK) {
       return NONE;
     }
-    TokenCursor cursor = new TokenCursor(tokens);
+    CommandCursor cursor = new CommandCursor(tokens);
     Set<String> tables = new HashSet<>();
     if (cursor.acceptAny("truncate", "lock")
         || cursor.accept("drop", "table")
@@ -64,7 +64,7 @@ public record FenceRequest(Set<String> tables, boolean waits) {
       cursor.accept("table");
       do {
         addTable(cursor, tables);
-      } while (cursor.acceptSymbol(","));
+      } while (cursor.accept(","));
     } else if (cursor.acceptAny("create", "alter", "drop")) {
       cursor.accept("or", "replace");
       cursor.acceptAny("unique", "constraint");
@@ -99,13 +99,13 @@ public record FenceRequest(Set<String> tables, boolean waits) {
     return new FenceRequest(union, waits && other.waits);
   }
 
-  private static void addTable(TokenCursor cursor, Set<String> tables) {
+  private static void addTable(CommandCursor cursor, Set<String> tables) {
     cursor.accept("if", "exists");
     cursor.accept("only");
     List<String> name = cursor.acceptQualifiedName();
     if (!name.isEmpty()) {
       tables.add(WireFormat.decodeUtf8(name.get(name.size() - 1)));
     }
-    cursor.acceptSymbol("*");
+    cursor.accept("*");
   }
 }

@@ -2,10 +2,9 @@ package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
-import io.lazyrep.sql.RelativeTime;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
-import io.lazyrep.sql.StatementShape;
+import io.lazyrep.sql.StatementSyntax;
 import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Locale;
@@ -76,28 +75,29 @@ public record ParsedStatement(
 
   /** Parses a text with at most one statement. Throws for a malformed or unsupported command. */
   public static ParsedStatement parse(Statement statement) {
-    List<Token> tokens = SqlLexer.tokenize(statement.text(), MAX_TOKENS);
-    StatementKind kind = StatementKind.classify(tokens);
+    StatementSyntax syntax = StatementSyntax.parse(statement.text(), MAX_TOKENS);
+    List<Token> tokens = syntax.tokens();
+    StatementKind kind = syntax.kind();
     Command command = CommandParser.parse(kind, tokens);
     boolean isAnalyzed =
         command == null
-            && (kind == StatementKind.QUERY || kind == StatementKind.DML)
-            && tokens.size() < MAX_TOKENS
+            && syntax.isQueryOrDml()
+            && !syntax.isTruncated()
             && statement.text().length() <= MAX_ANALYZED_BYTES;
     return new ParsedStatement(
         statement,
         kind,
         command,
-        isAnalyzed ? StatementShape.of(tokens).text() : null,
+        isAnalyzed ? syntax.createShape().text() : null,
         touchesNoTable(kind, tokens),
         kind == StatementKind.COPY_IN && namesStandardInput(tokens),
-        takesSnapshot(kind, tokens),
+        takesSnapshot(syntax),
         usesObjectIds(statement, tokens),
         FenceRequest.parse(kind, tokens),
         BlockRule.find(kind, tokens),
         isAnalyzed ? ScopeFilter.parse(statement, tokens) : ScopeFilter.NONE,
-        RelativeTime.occursIn(tokens),
-        RowAddressUse.find(statement, kind));
+        syntax.hasRelativeTime(),
+        RowAddressUse.find(statement, syntax));
   }
 
   /** Throws 42P02 for a parameter symbol, which a Query message cannot bind. */
@@ -128,15 +128,18 @@ public record ParsedStatement(
     };
   }
 
-  private static boolean takesSnapshot(StatementKind kind, List<Token> tokens) {
-    return switch (kind) {
+  private static boolean takesSnapshot(StatementSyntax syntax) {
+    return switch (syntax.kind()) {
       case SET, SHOW, SAVEPOINT, RELEASE, ROLLBACK_TO, LOCK, NOTIFY -> false;
-      default -> !onlyCallsLockFunctions(tokens);
+      default -> !onlyCallsLockFunctions(syntax);
     };
   }
 
-  private static boolean onlyCallsLockFunctions(List<Token> tokens) {
-    if (tokens.isEmpty() || tokens.size() >= MAX_TOKENS || !tokens.get(0).isWord("select")) {
+  private static boolean onlyCallsLockFunctions(StatementSyntax syntax) {
+    List<Token> tokens = syntax.tokens();
+    if (syntax.isTruncated()
+        || !syntax.mayHaveIdentifier(name -> name.startsWith("pg_"))
+        || !tokens.get(0).isWord("select")) {
       return false;
     }
     int lockCallCount = 0;
@@ -154,7 +157,7 @@ public record ParsedStatement(
         return false;
       }
     }
-    return lockCallCount > 0 && !RelativeTime.occursIn(tokens);
+    return lockCallCount > 0 && !syntax.hasRelativeTime();
   }
 
   private static boolean usesObjectIds(Statement statement, List<Token> tokens) {
@@ -170,13 +173,17 @@ public record ParsedStatement(
         return true;
       }
     }
-    return statement.parameterTypes().stream()
-        .anyMatch(typeId -> Integer.compareUnsigned(typeId, FIRST_USER_OBJECT_ID) >= 0);
+    for (int typeId : statement.parameterTypes()) {
+      if (Integer.compareUnsigned(typeId, FIRST_USER_OBJECT_ID) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** PostgreSQL reads from the client for {@code FROM STDOUT} too. */
   private static boolean namesStandardInput(List<Token> tokens) {
-    TokenCursor cursor = new TokenCursor(tokens);
+    CommandCursor cursor = new CommandCursor(tokens);
     while (cursor.skipPast("from")) {
       if (cursor.acceptAny("stdin", "stdout")) {
         return true;

@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.StatementSyntax;
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,7 +79,8 @@ public enum RowAddressUse {
     }
   }
 
-  static RowAddressUse find(Statement statement, StatementKind kind) {
+  static RowAddressUse find(Statement statement, StatementSyntax syntax) {
+    StatementKind kind = syntax.kind();
     boolean hasQuery =
         switch (kind) {
           case QUERY, DML, DECLARE, COPY_OUT, EXPLAIN, PREPARE -> true;
@@ -88,7 +90,9 @@ public enum RowAddressUse {
       return NONE;
     }
     Scan scan = new Scan();
-    if (COLUMN_NAME.matcher(statement.text()).find()) {
+    if (syntax.isTruncated()
+        ? COLUMN_NAME.matcher(statement.text()).find()
+        : syntax.mayHaveIdentifier(RowAddressUse::isColumnName)) {
       scan.readText(statement.text());
     }
     List<Integer> types = statement.parameterTypes();
@@ -98,6 +102,10 @@ public enum RowAddressUse {
       return kind == StatementKind.PREPARE ? STORES_COMPARISON : PASSES_ADDRESS;
     }
     return scan.selectsAddress || scan.returnsAddress ? READS_ADDRESS : NONE;
+  }
+
+  private static boolean isColumnName(String name) {
+    return name.length() == "ctid".length() && COLUMN_NAME.matcher(name).matches();
   }
 
   /** Reads a text of any length with a window of tokens. */
@@ -139,7 +147,7 @@ public enum RowAddressUse {
         hasAddressLiteral |= ADDRESS.matcher(token.value()).lookingAt();
       } else if (token.isWord("returning") || token.isWord("select")) {
         isAfterReturning = token.isWord("returning");
-      } else if (token.isIdentifier() && COLUMN_NAME.matcher(token.value()).matches()) {
+      } else if (token.isIdentifier() && isColumnName(token.value())) {
         addColumn(token.value().equals("ctid"));
       }
     }

@@ -22,13 +22,13 @@ final class StatusQueryParser {
     if (view == null) {
       return null;
     }
-    TokenCursor cursor = new TokenCursor(tokens);
+    CommandCursor cursor = new CommandCursor(tokens);
     requireSimpleQuery(cursor.accept("select"), view);
     List<String> names = new ArrayList<>();
-    if (!cursor.acceptSymbol("*")) {
+    if (!cursor.accept("*")) {
       do {
         names.add(readName(cursor, view));
-      } while (cursor.acceptSymbol(","));
+      } while (cursor.accept(","));
     }
     requireSimpleQuery(
         cursor.accept("from")
@@ -37,7 +37,7 @@ final class StatusQueryParser {
     Map<String, String> conditions = new HashMap<>();
     if (cursor.accept("where")) {
       Column column = getColumn(view, readName(cursor, view));
-      String value = cursor.acceptSymbol("=") ? cursor.acceptValue(Token.Type.STRING) : null;
+      String value = cursor.accept("=") ? cursor.acceptValue(Token.Type.STRING) : null;
       requireSimpleQuery(value != null && column.type() == StatusView.Type.TEXT, view);
       conditions.put(column.name(), Objects.requireNonNull(value));
     }
@@ -69,7 +69,7 @@ final class StatusQueryParser {
     return token.isIdentifier() && token.value().equals(name);
   }
 
-  private static String readName(TokenCursor cursor, StatusView view) {
+  private static String readName(CommandCursor cursor, StatusView view) {
     String name = cursor.acceptIdentifier();
     requireSimpleQuery(name != null, view);
     return Objects.requireNonNull(name);

@@ -3,13 +3,13 @@ package io.lazyrep.engine.h2;
 import io.lazyrep.core.execution.Signature;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.h2.dialect.CopyPlan;
+import io.lazyrep.engine.h2.dialect.DialectCursor;
 import io.lazyrep.engine.h2.dialect.DmlPlan;
 import io.lazyrep.engine.h2.dialect.LiteralZone;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.Plan;
 import io.lazyrep.engine.h2.dialect.QueryPlan;
 import io.lazyrep.engine.h2.dialect.SyntaxErrors;
-import io.lazyrep.engine.h2.dialect.TokenCursor;
 import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
@@ -95,7 +95,7 @@ final class Planner {
 
   private Plan buildPlan(Statement statement) {
     NameScope scope = Objects.requireNonNull(activeScope);
-    List<Token> tokens = TokenCursor.tokenizeBytes(statement.text());
+    List<Token> tokens = DialectCursor.tokenizeBytes(statement.text());
     SyntaxErrors.checkTokens(tokens);
     StatementKind kind = StatementKind.classify(tokens);
     return switch (kind) {

@@ -7,13 +7,13 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.engine.h2.dialect.DdlRunner;
+import io.lazyrep.engine.h2.dialect.DialectCursor;
 import io.lazyrep.engine.h2.dialect.DmlPlan;
 import io.lazyrep.engine.h2.dialect.H2Internals;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.ObjectName;
 import io.lazyrep.engine.h2.dialect.Plan;
 import io.lazyrep.engine.h2.dialect.TableSetAnalyzer;
-import io.lazyrep.engine.h2.dialect.TokenCursor;
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.FunctionContext;
 import io.lazyrep.engine.h2.storage.LocalRowLocks;
@@ -119,7 +119,7 @@ final class TransactionState implements FunctionContext {
     try {
       Plan plan = transaction.findPlan(statement);
       return TableSetAnalyzer.analyzeStatement(
-          transaction.getScope(), TokenCursor.tokenizeBytes(statement.text()), plan);
+          transaction.getScope(), DialectCursor.tokenizeBytes(statement.text()), plan);
     } catch (SqlErrorException | DbException | StackOverflowError exception) {
       return Analysis.UNKNOWN;
     } finally {

@@ -1,10 +1,10 @@
 package io.lazyrep.engine.h2;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.dialect.DialectCursor;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.ObjectName;
 import io.lazyrep.engine.h2.dialect.Plan;
-import io.lazyrep.engine.h2.dialect.TokenCursor;
 import io.lazyrep.engine.h2.storage.SqlFunctions;
 import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.storage.Workspace;
@@ -48,7 +48,7 @@ final class UtilityStatements {
   }
 
   static Plan planStatement(StatementKind kind, List<Token> tokens, NameScope scope) {
-    TokenCursor cursor = new TokenCursor(tokens);
+    DialectCursor cursor = new DialectCursor(tokens);
     String command = cursor.peek(0).value().toUpperCase(Locale.ROOT);
     cursor.accept(cursor.peek(0).value());
     return switch (kind) {
@@ -110,13 +110,13 @@ final class UtilityStatements {
         });
   }
 
-  private static String readLastName(TokenCursor cursor) {
+  private static String readLastName(DialectCursor cursor) {
     String name = cursor.readIdentifier();
     cursor.expectEnd();
     return name;
   }
 
-  private static Plan planSet(TokenCursor cursor, String command) {
+  private static Plan planSet(DialectCursor cursor, String command) {
     boolean isReset = command.equals("RESET");
     if (isReset && cursor.accept("all")) {
       return createPlan(command, TransactionState::resetSettings);
@@ -135,7 +135,7 @@ final class UtilityStatements {
     return createPlan(command, transaction -> transaction.changeSetting(name, value, isLocal));
   }
 
-  private static String readParameterName(TokenCursor cursor) {
+  private static String readParameterName(DialectCursor cursor) {
     if (cursor.accept("time", "zone")) {
       return "timezone";
     } else if (cursor.accept("transaction", "isolation", "level")) {
@@ -150,16 +150,16 @@ final class UtilityStatements {
     return name.toString().toLowerCase(Locale.ROOT);
   }
 
-  private static String readParameterValue(TokenCursor cursor, String name) {
+  private static String readParameterValue(DialectCursor cursor, String name) {
     List<String> items = new ArrayList<>();
     do {
       String item = (cursor.accept("-") ? "-" : "") + cursor.next().value();
-      items.add(name.equals("search_path") ? TokenCursor.quoteIfNeeded(item) : item);
+      items.add(name.equals("search_path") ? DialectCursor.quoteIfNeeded(item) : item);
     } while (cursor.accept(","));
     return String.join(", ", items);
   }
 
-  private static Plan planShow(TokenCursor cursor) {
+  private static Plan planShow(DialectCursor cursor) {
     String name = readParameterName(cursor);
     cursor.expectEnd();
     Parameters.Definition definition = Parameters.findDefinition(name);
@@ -186,7 +186,7 @@ final class UtilityStatements {
         });
   }
 
-  private static Plan planTruncate(TokenCursor cursor, NameScope scope) {
+  private static Plan planTruncate(DialectCursor cursor, NameScope scope) {
     List<StoredTable> tables = readTables(cursor, scope);
     cursor.accept("continue", "identity");
     boolean cascades = cursor.accept("cascade");
@@ -199,7 +199,7 @@ final class UtilityStatements {
   }
 
   /** The modes that do not conflict with writers need no conflict key. */
-  private static Plan planLock(TokenCursor cursor, NameScope scope) {
+  private static Plan planLock(DialectCursor cursor, NameScope scope) {
     List<StoredTable> tables = readTables(cursor, scope);
     boolean isWeak = cursor.isAt("in", "access", "share") || cursor.isAt("in", "row");
     if (cursor.accept("in")) {
@@ -217,7 +217,7 @@ final class UtilityStatements {
                 .forEach(transaction.getWorkspace()::lockTable));
   }
 
-  private static List<StoredTable> readTables(TokenCursor cursor, NameScope scope) {
+  private static List<StoredTable> readTables(DialectCursor cursor, NameScope scope) {
     cursor.accept("table");
     List<StoredTable> tables = new ArrayList<>();
     do {

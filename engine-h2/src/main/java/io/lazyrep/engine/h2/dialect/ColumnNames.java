@@ -52,7 +52,7 @@ final class ColumnNames {
             && items.stream().skip(itemIndex).anyMatch(ColumnNames::isAsterisk))) {
       return false;
     }
-    TokenCursor cursor = new TokenCursor(items.get(itemIndex));
+    DialectCursor cursor = new DialectCursor(items.get(itemIndex));
     cursor.accept("pg_catalog", ".");
     if (!cursor.accept("current_database", "(", ")") && !cursor.acceptAny(SESSION_NAMES)) {
       return false;
@@ -123,11 +123,11 @@ final class ColumnNames {
   private static boolean hasAlias(List<Token> item) {
     ExpressionGrammar grammar = new ExpressionGrammar(subquery -> {});
     return !isAsterisk(item)
-        && new TokenCursor(item).capture(grammar::readValue).size() < item.size();
+        && new DialectCursor(item).capture(grammar::readValue).size() < item.size();
   }
 
   static List<List<Token>> findSelectItems(List<Token> query) {
-    TokenCursor cursor = new TokenCursor(query);
+    DialectCursor cursor = new DialectCursor(query);
     if (cursor.isAt("(")) {
       return findSelectItems(cursor.readGroup());
     }
@@ -138,10 +138,10 @@ final class ColumnNames {
     } else if (!cursor.accept("distinct")) {
       cursor.accept("all");
     }
-    return TokenCursor.splitAtCommas(cursor.capture(ColumnNames::skipSelectList));
+    return DialectCursor.splitAtCommas(cursor.capture(ColumnNames::skipSelectList));
   }
 
-  private static void skipSelectList(TokenCursor cursor) {
+  private static void skipSelectList(DialectCursor cursor) {
     cursor.readUntil(SELECT_LIST_ENDS);
     while (!cursor.isAtEnd()
         && (cursor.peek(-1).isSymbol(".")
@@ -169,7 +169,7 @@ final class ColumnNames {
   }
 
   private static Name findName(List<Token> expression) {
-    TokenCursor cursor = new TokenCursor(expression);
+    DialectCursor cursor = new DialectCursor(expression);
     Name name = readOperandName(cursor);
     while (cursor.accept("::")) {
       name =
@@ -182,7 +182,7 @@ final class ColumnNames {
   }
 
   /** Reads what follows {@code CASE}, and returns the name of its {@code ELSE} result. */
-  private static Name readCaseName(TokenCursor cursor) {
+  private static Name readCaseName(DialectCursor cursor) {
     skipCaseBranches(cursor);
     Name name =
         cursor.accept("else") ? findName(cursor.capture(ColumnNames::skipCaseBranches)) : Name.NONE;
@@ -190,7 +190,7 @@ final class ColumnNames {
     return name.orFallback("case");
   }
 
-  private static void skipCaseBranches(TokenCursor cursor) {
+  private static void skipCaseBranches(DialectCursor cursor) {
     cursor.readUntil("case", "else", "end");
     while (cursor.accept("case")) {
       readCaseName(cursor);
@@ -198,7 +198,7 @@ final class ColumnNames {
     }
   }
 
-  private static Name readOperandName(TokenCursor cursor) {
+  private static Name readOperandName(DialectCursor cursor) {
     if (cursor.accept("case")) {
       return readCaseName(cursor);
     } else if (ExpressionGrammar.isAtSubquery(cursor)) {
@@ -210,7 +210,7 @@ final class ColumnNames {
     } else if (cursor.isAt("(")) {
       return findName(cursor.readGroup());
     } else if (cursor.accept("cast")) {
-      TokenCursor content = new TokenCursor(cursor.readGroup());
+      DialectCursor content = new DialectCursor(cursor.readGroup());
       Name name = findName(content.readUntil("as"));
       content.next();
       return name.orFallback(readTypeName(content));
@@ -241,7 +241,7 @@ final class ColumnNames {
     return new Name(token.isWord("trim") ? trimName : token.value(), false);
   }
 
-  private static String readTypeName(TokenCursor cursor) {
+  private static String readTypeName(DialectCursor cursor) {
     return TypeName.read(cursor).type().name().toLowerCase(Locale.ROOT);
   }
 }

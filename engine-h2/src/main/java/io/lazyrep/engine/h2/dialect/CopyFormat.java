@@ -15,10 +15,10 @@ record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean hasHea
   private static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\013";
 
   /** Reads the options, in parentheses or in the older form without them. */
-  static CopyFormat read(TokenCursor statement) {
+  static CopyFormat read(DialectCursor statement) {
     statement.accept("with");
-    TokenCursor cursor =
-        new TokenCursor(statement.isAt("(") ? statement.readGroup() : statement.readUntil());
+    DialectCursor cursor =
+        new DialectCursor(statement.isAt("(") ? statement.readGroup() : statement.readUntil());
     statement.expectEnd();
     boolean isCsv = false;
     boolean hasHeader = false;
@@ -50,7 +50,7 @@ record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean hasHea
         hasHeader);
   }
 
-  private static boolean readFlag(TokenCursor cursor) {
+  private static boolean readFlag(DialectCursor cursor) {
     return cursor.accept("true")
         || cursor.accept("on")
         || !(cursor.accept("false") || cursor.accept("off"));

@@ -36,7 +36,7 @@ public final class CopyPlan implements Plan {
 
   public CopyPlan(NameScope scope, List<Token> tokens) {
     this.scope = scope;
-    TokenCursor cursor = new TokenCursor(tokens);
+    DialectCursor cursor = new DialectCursor(tokens);
     cursor.expect("copy");
     if (cursor.isAt("(")) {
       query = new QueryPlan(scope, cursor.readGroup(), List.of());

@@ -43,7 +43,7 @@ public final class DdlRunner {
 
   /** Returns the command tag. */
   public String runStatement(List<Token> tokens) {
-    TokenCursor cursor = new TokenCursor(tokens);
+    DialectCursor cursor = new DialectCursor(tokens);
     if (cursor.accept("create", "table")) {
       return createTable(cursor);
     } else if (cursor.accept("create", "index") || cursor.accept("create", "unique", "index")) {
@@ -91,7 +91,7 @@ public final class DdlRunner {
   }
 
   /** Reads the name of a new relation. Returns null if it exists and the statement allows that. */
-  private @Nullable ObjectName readNewName(TokenCursor cursor) {
+  private @Nullable ObjectName readNewName(DialectCursor cursor) {
     boolean allowsExisting = cursor.accept("if", "not", "exists");
     ObjectName name = scope.qualifyNewName(ObjectName.read(cursor));
     if (scope.findRelation(name) == null && scope.findSequence(name) == null) {
@@ -102,7 +102,7 @@ public final class DdlRunner {
     return null;
   }
 
-  private String createTable(TokenCursor cursor) {
+  private String createTable(DialectCursor cursor) {
     ObjectName name = readNewName(cursor);
     if (name != null && cursor.accept("as")) {
       return createTableFromQuery(name, cursor.readUntil());
@@ -116,8 +116,8 @@ public final class DdlRunner {
       applyEdit(
           edit -> {
             TableElements elements = new TableElements(edit, name);
-            TokenCursor.splitAtCommas(content)
-                .forEach(element -> elements.readElement(new TokenCursor(element)));
+            DialectCursor.splitAtCommas(content)
+                .forEach(element -> elements.readElement(new DialectCursor(element)));
             edit.executeStatement(
                 "CREATE TABLE "
                     + name.toSql()
@@ -146,7 +146,7 @@ public final class DdlRunner {
     return "SELECT " + rows.size();
   }
 
-  private void createIndex(TokenCursor cursor, boolean isUnique) {
+  private void createIndex(DialectCursor cursor, boolean isUnique) {
     cursor.accept("concurrently");
     String condition = cursor.accept("if", "not", "exists") ? "IF NOT EXISTS " : "";
     String givenName = cursor.isAt("on") ? null : cursor.readIdentifier();
@@ -155,8 +155,8 @@ public final class DdlRunner {
     cursor.accept("using", "btree");
     List<String> nameParts = new ArrayList<>(List.of(table.name()));
     List<String> keys = new ArrayList<>();
-    for (List<Token> item : TokenCursor.splitAtCommas(cursor.readGroup())) {
-      TokenCursor key = new TokenCursor(item);
+    for (List<Token> item : DialectCursor.splitAtCommas(cursor.readGroup())) {
+      DialectCursor key = new DialectCursor(item);
       String column = key.readIdentifier();
       nameParts.add(column);
       key.accept("asc");
@@ -181,7 +181,7 @@ public final class DdlRunner {
         });
   }
 
-  private void createView(TokenCursor cursor, boolean replaces) {
+  private void createView(DialectCursor cursor, boolean replaces) {
     ObjectName name = scope.qualifyNewName(ObjectName.read(cursor));
     List<String> columns =
         new ArrayList<>(cursor.isAt("(") ? cursor.readIdentifierList() : List.of());
@@ -213,7 +213,7 @@ public final class DdlRunner {
             + query);
   }
 
-  private void createSequence(TokenCursor cursor) {
+  private void createSequence(DialectCursor cursor) {
     ObjectName name = readNewName(cursor);
     if (name != null) {
       scope.session().getDatabase().getSchema(name.schema());
@@ -224,7 +224,7 @@ public final class DdlRunner {
     }
   }
 
-  private void restartSequence(TokenCursor cursor) {
+  private void restartSequence(DialectCursor cursor) {
     SchemaDefinition.Sequence old = scope.getSequence(ObjectName.read(cursor));
     cursor.expect("restart");
     cursor.accept("with");
@@ -233,7 +233,7 @@ public final class DdlRunner {
     applyEdit(edit -> edit.getSequences().set(edit.getSequences().indexOf(old), restarted));
   }
 
-  private void dropObjects(TokenCursor cursor, String kind) {
+  private void dropObjects(DialectCursor cursor, String kind) {
     cursor.accept("concurrently");
     boolean allowsMissing = cursor.accept("if", "exists");
     List<ObjectName> names = new ArrayList<>();
@@ -303,7 +303,7 @@ public final class DdlRunner {
     return relation == null ? null : getQualifiedName(relation).toSql();
   }
 
-  private void alterTable(TokenCursor cursor) {
+  private void alterTable(DialectCursor cursor) {
     boolean allowsMissing = cursor.accept("if", "exists");
     cursor.accept("only");
     ObjectName name = ObjectName.read(cursor);
@@ -312,13 +312,13 @@ public final class DdlRunner {
     }
     ObjectName table = getQualifiedName(scope.getTable(name));
     // Columns are matched by name, so each action is a migration of its own.
-    for (List<Token> tokens : TokenCursor.splitAtCommas(cursor.readUntil())) {
-      TokenCursor action = new TokenCursor(tokens);
+    for (List<Token> tokens : DialectCursor.splitAtCommas(cursor.readUntil())) {
+      DialectCursor action = new DialectCursor(tokens);
       applyEdit(edit -> runAlterAction(edit, table, action));
     }
   }
 
-  private void runAlterAction(SchemaEdit edit, ObjectName table, TokenCursor cursor) {
+  private void runAlterAction(SchemaEdit edit, ObjectName table, DialectCursor cursor) {
     TableElements elements = new TableElements(edit, table);
     Consumer<String> alter =
         action -> edit.executeStatement("ALTER TABLE " + table.toSql() + " " + action);
@@ -382,7 +382,7 @@ public final class DdlRunner {
   }
 
   private static String readColumnChange(
-      Column column, TokenCursor cursor, TableElements elements) {
+      Column column, DialectCursor cursor, TableElements elements) {
     if (cursor.accept("type") || cursor.accept("set", "data", "type")) {
       TypeName type = TypeName.read(cursor);
       if (!TypeCategory.isAssignable(column.getType(), type.type())) {

@@ -46,8 +46,8 @@ public final class DmlPlan implements Plan {
     this.scope = scope;
     StatementGrammar.checkDml(scope, tokens);
     translator = new ExpressionTranslator(scope, declaredTypes);
-    TokenCursor whole = new TokenCursor(tokens);
-    TokenCursor cursor = new TokenCursor(whole.readUntil("returning"));
+    DialectCursor whole = new DialectCursor(tokens);
+    DialectCursor cursor = new DialectCursor(whole.readUntil("returning"));
     command = cursor.peek(0).value().toUpperCase(Locale.ROOT);
     if (!cursor.accept("insert", "into") && !cursor.accept("delete", "from")) {
       cursor.expect("update");
@@ -116,7 +116,7 @@ public final class DmlPlan implements Plan {
     return table.getSQL(HasSQL.DEFAULT_SQL_FLAGS) + " AS " + SqlText.quoteIdentifier(alias) + " ";
   }
 
-  private String translateInsert(TokenCursor cursor, List<Token> allTokens, int declaredCount) {
+  private String translateInsert(DialectCursor cursor, List<Token> allTokens, int declaredCount) {
     List<Token> source = new ArrayList<>(cursor.readUntil("on"));
     while (!cursor.isAtEnd() && !cursor.isAt("on", "conflict")) {
       source.add(cursor.next());
@@ -153,10 +153,10 @@ public final class DmlPlan implements Plan {
 
   /** Without a column list, PostgreSQL fills the first columns, and H2 requires all of them. */
   private String listImplicitColumns(List<Token> source) {
-    TokenCursor cursor = new TokenCursor(source);
+    DialectCursor cursor = new DialectCursor(source);
     List<List<Token>> items =
         cursor.accept("values")
-            ? TokenCursor.splitAtCommas(cursor.readGroup())
+            ? DialectCursor.splitAtCommas(cursor.readGroup())
             : cursor.isAt("select") ? ColumnNames.findSelectItems(source) : List.of();
     if (items.isEmpty()
         || items.size() >= table.getColumns().length
@@ -167,7 +167,7 @@ public final class DmlPlan implements Plan {
         Arrays.stream(table.getColumns()).limit(items.size()).map(Column::getName).toList());
   }
 
-  private int @Nullable [] readArbiter(TokenCursor cursor) {
+  private int @Nullable [] readArbiter(DialectCursor cursor) {
     if (cursor.accept("on", "constraint")) {
       String name = cursor.readIdentifier();
       return RowWriter.findUniqueKeys(table, name)
@@ -197,13 +197,13 @@ public final class DmlPlan implements Plan {
     return columns;
   }
 
-  private String translateConflictUpdate(TokenCursor cursor, int[] keyColumns) {
+  private String translateConflictUpdate(DialectCursor cursor, int[] keyColumns) {
     int proposedRowIndex = firstRowParameterIndex + table.getColumns().length;
     translator.defineRow(
         "excluded", name -> formatRowParameter(proposedRowIndex, table.getColumn(name)));
     List<Token> assignments = cursor.readUntil("where");
-    for (List<Token> assignment : TokenCursor.splitAtCommas(assignments)) {
-      TokenCursor value = new TokenCursor(assignment);
+    for (List<Token> assignment : DialectCursor.splitAtCommas(assignments)) {
+      DialectCursor value = new DialectCursor(assignment);
       value.readUntil("=");
       checkColumnsAreQualified(value.readUntil());
     }
@@ -223,7 +223,7 @@ public final class DmlPlan implements Plan {
 
   /** In {@code DO UPDATE}, a bare column name could mean the existing or the proposed row. */
   private void checkColumnsAreQualified(List<Token> expression) {
-    TokenCursor cursor = new TokenCursor(expression);
+    DialectCursor cursor = new DialectCursor(expression);
     while (!cursor.isAtEnd() && !cursor.isAt("select")) {
       Token previous = cursor.peek(-1);
       Token token = cursor.next();

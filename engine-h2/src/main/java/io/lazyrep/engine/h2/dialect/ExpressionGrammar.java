@@ -67,7 +67,7 @@ final class ExpressionGrammar {
     return token.type() == Token.Type.WORD && words.contains(token.value());
   }
 
-  static String readName(TokenCursor cursor) {
+  static String readName(DialectCursor cursor) {
     if (!isName(cursor.peek(0))) {
       throw cursor.createRefusal();
     }
@@ -75,7 +75,7 @@ final class ExpressionGrammar {
   }
 
   /** Whether the parenthesis at {@code cursor} encloses a query. */
-  static boolean isAtSubquery(TokenCursor cursor) {
+  static boolean isAtSubquery(DialectCursor cursor) {
     int offset = 0;
     while (offset <= MAX_NESTING_DEPTH && cursor.peek(offset).isSymbol("(")) {
       offset++;
@@ -114,37 +114,37 @@ final class ExpressionGrammar {
   }
 
   /** Reads a parenthesized group, all of which {@code production} must consume. */
-  void readGroup(TokenCursor cursor, Consumer<TokenCursor> production) {
+  void readGroup(DialectCursor cursor, Consumer<DialectCursor> production) {
     cursor.expect("(");
     runNested(() -> production.accept(cursor));
     cursor.expect(")");
   }
 
   /** Reads one or more comma-separated elements. */
-  static void readList(TokenCursor cursor, Consumer<TokenCursor> element) {
+  static void readList(DialectCursor cursor, Consumer<DialectCursor> element) {
     do {
       element.accept(cursor);
     } while (cursor.accept(","));
   }
 
-  void readValue(TokenCursor cursor) {
+  void readValue(DialectCursor cursor) {
     requireValue(readJunction(cursor));
   }
 
   /** Reads the condition of {@code WHERE}, {@code ON} or {@code HAVING}. */
-  void readFilter(TokenCursor cursor) {
+  void readFilter(DialectCursor cursor) {
     requireCondition(readJunction(cursor));
   }
 
   /** Reads the direction that follows a sort key. */
-  static void readDirection(TokenCursor cursor) {
+  static void readDirection(DialectCursor cursor) {
     cursor.acceptAny("asc", "desc");
     if (cursor.accept("nulls") && !cursor.acceptAny("first", "last")) {
       throw cursor.createRefusal();
     }
   }
 
-  void readWindow(TokenCursor cursor) {
+  void readWindow(DialectCursor cursor) {
     if (isName(cursor.peek(0))
         && Stream.of("partition", "rows", "range", "groups").noneMatch(cursor::isAt)) {
       cursor.next();
@@ -163,7 +163,7 @@ final class ExpressionGrammar {
     }
   }
 
-  private static void readFrameBound(TokenCursor cursor, boolean allowsOffset) {
+  private static void readFrameBound(DialectCursor cursor, boolean allowsOffset) {
     if (cursor.accept("current", "row")) {
       return;
     } else if (allowsOffset && !cursor.isAt("unbounded")) {
@@ -177,7 +177,7 @@ final class ExpressionGrammar {
   }
 
   /** In a window or an aggregate, H2 would take a constant for the position of an output column. */
-  private void readOrder(TokenCursor cursor) {
+  private void readOrder(DialectCursor cursor) {
     if (cursor.accept("order", "by")) {
       do {
         if (OutputNames.isConstant(cursor.capture(this::readValue))) {
@@ -200,7 +200,7 @@ final class ExpressionGrammar {
     requireValue(shape == Shape.FILTER ? Shape.VALUE : shape);
   }
 
-  private Shape readJunction(TokenCursor cursor) {
+  private Shape readJunction(DialectCursor cursor) {
     Shape shape = readNegation(cursor);
     while (cursor.acceptAny("and", "or")) {
       requireCondition(shape);
@@ -211,7 +211,7 @@ final class ExpressionGrammar {
     return shape;
   }
 
-  private Shape readNegation(TokenCursor cursor) {
+  private Shape readNegation(DialectCursor cursor) {
     if (cursor.accept("not")) {
       runNested(() -> requireValue(readNegation(cursor)));
       return Shape.VALUE;
@@ -231,7 +231,7 @@ final class ExpressionGrammar {
   }
 
   /** H2 gives all predicates the same precedence, so a chain of them needs parentheses. */
-  private Shape readComparison(TokenCursor cursor) {
+  private Shape readComparison(DialectCursor cursor) {
     Shape left = readOperation(cursor);
     boolean isEquality = cursor.isAt("=");
     if (cursor.accept("<", ">")
@@ -276,7 +276,7 @@ final class ExpressionGrammar {
     return Shape.VALUE;
   }
 
-  private void readInList(TokenCursor cursor, Consumer<TokenCursor> element) {
+  private void readInList(DialectCursor cursor, Consumer<DialectCursor> element) {
     if (isAtSubquery(cursor)) {
       readSubquery(cursor);
     } else {
@@ -284,24 +284,24 @@ final class ExpressionGrammar {
     }
   }
 
-  private void readRow(TokenCursor cursor) {
+  private void readRow(DialectCursor cursor) {
     if (readOperation(cursor) != Shape.ROW) {
       throw Refusals.create("comparing a row with anything but a row constructor");
     }
   }
 
-  void readSubquery(TokenCursor cursor) {
+  void readSubquery(DialectCursor cursor) {
     if (!isAtSubquery(cursor)) {
       throw cursor.createRefusal();
     }
     runNested(() -> subqueryChecker.accept(cursor.readGroup()));
   }
 
-  private void readOperand(TokenCursor cursor) {
+  private void readOperand(DialectCursor cursor) {
     requireValue(readOperation(cursor));
   }
 
-  private Shape readOperation(TokenCursor cursor) {
+  private Shape readOperation(DialectCursor cursor) {
     Shape shape = readFactor(cursor);
     while (cursor.acceptAny("+", "-", "*", "/", "%") || cursor.accept("|", "|")) {
       requireValue(shape);
@@ -311,7 +311,7 @@ final class ExpressionGrammar {
   }
 
   /** H2 ignores a plus sign, and takes a minus sign for a part of a number before it casts that. */
-  private Shape readFactor(TokenCursor cursor) {
+  private Shape readFactor(DialectCursor cursor) {
     boolean isSignedNumber =
         cursor.peek(1).type() == Token.Type.NUMBER && cursor.acceptAny("+", "-");
     if (cursor.accept("-")) {
@@ -331,7 +331,7 @@ final class ExpressionGrammar {
     return shape;
   }
 
-  private Shape readPrimary(TokenCursor cursor) {
+  private Shape readPrimary(DialectCursor cursor) {
     Token token = cursor.peek(0);
     if (isAtSubquery(cursor)) {
       readSubquery(cursor);
@@ -375,7 +375,7 @@ final class ExpressionGrammar {
     return Shape.VALUE;
   }
 
-  private Shape readParentheses(TokenCursor cursor) {
+  private Shape readParentheses(DialectCursor cursor) {
     boolean isRow = cursor.accept("row");
     Shape[] shape = new Shape[1];
     readGroup(
@@ -392,13 +392,13 @@ final class ExpressionGrammar {
     return shape[0];
   }
 
-  private void readCast(TokenCursor cursor) {
+  private void readCast(DialectCursor cursor) {
     readValue(cursor);
     cursor.expect("as");
     TypeName.read(cursor);
   }
 
-  private void readCase(TokenCursor cursor) {
+  private void readCase(DialectCursor cursor) {
     if (!cursor.isAt("when")) {
       readValue(cursor);
     }
@@ -414,7 +414,7 @@ final class ExpressionGrammar {
     cursor.expect("end");
   }
 
-  void readCall(TokenCursor cursor) {
+  void readCall(DialectCursor cursor) {
     String name = cursor.readIdentifier();
     if (!ExpressionTranslator.isKnownFunction(name)) {
       throw Refusals.create("the function " + name + "()");
@@ -436,7 +436,7 @@ final class ExpressionGrammar {
     }
   }
 
-  private void readArguments(TokenCursor cursor) {
+  private void readArguments(DialectCursor cursor) {
     if (!cursor.isAt(")") && !cursor.accept("*")) {
       boolean isDistinct =
           cursor.acceptAny("distinct", "all") && cursor.peek(-1).isWord("distinct");
@@ -444,7 +444,7 @@ final class ExpressionGrammar {
       if (isDistinct && cursor.accept("order", "by")) {
         // The only valid sort key is the argument itself.
         if (!formatTokens(cursor.capture(this::readValue))
-            .equals(formatTokens(TokenCursor.splitAtCommas(arguments).get(0)))) {
+            .equals(formatTokens(DialectCursor.splitAtCommas(arguments).get(0)))) {
           throw Refusals.create("an aggregate with DISTINCT that sorts by another value");
         }
         readDirection(cursor);
@@ -458,7 +458,7 @@ final class ExpressionGrammar {
     return tokens.stream().map(Token::value).toList();
   }
 
-  private void readTrimArguments(TokenCursor cursor) {
+  private void readTrimArguments(DialectCursor cursor) {
     cursor.acceptAny("leading", "trailing", "both");
     if (!cursor.isAt("from")) {
       readValue(cursor);

@@ -117,7 +117,7 @@ public final class ExpressionTranslator {
 
   /** Whether the value of {@code expression} can depend on more than its columns. */
   static boolean isMutable(List<Token> expression) {
-    for (TokenCursor cursor = new TokenCursor(expression); !cursor.isAtEnd(); cursor.next()) {
+    for (DialectCursor cursor = new DialectCursor(expression); !cursor.isAtEnd(); cursor.next()) {
       String word = cursor.peek(0).isIdentifier() ? cursor.peek(0).value() : "";
       if (CLOCK_WORDS.contains(word)
           || (cursor.peek(1).isSymbol("(")
@@ -155,7 +155,7 @@ public final class ExpressionTranslator {
     if (++depth == 1) {
       WithQueries.checkClauses(scope, tokens);
     }
-    TokenCursor cursor = new TokenCursor(tokens);
+    DialectCursor cursor = new DialectCursor(tokens);
     StringBuilder sql = new StringBuilder();
     while (!cursor.isAtEnd()) {
       if (cursor.isAt("values", "(") && !(isInsertSource && depth == 1)) {
@@ -180,9 +180,9 @@ public final class ExpressionTranslator {
    * H2 evaluates a {@code VALUES} list while it parses, unless one of its items is a call, and
    * discards its text unless it has an offset.
    */
-  private String translateValues(TokenCursor cursor) {
+  private String translateValues(DialectCursor cursor) {
     cursor.expect("values");
-    TokenCursor row = new TokenCursor(cursor.readGroup());
+    DialectCursor row = new DialectCursor(cursor.readGroup());
     StringBuilder sql =
         new StringBuilder(
             "VALUES (COALESCE(%s) %s) "
@@ -196,19 +196,19 @@ public final class ExpressionTranslator {
   /** Gives the columns of a derived table or a {@code WITH} query PostgreSQL's names. */
   private String translateTableQuery(List<Token> tokens) {
     mayNeedOuterColumns |= subqueryDepth > 0;
-    TokenCursor cursor = new TokenCursor(tokens);
+    DialectCursor cursor = new DialectCursor(tokens);
     if (!cursor.accept("values")) {
       return translateSubquery(ColumnNames.addAliases(tokens));
     }
     List<String> names =
-        ColumnNames.listValuesNames(TokenCursor.splitAtCommas(cursor.readGroup()).size());
+        ColumnNames.listValuesNames(DialectCursor.splitAtCommas(cursor.readGroup()).size());
     return "SELECT * FROM ("
         + translateSubquery(tokens)
         + ") v"
         + TableElements.formatColumns(names);
   }
 
-  private String translateElement(TokenCursor cursor) {
+  private String translateElement(DialectCursor cursor) {
     if (cursor.isAt("(")) {
       boolean isSubquery =
           cursor.isAt("(", "select") || cursor.isAt("(", "with") || cursor.isAt("(", "values");
@@ -257,7 +257,7 @@ public final class ExpressionTranslator {
   }
 
   /** Returns null, and reads nothing, unless a keyword with a special form comes next. */
-  private @Nullable String translateKeyword(TokenCursor cursor) {
+  private @Nullable String translateKeyword(DialectCursor cursor) {
     String word = cursor.peek(0).value();
     String now = SqlFunctions.getH2Name("now") + "()";
     if (!cursor.peek(-1).isWord("as") && (cursor.accept("isnull") || cursor.accept("notnull"))) {
@@ -294,7 +294,7 @@ public final class ExpressionTranslator {
       return "'PostgreSQL " + SERVER_VERSION + " (lazyrep, embedded engine)'";
     } else if (cursor.isAt("cast", "(")) {
       cursor.next();
-      return translateCast(new TokenCursor(cursor.readGroup()));
+      return translateCast(new DialectCursor(cursor.readGroup()));
     } else if (cursor.peek(1).type() == Token.Type.STRING) {
       if (cursor.accept("interval")) {
         String text = cursor.next().value();
@@ -318,7 +318,7 @@ public final class ExpressionTranslator {
     return null;
   }
 
-  private String translateCast(TokenCursor content) {
+  private String translateCast(DialectCursor content) {
     List<Token> operand = content.readUntil("as");
     content.expect("as");
     TypeName type = TypeName.read(content);
@@ -328,7 +328,7 @@ public final class ExpressionTranslator {
         : "CAST(" + translate(operand) + " AS " + type.h2Name() + ")";
   }
 
-  private String translateName(Token token, Token previous, TokenCursor cursor) {
+  private String translateName(Token token, Token previous, DialectCursor cursor) {
     String name = token.value();
     Function<String, String> rowColumns = columnsByRowName.get(name);
     if (rowColumns != null && cursor.accept(".")) {
@@ -348,7 +348,7 @@ public final class ExpressionTranslator {
   }
 
   /** Returns null if the name needs no translation. */
-  private @Nullable String translateCall(String name, TokenCursor cursor) {
+  private @Nullable String translateCall(String name, DialectCursor cursor) {
     calledFunctions.add(name);
     if (subqueryDepth > 0 && VOLATILE_FUNCTIONS.contains(name)) {
       throw Refusals.create(
@@ -383,7 +383,7 @@ public final class ExpressionTranslator {
     } else if (name.equals("setval")) {
       throw Refusals.create("setval()", "Use ALTER SEQUENCE name RESTART WITH value.");
     } else if (name.equals("nextval") && cursor.peek(1).type() == Token.Type.STRING) {
-      TokenCursor argument = new TokenCursor(cursor.readGroup());
+      DialectCursor argument = new DialectCursor(cursor.readGroup());
       String sequence = scope.getSequence(ObjectName.parse(argument.next().value())).name();
       argument.accept("::", "regclass");
       argument.expectEnd();
@@ -394,7 +394,7 @@ public final class ExpressionTranslator {
     return null;
   }
 
-  private String translateAggregateClauses(TokenCursor cursor) {
+  private String translateAggregateClauses(DialectCursor cursor) {
     String filter = cursor.accept("filter") ? " FILTER " + translateElement(cursor) : "";
     return filter + (cursor.accept("over") ? " OVER " + translateElement(cursor) : "");
   }
@@ -404,9 +404,9 @@ public final class ExpressionTranslator {
   }
 
   /** As in PostgreSQL, the table's alias also names its column. */
-  private String translateSeries(TokenCursor cursor) {
+  private String translateSeries(DialectCursor cursor) {
     List<String> bounds = new ArrayList<>();
-    for (List<Token> argument : TokenCursor.splitAtCommas(cursor.readGroup())) {
+    for (List<Token> argument : DialectCursor.splitAtCommas(cursor.readGroup())) {
       String bound = translate(argument);
       if (argument.stream().anyMatch(token -> token.type() == Token.Type.STRING)) {
         throw Refusals.create("generate_series() of anything but integers");
@@ -435,7 +435,7 @@ public final class ExpressionTranslator {
             SqlText.quoteIdentifier(column));
   }
 
-  private String translateString(String text, TokenCursor cursor) {
+  private String translateString(String text, DialectCursor cursor) {
     if (cursor.accept("::", "interval")) {
       return IntervalLiteral.translate(text, scope.zone(), isStored);
     }
@@ -460,7 +460,7 @@ public final class ExpressionTranslator {
     return type == null ? "?" + number : "CAST(?" + number + " AS " + type.getH2Name() + ")";
   }
 
-  private static String translateSymbol(Token token, TokenCursor cursor) {
+  private static String translateSymbol(Token token, DialectCursor cursor) {
     if (token.isSymbol("::")) {
       return "::" + TypeName.read(cursor).h2Name();
     } else if (PUNCTUATION.contains(token.value())) {

@@ -91,7 +91,7 @@ public final class H2Errors {
   }
 
   private static boolean namesTable(String message, List<Token> tokens) {
-    for (TokenCursor cursor = new TokenCursor(tokens); !cursor.isAtEnd(); ) {
+    for (DialectCursor cursor = new DialectCursor(tokens); !cursor.isAtEnd(); ) {
       Token token = cursor.next();
       if (token.isWord("from") || token.isWord("join")) {
         Token alias = cursor.peek(cursor.peek(1).isWord("as") ? 2 : 1);

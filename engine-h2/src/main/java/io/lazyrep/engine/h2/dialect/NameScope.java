@@ -74,8 +74,8 @@ public record NameScope(
       return null;
     }
     boolean isVisible = schema.equals(findRelationSchema(new ObjectName(null, name.name())));
-    return (isVisible ? "" : TokenCursor.quoteIfNeeded(schema) + ".")
-        + TokenCursor.quoteIfNeeded(name.name());
+    return (isVisible ? "" : DialectCursor.quoteIfNeeded(schema) + ".")
+        + DialectCursor.quoteIfNeeded(name.name());
   }
 
   private @Nullable String findRelationSchema(ObjectName name) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The name of a table, index, view or sequence, with its schema if the statement gave one. */
 public record ObjectName(@Nullable String schema, String name) {
-  public static ObjectName read(TokenCursor cursor) {
+  public static ObjectName read(DialectCursor cursor) {
     String first = cursor.readIdentifier();
     return cursor.accept(".")
         ? new ObjectName(first, cursor.readIdentifier())
@@ -15,7 +15,7 @@ public record ObjectName(@Nullable String schema, String name) {
 
   /** Parses the argument of a function such as {@code nextval}. */
   public static ObjectName parse(String text) {
-    TokenCursor cursor = new TokenCursor(SqlLexer.tokenize(text));
+    DialectCursor cursor = new DialectCursor(SqlLexer.tokenize(text));
     ObjectName name = read(cursor);
     cursor.expectEnd();
     return name;

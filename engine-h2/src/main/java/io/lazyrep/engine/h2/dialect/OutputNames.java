@@ -146,7 +146,7 @@ final class OutputNames {
   static List<Token> stripParentheses(List<Token> tokens) {
     List<Token> content = tokens;
     while (content.get(0).isSymbol("(")
-        && new TokenCursor(content).readGroup().size() == content.size() - 2) {
+        && new DialectCursor(content).readGroup().size() == content.size() - 2) {
       content = content.subList(1, content.size() - 1);
     }
     return content;

@@ -67,7 +67,7 @@ public final class QueryPlan implements Plan {
             == 2
         && table != null
         && table.findPrimaryKey() != null) {
-      TokenCursor cursor = new TokenCursor(tokens);
+      DialectCursor cursor = new DialectCursor(tokens);
       StringBuilder sql = new StringBuilder(translator.translate(cursor.readUntil("from")));
       for (Column column : table.findPrimaryKey().getColumns()) {
         sql.append(

@@ -11,7 +11,7 @@ final class SequenceOptions {
 
   /** Defines a sequence with a new counter. {@code name} is qualified. */
   static SchemaDefinition.Sequence readSequence(
-      TokenCursor cursor, ObjectName name, PgType defaultType, boolean isOwned) {
+      DialectCursor cursor, ObjectName name, PgType defaultType, boolean isOwned) {
     PgType type = defaultType;
     long increment = 1;
     Long start = null;

@@ -46,13 +46,13 @@ final class StatementGrammar {
     readAll(tokens, new StatementGrammar(scope).expressions::readValue);
   }
 
-  private static void readAll(List<Token> tokens, Consumer<TokenCursor> production) {
-    TokenCursor cursor = new TokenCursor(tokens);
+  private static void readAll(List<Token> tokens, Consumer<DialectCursor> production) {
+    DialectCursor cursor = new DialectCursor(tokens);
     production.accept(cursor);
     cursor.expectEnd();
   }
 
-  private void readDml(TokenCursor cursor) {
+  private void readDml(DialectCursor cursor) {
     if (cursor.accept("insert", "into")) {
       readInsert(cursor);
     } else {
@@ -78,7 +78,7 @@ final class StatementGrammar {
     }
   }
 
-  private void readInsert(TokenCursor cursor) {
+  private void readInsert(DialectCursor cursor) {
     ObjectName.read(cursor);
     if (cursor.accept("as")) {
       readName(cursor);
@@ -103,7 +103,7 @@ final class StatementGrammar {
     }
   }
 
-  private void readAssignments(TokenCursor cursor) {
+  private void readAssignments(DialectCursor cursor) {
     cursor.expect("set");
     do {
       if (!cursor.isAt("(")) {
@@ -125,17 +125,17 @@ final class StatementGrammar {
     } while (cursor.accept(","));
   }
 
-  private void readAssignedRow(TokenCursor cursor) {
+  private void readAssignedRow(DialectCursor cursor) {
     expressions.readGroup(cursor, row -> readList(row, this::readAssignedValue));
   }
 
-  private void readAssignedValue(TokenCursor cursor) {
+  private void readAssignedValue(DialectCursor cursor) {
     if (!cursor.accept("default")) {
       expressions.readValue(cursor);
     }
   }
 
-  private void readFilter(TokenCursor cursor, String keyword) {
+  private void readFilter(DialectCursor cursor, String keyword) {
     if (cursor.accept(keyword)) {
       expressions.readFilter(cursor);
     }
@@ -148,7 +148,7 @@ final class StatementGrammar {
     return names;
   }
 
-  private List<String> readQuery(TokenCursor cursor) {
+  private List<String> readQuery(DialectCursor cursor) {
     Map<String, List<String>> outerQueries = columnsByWithQuery;
     if (cursor.accept("with")) {
       columnsByWithQuery = new HashMap<>(outerQueries);
@@ -173,7 +173,7 @@ final class StatementGrammar {
     return columns.getNames();
   }
 
-  private void readWithQuery(TokenCursor cursor) {
+  private void readWithQuery(DialectCursor cursor) {
     String name = readName(cursor);
     List<String> aliases = readColumnAliases(cursor);
     columnsByWithQuery.put(name, aliases);
@@ -181,7 +181,7 @@ final class StatementGrammar {
     columnsByWithQuery.put(name, renameColumns(readWholeQuery(cursor.readGroup()), aliases));
   }
 
-  private void readOrder(TokenCursor cursor, OutputNames columns, boolean isSetOperation) {
+  private void readOrder(DialectCursor cursor, OutputNames columns, boolean isSetOperation) {
     if (cursor.accept("order", "by")) {
       do {
         List<Token> key = cursor.capture(expressions::readValue);
@@ -195,7 +195,7 @@ final class StatementGrammar {
   }
 
   /** H2 rejects a repeated clause, and most orders other than the standard's. */
-  private void readLimits(TokenCursor cursor) {
+  private void readLimits(DialectCursor cursor) {
     while (true) {
       if (cursor.accept("limit")) {
         expressions.readValue(cursor);
@@ -224,7 +224,7 @@ final class StatementGrammar {
     }
   }
 
-  private OutputNames readTerm(TokenCursor cursor) {
+  private OutputNames readTerm(DialectCursor cursor) {
     if (cursor.isAt("(")) {
       return OutputNames.ofNames(readWholeQuery(cursor.readGroup()));
     } else if (cursor.accept("table")) {
@@ -234,13 +234,13 @@ final class StatementGrammar {
     }
     List<List<Token>> row;
     do {
-      row = TokenCursor.splitAtCommas(cursor.readGroup());
+      row = DialectCursor.splitAtCommas(cursor.readGroup());
       row.forEach(value -> readAll(value, expressions::readValue));
     } while (cursor.accept(","));
     return OutputNames.ofValues(row.size());
   }
 
-  private OutputNames readSelect(TokenCursor cursor) {
+  private OutputNames readSelect(DialectCursor cursor) {
     cursor.expect("select");
     List<List<Token>> distinctKeys = new ArrayList<>();
     if (cursor.accept("distinct", "on")) {
@@ -280,7 +280,7 @@ final class StatementGrammar {
   }
 
   /** Returns the step that adds the item's columns, once {@code FROM} has been read. */
-  private Consumer<OutputNames> readItem(TokenCursor cursor) {
+  private Consumer<OutputNames> readItem(DialectCursor cursor) {
     if (cursor.accept("*")) {
       return columns -> columns.addAsterisk(null);
     } else if (cursor.peek(1).isSymbol(".") && cursor.peek(2).isSymbol("*")) {
@@ -293,7 +293,7 @@ final class StatementGrammar {
     return columns -> columns.addItem(expression, alias);
   }
 
-  private static @Nullable String readAlias(TokenCursor cursor) {
+  private static @Nullable String readAlias(DialectCursor cursor) {
     return cursor.accept("as") || isName(cursor.peek(0)) ? readName(cursor) : null;
   }
 
@@ -301,7 +301,7 @@ final class StatementGrammar {
    * Adds the qualifiers that its conditions use, but that it has not joined, to {@code
    * outerTables}.
    */
-  private List<Input> readJoins(TokenCursor cursor, Set<String> outerTables) {
+  private List<Input> readJoins(DialectCursor cursor, Set<String> outerTables) {
     List<Input> inputs = new ArrayList<>(readTable(cursor, outerTables));
     while (Stream.of("join", "inner", "left", "right", "cross", "natural").anyMatch(cursor::isAt)) {
       boolean isCross = cursor.accept("cross");
@@ -319,7 +319,7 @@ final class StatementGrammar {
         merged = cursor.readIdentifierList();
       } else if (!isCross) {
         cursor.expect("on");
-        TokenCursor condition = new TokenCursor(cursor.capture(expressions::readFilter));
+        DialectCursor condition = new DialectCursor(cursor.capture(expressions::readFilter));
         while (!condition.isAtEnd()) {
           String name = condition.next().value();
           if (condition.isAt(".")
@@ -342,7 +342,7 @@ final class StatementGrammar {
     return inputs;
   }
 
-  private List<Input> readTable(TokenCursor cursor, Set<String> outerTables) {
+  private List<Input> readTable(DialectCursor cursor, Set<String> outerTables) {
     List<String> names;
     String name = null;
     if (isAtSubquery(cursor)) {
@@ -376,7 +376,7 @@ final class StatementGrammar {
     return names.stream().map(column -> new Input(table, column)).toList();
   }
 
-  private static List<String> readColumnAliases(TokenCursor cursor) {
+  private static List<String> readColumnAliases(DialectCursor cursor) {
     return cursor.isAt("(") ? cursor.readIdentifierList() : List.of();
   }
 

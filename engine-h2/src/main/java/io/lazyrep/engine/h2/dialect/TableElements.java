@@ -58,11 +58,11 @@ final class TableElements {
     }
   }
 
-  static boolean isAtConstraint(TokenCursor cursor) {
+  static boolean isAtConstraint(DialectCursor cursor) {
     return Arrays.stream(CONSTRAINT_STARTS).anyMatch(cursor::isAt);
   }
 
-  void readElement(TokenCursor cursor) {
+  void readElement(DialectCursor cursor) {
     if (isAtConstraint(cursor)) {
       readConstraint(cursor, cursor.accept("constraint") ? cursor.readIdentifier() : null, null);
     } else {
@@ -116,7 +116,7 @@ final class TableElements {
     return sql;
   }
 
-  private void readColumn(TokenCursor cursor) {
+  private void readColumn(DialectCursor cursor) {
     String name = cursor.readIdentifier();
     columnNames.add(name);
     PgType serialType = SERIAL_TYPES.get(cursor.peek(0).value());
@@ -183,12 +183,13 @@ final class TableElements {
     ObjectName name =
         new ObjectName(schema, edit.generateName(schema, List.of(table.name(), column), "seq"));
     edit.getSequences()
-        .add(SequenceOptions.readSequence(new TokenCursor(options), name, type, true));
+        .add(SequenceOptions.readSequence(new DialectCursor(options), name, type, true));
     return " DEFAULT " + ExpressionTranslator.formatNextValue(name.toSql());
   }
 
   /** {@code column} is null for a table constraint, which lists its columns. */
-  private void readConstraint(TokenCursor cursor, @Nullable String name, @Nullable String column) {
+  private void readConstraint(
+      DialectCursor cursor, @Nullable String name, @Nullable String column) {
     Supplier<List<String>> columnReader =
         () -> column == null ? cursor.readIdentifierList() : List.of(column);
     if (cursor.accept("primary", "key")) {
@@ -236,7 +237,7 @@ final class TableElements {
     cursor.accept("initially", "immediate");
   }
 
-  private String readReference(TokenCursor cursor) {
+  private String readReference(DialectCursor cursor) {
     cursor.expect("references");
     ObjectName parent = ObjectName.read(cursor);
     boolean isSelfReference =

@@ -12,7 +12,7 @@ record TypeName(PgType type, String h2Name) {
   private static final int MAX_LENGTH = 10_485_760;
   private static final int MAX_PRECISION = 1000;
 
-  static TypeName read(TokenCursor cursor) {
+  static TypeName read(DialectCursor cursor) {
     cursor.accept("pg_catalog", ".");
     String name = cursor.readIdentifier();
     PgType type =

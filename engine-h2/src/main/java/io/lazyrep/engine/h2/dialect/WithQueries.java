@@ -12,12 +12,12 @@ final class WithQueries {
   static void checkClauses(NameScope scope, List<Token> tokens) {
     for (int index = 0; index + 1 < tokens.size(); index++) {
       if (tokens.get(index).isWord("with") && tokens.get(index + 1).isIdentifier()) {
-        checkClause(scope, new TokenCursor(tokens.subList(index + 1, tokens.size())));
+        checkClause(scope, new DialectCursor(tokens.subList(index + 1, tokens.size())));
       }
     }
   }
 
-  private static void checkClause(NameScope scope, TokenCursor cursor) {
+  private static void checkClause(NameScope scope, DialectCursor cursor) {
     boolean isRecursive = cursor.accept("recursive");
     do {
       String name = cursor.next().value();
@@ -35,7 +35,7 @@ final class WithQueries {
             "a WITH query and a table or a view with the same name, \"" + name + "\"",
             "Rename one of them.");
       }
-      TokenCursor query = new TokenCursor(cursor.readGroup());
+      DialectCursor query = new DialectCursor(cursor.readGroup());
       query.readUntil("union");
       if (isRecursive && query.accept("union") && !query.isAt("all")) {
         throw Refusals.create("UNION without ALL in WITH RECURSIVE", "Use UNION ALL.");

@@ -3,10 +3,9 @@ package io.lazyrep.engine.postgres.analysis;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
-import io.lazyrep.sql.RelativeTime;
-import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
+import io.lazyrep.sql.StatementSyntax;
 import io.lazyrep.sql.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +39,11 @@ public record StatementProfile(
   private static final int MAX_IDENTIFIER_LENGTH = 63;
 
   public static StatementProfile of(Statement statement) {
-    List<Token> tokens = SqlLexer.tokenize(statement.text(), MAX_TOKEN_COUNT);
-    // The server ignores empty statements, so ";COMMIT" is one statement.
-    int firstIndex = 0;
-    while (firstIndex < tokens.size() && tokens.get(firstIndex).isSymbol(";")) {
-      firstIndex++;
-    }
-    boolean isTruncated = tokens.size() == MAX_TOKEN_COUNT;
-    tokens = tokens.subList(firstIndex, tokens.size());
-    StatementKind kind = StatementKind.classify(tokens);
-    if (isTruncated && firstIndex > 0) {
+    StatementSyntax syntax =
+        StatementSyntax.parse(statement.text(), MAX_TOKEN_COUNT).skipLeadingSemicolons();
+    List<Token> tokens = syntax.tokens();
+    StatementKind kind = syntax.kind();
+    if (syntax.isTruncated() && tokens.size() < MAX_TOKEN_COUNT) {
       throw new SqlErrorException(
           SqlError.PROGRAM_LIMIT_EXCEEDED,
           "a statement of " + MAX_TOKEN_COUNT + " or more tokens cannot start with a semicolon");
@@ -67,14 +61,12 @@ public record StatementProfile(
     if (!text.equals(statement.text())) {
       return of(new Statement(text, statement.parameterTypes(), statement.signature()));
     }
-    boolean isAnalyzable =
-        (kind == StatementKind.QUERY || kind == StatementKind.DML)
-            && statement.text().length() < MAX_CACHED_LENGTH;
+    boolean isAnalyzable = syntax.isQueryOrDml() && statement.text().length() < MAX_CACHED_LENGTH;
     return new StatementProfile(
         statement,
         kind,
-        isAnalyzable ? StatementShape.of(tokens) : null,
-        isAnalyzable && !RelativeTime.occursIn(tokens),
+        isAnalyzable ? syntax.createShape() : null,
+        isAnalyzable && !syntax.hasRelativeTime(),
         kind == StatementKind.SET ? SettingChange.parse(tokens, 0) : null,
         findPreparedName(kind, tokens),
         kind == StatementKind.MAINTENANCE,

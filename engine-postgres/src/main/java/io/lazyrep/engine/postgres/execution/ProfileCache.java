@@ -12,7 +12,10 @@ import io.lazyrep.engine.postgres.readgroup.ShapeSpeed;
 import io.lazyrep.sql.StatementShape;
 import java.lang.ref.WeakReference;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -63,15 +66,20 @@ public final class ProfileCache {
   }
 
   private static final int MAX_CHARS = 4 << 20;
+  private static final int MAX_NEW_ENTRY_CHARS = 1 << 20;
   private static final int ENTRY_OVERHEAD_CHARS = 256;
 
   private final Cache<Statement, Entry> entries =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CHARS)
-          .<Statement, Entry>weigher(
-              (statement, entry) -> statement.text().length() + ENTRY_OVERHEAD_CHARS)
+          .<Statement, Entry>weigher((statement, entry) -> countChars(statement))
           .build();
+
+  /** Most statements with literals run once, and an insertion in {@link #entries} costs more. */
+  private final Map<Statement, Entry> newEntries = new LinkedHashMap<>();
+
+  private long newEntryChars;
 
   private final Cache<StatementShape, ShapeSpeed> speeds =
       Caffeine.newBuilder()
@@ -138,9 +146,32 @@ public final class ProfileCache {
   }
 
   public Entry findEntry(Statement statement) {
-    return statement.text().length() < StatementProfile.MAX_CACHED_LENGTH
-        ? entries.get(statement, this::createEntry)
-        : createEntry(statement);
+    if (statement.text().length() >= StatementProfile.MAX_CACHED_LENGTH) {
+      return createEntry(statement);
+    }
+    Entry entry = entries.getIfPresent(statement);
+    if (entry == null) {
+      entry = newEntries.get(statement);
+    }
+    if (entry == null) {
+      entry = createEntry(statement);
+      addNewEntry(statement, entry);
+    }
+    return entry;
+  }
+
+  private void addNewEntry(Statement statement, Entry entry) {
+    newEntries.put(statement, entry);
+    newEntryChars += countChars(statement);
+    Iterator<Statement> oldest = newEntries.keySet().iterator();
+    while (newEntryChars > MAX_NEW_ENTRY_CHARS) {
+      newEntryChars -= countChars(oldest.next());
+      oldest.remove();
+    }
+  }
+
+  private static int countChars(Statement statement) {
+    return statement.text().length() + ENTRY_OVERHEAD_CHARS;
   }
 
   private Entry createEntry(Statement statement) {
@@ -152,7 +183,11 @@ public final class ProfileCache {
 
   private Entry countExecution(Statement statement) {
     Entry entry = findEntry(statement);
-    entry.executionCount = Math.min(2, entry.executionCount + 1);
+    if (entry.executionCount < 2 && ++entry.executionCount == 2) {
+      newEntries.remove(statement);
+      newEntryChars -= countChars(statement);
+      entries.put(statement, entry);
+    }
     return entry;
   }
 }

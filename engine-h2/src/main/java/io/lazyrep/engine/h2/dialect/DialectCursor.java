@@ -8,23 +8,19 @@ import io.lazyrep.engine.h2.types.TextInput;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
+import io.lazyrep.sql.TokenCursor;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A position in a list of tokens, for the statement parsers. */
-public final class TokenCursor {
-  private static final Token END = new Token(Token.Type.SYMBOL, "end of input", 0, 0);
+/** The cursor of the embedded dialect, which refuses the syntax that it does not know. */
+public final class DialectCursor extends TokenCursor {
   private static final int MAX_IDENTIFIER_BYTES = 63;
 
-  private final List<Token> tokens;
-  private int index;
-
-  public TokenCursor(List<Token> tokens) {
-    this.tokens = tokens;
+  public DialectCursor(List<Token> tokens) {
+    super(tokens);
   }
 
   /** Tokenizes the UTF-8 {@code bytes} (one char for each byte), and decodes each token. */
@@ -55,7 +51,7 @@ public final class TokenCursor {
 
   /** Splits {@code tokens} at the commas outside parentheses. */
   public static List<List<Token>> splitAtCommas(List<Token> tokens) {
-    TokenCursor cursor = new TokenCursor(tokens);
+    DialectCursor cursor = new DialectCursor(tokens);
     List<List<Token>> items = new ArrayList<>();
     while (!cursor.isAtEnd()) {
       items.add(cursor.readUntil(","));
@@ -64,53 +60,17 @@ public final class TokenCursor {
     return items;
   }
 
-  public boolean isAtEnd() {
-    return index >= tokens.size();
-  }
-
-  /** Returns the token {@code offset} positions ahead, or a symbol that matches nothing. */
-  public Token peek(int offset) {
-    return index + offset >= 0 && index + offset < tokens.size() ? tokens.get(index + offset) : END;
-  }
-
   public Token next() {
-    if (isAtEnd()) {
+    Token token = acceptToken();
+    if (token == null) {
       throw new SqlErrorException("42601", "syntax error at end of input");
     }
-    return tokens.get(index++);
-  }
-
-  /** Whether the next tokens are the words or symbols {@code texts}. */
-  public boolean isAt(String... texts) {
-    for (int i = 0; i < texts.length; i++) {
-      if (!peek(i).isWord(texts[i]) && !peek(i).isSymbol(texts[i])) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Skips {@code texts} if they come next. */
-  public boolean accept(String... texts) {
-    boolean matches = isAt(texts);
-    index += matches ? texts.length : 0;
-    return matches;
-  }
-
-  /** Skips one token if it is among {@code texts}. */
-  boolean acceptAny(String... texts) {
-    return Arrays.stream(texts).anyMatch(this::accept);
-  }
-
-  boolean hasToken(int offset) {
-    return index + offset < tokens.size();
+    return token;
   }
 
   /** Returns the tokens that {@code production} reads. */
-  List<Token> capture(Consumer<TokenCursor> production) {
-    int start = index;
-    production.accept(this);
-    return tokens.subList(start, index);
+  List<Token> capture(Consumer<DialectCursor> production) {
+    return listConsumed(() -> production.accept(this));
   }
 
   public void expect(String... texts) {
@@ -157,21 +117,6 @@ public final class TokenCursor {
     } while (accept(","));
     expect(")");
     return names;
-  }
-
-  /** Reads up to the first of the words or symbols {@code stops} outside parentheses, or all. */
-  public List<Token> readUntil(String... stops) {
-    int start = index;
-    for (int depth = 0; !isAtEnd(); index++) {
-      Token token = tokens.get(index);
-      for (int i = 0; depth == 0 && i < stops.length; i++) {
-        if (token.isWord(stops[i]) || token.isSymbol(stops[i])) {
-          return tokens.subList(start, index);
-        }
-      }
-      depth += token.isSymbol("(") ? 1 : token.isSymbol(")") ? -1 : 0;
-    }
-    return tokens.subList(start, index);
   }
 
   /** Refuses the syntax at this position. PostgreSQL may accept it, so it is not 42601. */
