@@ -30,6 +30,7 @@ final class FakeEngine implements Engine {
   LogPosition position = LogPosition.START;
   LogPosition incompleteBatchEnd;
   boolean failsApply;
+  boolean hasAbortedTransactions;
   int imageBytes;
   long imageBytesRead;
   int openImageCount;
@@ -51,7 +52,9 @@ final class FakeEngine implements Engine {
       public void run(List<Operation> operations, boolean finish) {
         listener.onComplete(
             new byte[0],
-            Completion.of(new Outcome.Finished(null, null, false, false), position.version()));
+            Completion.of(
+                finish ? new Outcome.Finished(null, null, false, false) : new Outcome.Open(false),
+                position.version()));
       }
 
       @Override
@@ -62,6 +65,11 @@ final class FakeEngine implements Engine {
 
       @Override
       public void abort() {}
+
+      @Override
+      public boolean hasEnded() {
+        return hasAbortedTransactions;
+      }
 
       @Override
       public void setOutputPaused(boolean paused) {}

@@ -44,6 +44,7 @@ class ReplicaAgentTest {
   private final Map<Long, Completion> completions = new HashMap<>();
   private final List<ReplicaAdminResponse> adminResponses = new ArrayList<>();
   private ReplicaAgent agent;
+  private long oldestSnapshotVersion;
   private Link<ReplicaRequest> link;
   private Link<ReplicaAdminRequest> adminLink;
 
@@ -64,6 +65,8 @@ class ReplicaAgentTest {
           link = source;
           if (message instanceof ReplicaResponse.Done done) {
             completions.put(done.attemptId(), done.completion());
+          } else if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
+            oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();
           }
         });
     client.connect(
@@ -174,7 +177,27 @@ class ReplicaAgentTest {
     runOneSecond();
   }
 
+  @Test
+  void reportsTheOldestSnapshotUntilItsTransactionEnds() {
+    for (long attemptId = 1; attemptId <= 2; attemptId++) {
+      certifier.commit("seats", false);
+      startAttempt(attemptId, attemptId, false);
+      runOneSecond();
+    }
+    assertThat(oldestSnapshotVersion).isEqualTo(1);
+    link.send(new ReplicaRequest.Abort(1));
+    runOneSecond();
+    assertThat(oldestSnapshotVersion).isEqualTo(2);
+    engine.hasAbortedTransactions = true;
+    runOneSecond();
+    assertThat(oldestSnapshotVersion).isEqualTo(Long.MAX_VALUE);
+  }
+
   private void startAttempt(long attemptId, long requiredVersion) {
+    startAttempt(attemptId, requiredVersion, true);
+  }
+
+  private void startAttempt(long attemptId, long requiredVersion, boolean finish) {
     TransactionStart start =
         new TransactionStart(
             new SessionId(1, attemptId),
@@ -184,7 +207,7 @@ class ReplicaAgentTest {
             false,
             false,
             TransactionStart.Mode.NORMAL);
-    link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), true));
+    link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), finish));
   }
 
   private void runOneSecond() {
