@@ -150,9 +150,6 @@ public final class PostgresEngine implements Engine {
         .thenCompose(
             database -> {
               started.database = database;
-              if (!started.isClosed) {
-                started.prefetcher = new Prefetcher(context, connector, database);
-              }
               database.getCloseFuture().thenAccept(failureHandler);
               return CollationCheck.checkDatabase(connector, context.cluster())
                   .thenCompose(
@@ -161,6 +158,11 @@ public final class PostgresEngine implements Engine {
                   .thenApply(
                       executor -> {
                         started.executor = executor;
+                        if (!started.isClosed) {
+                          started.prefetcher =
+                              new Prefetcher(
+                                  context, connector, database, executor.getPool()::setDiskBound);
+                        }
                         return database.getPosition();
                       });
             });

@@ -44,6 +44,9 @@ public final class BackendPool {
   /** Interactive transactions and pinned sessions leave this fraction to autocommit statements. */
   private static final int RESERVE_DIVISOR = 10;
 
+  /** A backend that waits for the disk uses no core, so this many times more may be active. */
+  private static final int DISK_BOUND_FACTOR = 3;
+
   private record Waiter(Borrower borrower, long arrivalNanos) {}
 
   private final BackendConnector connector;
@@ -73,6 +76,7 @@ public final class BackendPool {
   private long loginEpoch;
   private boolean isDispatchScheduled;
   private boolean isDispatching;
+  private boolean isDiskBound;
   private boolean isRollbackFlushScheduled;
 
   public BackendPool(
@@ -168,6 +172,14 @@ public final class BackendPool {
 
   public List<PooledBackend> getBackends() {
     return List.copyOf(backends.values());
+  }
+
+  public boolean isDiskBound() {
+    return isDiskBound;
+  }
+
+  public void setDiskBound(boolean isDiskBound) {
+    this.isDiskBound = isDiskBound;
   }
 
   public int getBackendCount() {
@@ -320,7 +332,7 @@ public final class BackendPool {
     long now = scheduler.getNanoTime();
     int activeCount =
         countBackends(backend -> !backend.connection.isIdle() && !backend.hasRunLong(now));
-    if (activeCount + openingCount >= maxActiveCount) {
+    if (activeCount + openingCount >= maxActiveCount * (isDiskBound ? DISK_BOUND_FACTOR : 1)) {
       return;
     }
     if (backends.size() + openingCount >= maxCount) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Reads the pages that queued writesets will change on several connections, while apply waits for
@@ -40,6 +41,7 @@ public final class Prefetcher {
 
   private final ReplicatedDatabase database;
   private final Scheduler scheduler;
+  private final Consumer<Boolean> diskBoundListener;
   private final int maxConnectionCount;
   private final int thresholdMicros;
   private final PrefetchConnections connections;
@@ -65,7 +67,13 @@ public final class Prefetcher {
   private boolean isDispatchScheduled;
   private boolean isClosed;
 
-  public Prefetcher(EngineContext context, Connector connector, ReplicatedDatabase database) {
+  /** {@code diskBoundListener} receives {@link #isDiskBound} about once a second. */
+  public Prefetcher(
+      EngineContext context,
+      Connector connector,
+      ReplicatedDatabase database,
+      Consumer<Boolean> diskBoundListener) {
+    this.diskBoundListener = diskBoundListener;
     ClusterConfig cluster = context.cluster();
     MeterRegistry metrics = context.metrics();
     this.database = database;
@@ -141,6 +149,7 @@ public final class Prefetcher {
 
   private void updateActivity() {
     isDiskBound = monitor.isWaitingForDisk(scheduler.getNanoTime());
+    diskBoundListener.accept(isDiskBound);
     isActive = !isClosed && maxConnectionCount > 0 && (isDiskBound || thresholdMicros == 0);
     scheduleDispatch();
   }

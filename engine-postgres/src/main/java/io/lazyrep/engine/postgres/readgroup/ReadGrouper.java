@@ -24,6 +24,9 @@ public final class ReadGrouper {
   /** A group that has run for longer no longer delays the next one. */
   private static final long OVERTAKE_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** The members of a group wait for each other's disk reads. See journal/prefetching.md. */
+  private static final int DISK_BOUND_GROUP_SIZE = 4;
+
   /** The reads of one {@link ClientSettings}. */
   private static final class Lane {
     List<GroupableTransaction> waiting = new ArrayList<>();
@@ -54,7 +57,8 @@ public final class ReadGrouper {
     }
     Lane lane = lanes.computeIfAbsent(settings, key -> new Lane());
     lane.waiting.add(read);
-    if (lane.waiting.size() >= maxGroupSize) {
+    if (lane.waiting.size() >= maxGroupSize
+        || (lane.waiting.size() >= DISK_BOUND_GROUP_SIZE && executor.getPool().isDiskBound())) {
       startGroup(settings, lane);
     } else if (lane.runningCount == 0
         || executor.getScheduler().getNanoTime() - lane.lastStartNanos > OVERTAKE_NANOS) {

@@ -128,6 +128,12 @@ final class ServerConfiguration {
         "lazyrep_internal.accepts_collation_versions",
         cluster.get(PostgresSettings.ACCEPT_COLLATION_VERSIONS).toString());
 
+    // With the default of 500 pages per second, backends write most of the pages that they evict.
+    parameters.put("bgwriter_delay", "50ms");
+    parameters.put("bgwriter_lru_maxpages", "1000");
+    // The kernel merges repeated writes of a page only if it may delay them.
+    parameters.put("bgwriter_flush_after", "0");
+
     parameters.put("jit", "off");
     parameters.put("update_process_title", "off");
     parameters.put("random_page_cost", "1.1");

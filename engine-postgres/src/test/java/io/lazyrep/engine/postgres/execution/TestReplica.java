@@ -68,6 +68,10 @@ final class TestReplica implements AutoCloseable {
     return version;
   }
 
+  synchronized long getVersion() {
+    return version;
+  }
+
   TestSession openSession() {
     return openSession(Map.of());
   }
