@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -277,7 +278,8 @@ public final class Freshness {
         missedChanges != null
             && version > snapshotVersion
             && !isDeclared(rows.table())
-            && missedChanges.hasChanged(rows, snapshotVersion, barrierVersion);
+            && missedChanges.hasChanged(rows, snapshotVersion, barrierVersion)
+            && !InjectedFault.SKIP_LATER_STATEMENT_CHECK.isEnabled();
     if (profile == null) {
       return isStale;
     }

@@ -107,7 +107,9 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                       false,
                       false,
                       true,
-                      table.equals("orders") ? ORDER_KEYS : List.of()),
+                      table.equals("orders") ? ORDER_KEYS : List.of(),
+                      !table.equals("clock"),
+                      null),
               0));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
       source.send(
