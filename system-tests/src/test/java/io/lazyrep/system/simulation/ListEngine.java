@@ -95,7 +95,8 @@ final class ListEngine implements Engine {
     String table = getTable(parsed.row());
     boolean isRead = parsed.element() == null;
     return CompletableFuture.completedFuture(
-        new Analysis(List.of(table), isRead, isRead, true, List.of(createScopeKey(table))));
+        new Analysis(
+            List.of(table), isRead, isRead, true, List.of(createScopeKey(table)), true, null));
   }
 
   @Override

@@ -75,10 +75,11 @@ final class ListWorkload {
     int key = commitCount / COMMITS_PER_KEY + random.nextInt(KEY_COUNT);
     List<String> pair = TABLES.stream().map(table -> table + " " + key).toList();
     List<String> single = List.of(pair.get(random.nextInt(pair.size())));
-    switch (random.nextInt(6)) {
+    switch (random.nextInt(7)) {
       case 0 -> appendElement(client, single, "s" + ++elementCount, next);
       case 1 -> appendElement(client, pair, "p" + ++elementCount, next);
       case 2 -> readLists(client, pair, next);
+      case 3 -> appendThenRead(client, pair.get(1), pair.get(0), next);
       default -> readLists(client, single, next);
     }
   }
@@ -106,12 +107,33 @@ final class ListWorkload {
           commitCount++;
           names.forEach(name -> getRow(name).observeElement(element));
         },
-        sqlState -> {
-          if (!sqlState.equals(UNKNOWN_OUTCOME)) {
-            abortedElements.add(element);
-          }
-        },
+        sqlState -> recordFailure(element, sqlState),
         next);
+  }
+
+  /** The read is often stale on the snapshot that suffices for the append. */
+  private void appendThenRead(
+      SimulatedClient client, String appendedName, String readName, Runnable next) {
+    String element = "s" + ++elementCount;
+    int observedCount = getRow(readName).observedElements.size();
+    runTransaction(
+        client,
+        List.of(
+            ListStatement.formatAppend(appendedName, element), ListStatement.formatRead(readName)),
+        values -> {
+          commitCount++;
+          readCount++;
+          checkRead(readName, values.get(0), observedCount);
+          getRow(appendedName).observeElement(element);
+        },
+        sqlState -> recordFailure(element, sqlState),
+        next);
+  }
+
+  private void recordFailure(String element, String sqlState) {
+    if (!sqlState.equals(UNKNOWN_OUTCOME)) {
+      abortedElements.add(element);
+    }
   }
 
   private void readLists(SimulatedClient client, List<String> names, Runnable next) {
