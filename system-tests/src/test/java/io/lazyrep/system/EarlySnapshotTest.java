@@ -12,12 +12,16 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Interactive transactions and insertions, while the only replica is behind on their tables. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EarlySnapshotTest {
   @RegisterExtension
   static final SharedClusters CLUSTERS = new SharedClusters(EarlySnapshotTest::configure);
@@ -27,7 +31,7 @@ class EarlySnapshotTest {
 
   @Test
   void writesOfOtherKeysDelayNoStatementOfATransaction() throws Exception {
-    TestCluster cluster = createTables(CLUSTERS.get(EngineKind.POSTGRES));
+    TestCluster cluster = createTables();
     try (Connection connection = cluster.connect();
         PreparedStatement payment =
             connection.prepareStatement("INSERT INTO payments VALUES (?, ?)")) {
@@ -69,25 +73,28 @@ class EarlySnapshotTest {
           """)
   void aLaterStatementHasTheResultOfAFreshSnapshot(
       String unappliedWrite, String statement, String expectedResult) throws Exception {
-    TestCluster cluster = createTables(CLUSTERS.get(EngineKind.POSTGRES));
+    TestCluster cluster = createTables();
     assertThat(runAfterUnappliedWrite(cluster, unappliedWrite, statement))
         .isEqualTo(expectedResult);
   }
 
+  /** It is the last test, because the shared cluster keeps the fault. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void aLaterStatementIsStaleWithoutItsCheck() throws Exception {
-    try (TestCluster cluster = configure(TestCluster.builder(EngineKind.EMBEDDED)).start()) {
-      String write = "INSERT INTO orders VALUES (7, 0)";
-      String statement = "UPDATE orders SET note = 1 WHERE id = 7";
-      assertThat(runAfterUnappliedWrite(createTables(cluster), write, statement)).isEqualTo("1");
-      cluster.restartDispatchersWith(InjectedFault.SKIP_LATER_STATEMENT_CHECK);
-      assertThat(runAfterUnappliedWrite(createTables(cluster), write, statement)).isEqualTo("0");
-    }
+    TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
+    cluster.restartDispatchersWith(InjectedFault.SKIP_LATER_STATEMENT_CHECK);
+    assertThat(
+            runAfterUnappliedWrite(
+                createTables(),
+                "INSERT INTO orders VALUES (7)",
+                "UPDATE orders SET note = 1 WHERE id = 7"))
+        .isEqualTo("0");
   }
 
   @Test
   void anAutocommitInsertionWaitsOnlyIfItsOutcomeIsInDoubt() throws Exception {
-    TestCluster cluster = createTables(CLUSTERS.get(EngineKind.POSTGRES));
+    TestCluster cluster = createTables();
     try (Connection connection = cluster.connect()) {
       for (String[] testCase :
           new String[][] {
@@ -182,7 +189,8 @@ class EarlySnapshotTest {
     return builder.certifiers(1).replicas(1).dispatchers(1).set("dispatcher.target_lag_ms", 60_000);
   }
 
-  private static TestCluster createTables(TestCluster cluster) throws SQLException {
+  private static TestCluster createTables() throws SQLException {
+    TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
     cluster.execute(
         "DROP TABLE IF EXISTS payments, orders, seats",
         "CREATE TABLE seats (id int PRIMARY KEY, revision int)",

@@ -109,6 +109,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                       true,
                       table.equals("orders") ? ORDER_KEYS : List.of(),
                       !table.equals("clock"),
+                      true,
                       null),
               0));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {

@@ -96,7 +96,14 @@ final class ListEngine implements Engine {
     boolean isRead = parsed.element() == null;
     return CompletableFuture.completedFuture(
         new Analysis(
-            List.of(table), isRead, isRead, true, List.of(createScopeKey(table)), true, null));
+            List.of(table),
+            isRead,
+            isRead,
+            true,
+            List.of(createScopeKey(table)),
+            true,
+            true,
+            null));
   }
 
   @Override
