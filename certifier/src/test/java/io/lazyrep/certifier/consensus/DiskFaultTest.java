@@ -81,6 +81,21 @@ public class DiskFaultTest {
   }
 
   @Test
+  void installedSnapshotIsDeletedAfterTheNextOne() throws IOException {
+    try (var cluster = new ConsensusCluster(directory, 3)) {
+      String id = cluster.getOtherIds(truncateLogs(cluster)).get(0);
+      cluster.cutPower(id);
+      cluster.wipeDisk(id);
+      cluster.startNodes(List.of(id));
+      cluster.assertConvergence();
+      Path installedFile = findFile(cluster, id, "__manifest");
+
+      cluster.getNode(id).saveSnapshot();
+      assertThat(installedFile).doesNotExist();
+    }
+  }
+
+  @Test
   void majorityOfEmptyDisksElectsNoLeaderUntilFormatted() throws IOException {
     try (var cluster = new ConsensusCluster(directory, 3)) {
       cluster.commitValue("first");

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Reads the barriers of all event loops of a dispatcher, in numbered rounds. A round is sent only
@@ -19,6 +20,12 @@ public final class BarrierFeed {
 
   /** Rounds overlap only if a round trip takes longer than this, as it does between machines. */
   private static final long OVERLAP_INTERVAL_NANOS = 1_000_000;
+
+  /** The part of {@link CertifierClient} that a feed uses. */
+  @FunctionalInterface
+  interface Source {
+    void requestBarrier(long knownVersion, Consumer<Barrier> callback);
+  }
 
   /** Receives the answers, possibly not in the order of their rounds. */
   @FunctionalInterface
@@ -40,7 +47,7 @@ public final class BarrierFeed {
   }
 
   private final Scheduler scheduler;
-  private final CertifierClient certifier;
+  private final Source source;
 
   // Written under the lock.
   private List<Subscriber> subscribers = List.of();
@@ -56,8 +63,12 @@ public final class BarrierFeed {
 
   /** {@code certifier} belongs to {@code scheduler}. */
   public BarrierFeed(Scheduler scheduler, CertifierClient certifier) {
+    this(scheduler, certifier::requestBarrier);
+  }
+
+  BarrierFeed(Scheduler scheduler, Source source) {
     this.scheduler = scheduler;
-    this.certifier = certifier;
+    this.source = source;
   }
 
   /** {@code listener} runs on {@code loop} for each round that is sent after this call. */
@@ -140,7 +151,7 @@ public final class BarrierFeed {
     for (Subscriber recipient : recipients) {
       knownVersion = Math.min(knownVersion, recipient.knownVersion);
     }
-    certifier.requestBarrier(
+    source.requestBarrier(
         knownVersion,
         barrier -> {
           inFlightCount--;

@@ -182,12 +182,13 @@ public final class RaftNode implements PeerNetwork.Handler {
     NodeManager.getInstance().addAddress(localId.getEndpoint());
     NodeImpl node = new NodeImpl(context.workers().getGroupId(), localId);
     PreVoteArbiter arbiter = new PreVoteArbiter(context.nodeId());
+    StateMachineBridge bridge =
+        new StateMachineBridge(context, node, deliveries, this::onLeaderStart);
     try {
       if (node.init(
           RaftOptionsFactory.createOptions(
-              context,
-              new RequestSender(context, rule, arbiter),
-              new StateMachineBridge(context, node, deliveries, this::onLeaderStart)))) {
+              context, new RequestSender(context, rule, arbiter), bridge))) {
+        bridge.onNodeInitialized();
         LeaderMonitor monitor = new LeaderMonitor(context, node);
         setStarted(
             new Started(

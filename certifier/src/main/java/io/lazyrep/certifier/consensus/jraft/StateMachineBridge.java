@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.util.Utils;
 import io.lazyrep.certifier.consensus.CommittedEntry;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.storage.SnapshotManifest;
@@ -29,6 +30,7 @@ final class StateMachineBridge extends StateMachineAdapter {
   private final NodeImpl node;
   private final DeliveryQueue deliveries;
   private final LongConsumer leaderStartListener;
+  private volatile boolean isNodeInitialized;
 
   StateMachineBridge(
       RaftContext context,
@@ -39,6 +41,11 @@ final class StateMachineBridge extends StateMachineAdapter {
     this.context = context;
     this.node = node;
     this.deliveries = deliveries;
+  }
+
+  /** Every later snapshot that is loaded comes from a leader. */
+  void onNodeInitialized() {
+    isNodeInitialized = true;
   }
 
   @Override
@@ -104,6 +111,10 @@ final class StateMachineBridge extends StateMachineAdapter {
       deliveries.loadSnapshot(directory, index);
     }
     context.storage().onSnapshot(new EntryId(meta.getLastIncludedTerm(), index));
+    if (isNodeInitialized) {
+      // JRaft closes only the reader of its first load. An open reader keeps the files forever.
+      Utils.closeQuietly(reader);
+    }
     return !context.stopped().isDone();
   }
 
