@@ -37,7 +37,7 @@ public final class CertifierSettings {
           "certifier.entry_interval_us",
           2000,
           0,
-          "The interval between batches of commands that the leader replicates at once. A shorter"
+          "The least interval between batches of commands that the leader replicates at once. A shorter"
               + " one shortens commits, and costs packets and CPU on every node.");
 
   public static final Setting<Integer> SNAPSHOT_INTERVAL_KB =

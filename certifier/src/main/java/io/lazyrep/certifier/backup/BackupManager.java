@@ -288,10 +288,11 @@ public final class BackupManager {
    */
   private boolean isBackupUrgent(StorageState storage) {
     BackupInfo latest = storage.getLatestBackup();
-    return storage.isRefusingUpdates()
-        || (latest == null || store.holdsBackup(latest)
-            ? stream.isFetchStalled()
-            : unofferedBackups.contains(latest));
+    boolean isDataUnavailable =
+        (latest != null && !store.holdsBackup(latest))
+            ? unofferedBackups.contains(latest)
+            : stream.isFetchStalled();
+    return isDataUnavailable || storage.isRefusingUpdates();
   }
 
   private CompletableFuture<?> delegateBackup() {

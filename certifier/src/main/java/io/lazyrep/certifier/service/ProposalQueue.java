@@ -1,6 +1,7 @@
 package io.lazyrep.certifier.service;
 
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.PacingInterval;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,18 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Batches the commands of one leader term into log entries. An idle leader proposes at once. While
- * entries are in flight, the next one follows at a fixed interval, so a command waits at most that
- * long, and the number of entries does not grow with the load. See journal/leader-load.md.
+ * entries are in flight, the next one follows at an interval, so a command waits at most that long,
+ * and the number of entries does not grow with the load. See journal/leader-load.md.
  */
 final class ProposalQueue {
   private static final int ENTRY_BYTES = 512 << 10;
   private static final long CAPACITY_BYTES = 64 << 20;
+  private static final int ENTRIES_PER_ROUND_TRIP = 2;
 
   private final Scheduler scheduler;
   private final Consumer<byte[]> proposer;
   private final CertifierMetrics metrics;
   private final int maxEntriesInFlight;
-  private final long intervalNanos;
+  private final PacingInterval interval;
   private final Deque<LogEntry.Request> requests = new ArrayDeque<>();
 
   /** When each entry in flight was proposed. */
@@ -39,12 +41,12 @@ final class ProposalQueue {
       Consumer<byte[]> proposer,
       CertifierMetrics metrics,
       int maxEntriesInFlight,
-      Duration interval) {
+      Duration minInterval) {
     this.scheduler = scheduler;
     this.proposer = proposer;
     this.metrics = metrics;
     this.maxEntriesInFlight = maxEntriesInFlight;
-    intervalNanos = interval.toNanos();
+    interval = new PacingInterval(minInterval.toNanos(), ENTRIES_PER_ROUND_TRIP);
   }
 
   /** Whether the caller must stop adding writesets. */
@@ -72,7 +74,9 @@ final class ProposalQueue {
   /** Called before they are applied, so that the next entry's sync overlaps that work. */
   void onEntriesCommitted(int entryCount) {
     for (int count = 0; count < entryCount; count++) {
-      metrics.recordReplication(scheduler.getNanoTime() - proposalNanoTimes.removeFirst());
+      long replicationNanos = scheduler.getNanoTime() - proposalNanoTimes.removeFirst();
+      metrics.recordReplication(replicationNanos);
+      interval.recordRoundTrip(replicationNanos);
     }
     proposeEntries();
   }
@@ -88,7 +92,7 @@ final class ProposalQueue {
       long delayNanos =
           proposalNanoTimes.isEmpty()
               ? 0
-              : proposalNanoTimes.getLast() + intervalNanos - scheduler.getNanoTime();
+              : proposalNanoTimes.getLast() + interval.getNanos() - scheduler.getNanoTime();
       if (delayNanos > 0) {
         if (timer == null) {
           timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::onTimer);

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.freshness;
 
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.runtime.PacingInterval;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +20,9 @@ public final class BarrierFeed {
   private static final int MAX_ROUNDS_IN_FLIGHT = 8;
 
   /** Rounds overlap only if a round trip takes longer than this, as it does between machines. */
-  private static final long OVERLAP_INTERVAL_NANOS = 1_000_000;
+  private static final long MIN_INTERVAL_NANOS = 1_000_000;
+
+  private static final int ROUNDS_PER_ROUND_TRIP = 3;
 
   /** The part of {@link CertifierClient} that a feed uses. */
   @FunctionalInterface
@@ -56,6 +59,8 @@ public final class BarrierFeed {
   private List<Runnable> sendListeners = new ArrayList<>();
 
   // Confined to the scheduler.
+  private final PacingInterval interval =
+      new PacingInterval(MIN_INTERVAL_NANOS, ROUNDS_PER_ROUND_TRIP);
   private boolean isSendPending;
   private boolean isTimerRunning;
   private int inFlightCount;
@@ -116,7 +121,7 @@ public final class BarrierFeed {
     if (!isSendPending || inFlightCount >= MAX_ROUNDS_IN_FLIGHT) {
       return;
     }
-    long delayNanos = lastSendNanos + OVERLAP_INTERVAL_NANOS - scheduler.getNanoTime();
+    long delayNanos = lastSendNanos + interval.getNanos() - scheduler.getNanoTime();
     if (inFlightCount == 0 || delayNanos <= 0) {
       sendRound();
     } else if (!isTimerRunning) {
@@ -155,6 +160,7 @@ public final class BarrierFeed {
         knownVersion,
         barrier -> {
           inFlightCount--;
+          interval.recordRoundTrip(scheduler.getNanoTime() - sendNanos);
           for (Subscriber recipient : recipients) {
             recipient.knownVersion = Math.max(recipient.knownVersion, barrier.committedVersion());
             recipient.loop.execute(() -> recipient.listener.onBarrier(round, sendNanos, barrier));
