@@ -67,6 +67,7 @@ public final class ReplicaAgent {
   private final RetainedLocks retainedLocks;
   private final ApplyPacing pacing;
   private final ApplyLag applyLag;
+  private final boolean sharesHeartbeatPackets;
   private final DistributionSummary batchSizes;
   private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
   private final Set<DispatcherConnection> dispatchers = new LinkedHashSet<>();
@@ -96,6 +97,7 @@ public final class ReplicaAgent {
     semaphores = new SemaphoreTable(reactor);
     retainedLocks = new RetainedLocks(reactor, this::advanceApply);
     pacing = new ApplyPacing(reactor, cluster);
+    sharesHeartbeatPackets = cluster.get(ReplicaSettings.SHARED_HEARTBEAT_PACKETS);
     applyLag = new ApplyLag(reactor, metrics);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
     Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
@@ -301,14 +303,26 @@ public final class ReplicaAgent {
     retainedLocks.endApply();
   }
 
-  /** With a paused server the agent is silent too, so that dispatchers route around both alike. */
   private void onHeartbeatTimer() {
-    if (!isServing || engine.isResponsive()) {
+    ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
+    if (heartbeat != null && sharesHeartbeatPackets) {
+      dispatchers.forEach(dispatcher -> dispatcher.sendPeriodicHeartbeat(heartbeat));
+    } else if (heartbeat != null) {
       sendHeartbeats();
     }
   }
 
+  /** With a paused server the agent is silent too, so that dispatchers route around both alike. */
+  public ReplicaResponse.@Nullable Heartbeat findPeriodicHeartbeat() {
+    return !isServing || engine.isResponsive() ? createHeartbeat() : null;
+  }
+
   private void sendHeartbeats() {
+    ReplicaResponse.Heartbeat heartbeat = createHeartbeat();
+    dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
+  }
+
+  private ReplicaResponse.Heartbeat createHeartbeat() {
     int queueLength = 0;
     long oldestSnapshotVersion = Long.MAX_VALUE;
     for (DispatcherConnection dispatcher : dispatchers) {
@@ -316,18 +330,16 @@ public final class ReplicaAgent {
       oldestSnapshotVersion =
           Math.min(oldestSnapshotVersion, dispatcher.findOldestSnapshotVersion());
     }
-    ReplicaResponse.Heartbeat heartbeat =
-        new ReplicaResponse.Heartbeat(
-            isServing && !isDraining,
-            certifier.getHistoryId(),
-            appliedVersion.get(),
-            queueLength,
-            pacing.getIdleDelayNanos(),
-            isServing && engine.isFull(),
-            oldestSnapshotVersion,
-            isServing && engine.isDiskBound(),
-            images.hasOpenImage());
-    dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
+    return new ReplicaResponse.Heartbeat(
+        isServing && !isDraining,
+        certifier.getHistoryId(),
+        appliedVersion.get(),
+        queueLength,
+        pacing.getIdleDelayNanos(),
+        isServing && engine.isFull(),
+        oldestSnapshotVersion,
+        isServing && engine.isDiskBound(),
+        images.hasOpenImage());
   }
 
   private void advanceApply() {

@@ -18,7 +18,14 @@ public final class ReplicaSettings {
           150,
           "The same interval on a replica that gets no transactions. Larger batches cost less CPU.");
 
-  public static final List<Setting<?>> ALL = List.of(APPLY_INTERVAL, IDLE_APPLY_INTERVAL);
+  public static final Setting<Boolean> SHARED_HEARTBEAT_PACKETS =
+      Setting.ofBoolean(
+          "replica.shared_heartbeat_packets",
+          true,
+          "Whether a heartbeat on a busy link waits for the next response, to save a packet.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(APPLY_INTERVAL, IDLE_APPLY_INTERVAL, SHARED_HEARTBEAT_PACKETS);
 
   private ReplicaSettings() {}
 }

@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages from a replica to a dispatcher. */
 public sealed interface ReplicaResponse {
-  /** The longest interval between two {@link Heartbeat} messages of a running replica. */
+  /**
+   * The longest interval between two messages of a running replica, which is also the mean one
+   * between two {@link Heartbeat} messages.
+   */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(10);
 
   /** A larger response needs an {@link Offer}. */

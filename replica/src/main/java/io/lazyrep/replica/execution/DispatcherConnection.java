@@ -41,7 +41,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   private final Map<Long, SemaphoreTable.Request> permits = new LinkedHashMap<>();
   private final Set<SessionId> pinnedSessions = new LinkedHashSet<>();
   private final AttemptResponses responses = new AttemptResponses(this::send);
-  private @Nullable Link<ReplicaResponse> link;
+  private @Nullable ResponseSender sender;
   private int queueLength;
 
   public DispatcherConnection(ReplicaAgent agent) {
@@ -50,7 +50,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
 
   @Override
   public void onOpen(Link<ReplicaResponse> opened) {
-    link = opened;
+    sender = new ResponseSender(opened, agent.getScheduler(), agent::findPeriodicHeartbeat);
     agent.addDispatcher(this);
   }
 
@@ -216,9 +216,12 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   }
 
   public void sendHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
-    if (link != null && link.isWritable()) {
-      link.send(heartbeat);
-    }
+    Objects.requireNonNull(sender).sendHeartbeat(heartbeat);
+  }
+
+  /** As {@link ResponseSender#sendPeriodicHeartbeat}. */
+  public void sendPeriodicHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
+    Objects.requireNonNull(sender).sendPeriodicHeartbeat(heartbeat);
   }
 
   void sendOutcome(long attemptId, Outcome outcome) {
@@ -237,7 +240,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   }
 
   private void send(ReplicaResponse response) {
-    Objects.requireNonNull(link).send(response);
+    Objects.requireNonNull(sender).send(response);
   }
 
   void removeAttempt(long attemptId) {
