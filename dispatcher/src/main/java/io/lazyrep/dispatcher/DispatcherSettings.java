@@ -143,11 +143,18 @@ public final class DispatcherSettings {
           true,
           "Whether an autocommit statement runs during its barrier, and again only if that shows its result to be stale.");
 
+  public static final Setting<Boolean> INTERACTIVE_SPECULATION =
+      Setting.ofBoolean(
+          "dispatcher.interactive_speculation",
+          true,
+          "Whether the first statement of an interactive transaction also runs during its barrier.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           RESULT_CACHE_MB,
           SCOPE_VERSIONS,
           SPECULATION,
+          INTERACTIVE_SPECULATION,
           EARLY_SNAPSHOTS,
           CONSTRAINT_SCOPES,
           CONTENTION_CONTROL,

@@ -12,7 +12,8 @@ public final class ShapeProfile {
   private static final long NO_VERSION = -1;
 
   private final DurationHistory transactionDurations = new DurationHistory();
-  private final SpeculationBudget speculationBudget = new SpeculationBudget();
+  private final SpeculationBudget wholeTransactionBudget = new SpeculationBudget();
+  private final SpeculationBudget interactiveBudget = new SpeculationBudget();
   private Analysis analysis = Analysis.UNKNOWN;
   private long schemaVersion = NO_VERSION;
   private long usualLatencyNanos;
@@ -37,8 +38,8 @@ public final class ShapeProfile {
     return transactionProfile;
   }
 
-  public SpeculationBudget getSpeculationBudget() {
-    return speculationBudget;
+  public SpeculationBudget getSpeculationBudget(boolean isWholeTransaction) {
+    return isWholeTransaction ? wholeTransactionBudget : interactiveBudget;
   }
 
   /** A moving average of the execution time, or 0 before the first execution. */

@@ -93,7 +93,9 @@ public final class BatchExecution
             arrivalNanos,
             machine,
             this::tryQueue,
-            isFirstBatch && finish && cluster.speculates() ? this::startSpeculation : null,
+            isFirstBatch && (finish ? cluster.speculates() : cluster.speculatesInteractively())
+                ? this::startSpeculation
+                : null,
             isFirstBatch ? this::startTransaction : this::renewSnapshot,
             this::fail);
     output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);
@@ -232,7 +234,7 @@ public final class BatchExecution
         hasRetried
             ? null
             : Speculation.tryCreate(
-                cluster, session, transaction, batch, this, this::onSpeculationRejected);
+                cluster, session, transaction, batch, finish, this, this::onSpeculationRejected);
     if (speculation != null) {
       machine.transitionTo(new Speculating(speculation));
       speculation.start();

@@ -40,6 +40,7 @@ public record ClusterAccess(
     TransactionIds ids,
     ResultCache results,
     boolean speculates,
+    boolean speculatesInteractively,
     FreshnessOptions freshnessOptions,
     boolean tracksScopes) {
 
@@ -80,6 +81,7 @@ public record ClusterAccess(
             new TransactionIds(issuer, versions, config.secret()),
             results,
             config.get(DispatcherSettings.SPECULATION),
+            config.get(DispatcherSettings.INTERACTIVE_SPECULATION),
             FreshnessOptions.of(config),
             config.get(DispatcherSettings.SCOPE_VERSIONS));
     access.updateReplicas(config);

@@ -17,9 +17,9 @@ import io.lazyrep.dispatcher.statement.ParsedStatement;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs an autocommit statement during its barrier, on the required version of the previous barrier.
- * A reply passes only if its snapshot has the required version of the statement's own barrier, so
- * that it equals the reply to an execution after that barrier. See
+ * Runs the first statement of a transaction during its barrier, on the required version of the
+ * previous barrier. A reply passes only if its snapshot has the required version of the statement's
+ * own barrier, so that it equals the reply to an execution after that barrier. See
  * journal/execution-during-the-barrier.md.
  */
 final class Speculation implements Attempt.Listener {
@@ -44,6 +44,7 @@ final class Speculation implements Attempt.Listener {
       SessionContext session,
       Transaction transaction,
       Batch batch,
+      boolean finish,
       Freshness freshness,
       SpeculationBudget budget,
       Attempt.Listener listener,
@@ -53,11 +54,11 @@ final class Speculation implements Attempt.Listener {
     this.listener = listener;
     this.rejectionCallback = rejectionCallback;
     analyzedSchemaVersion = cluster.versions().getSchemaVersion();
-    race = new HedgedExecution(cluster, session, transaction, freshness, batch, true, 0, this);
+    race = new HedgedExecution(cluster, session, transaction, freshness, batch, finish, 0, this);
   }
 
   /**
-   * Returns null unless {@code batch}, which is a whole transaction, is safe and worth speculation.
+   * Returns null unless {@code batch}, which starts a transaction, is safe and worth speculation.
    *
    * @param listener gets the replies that have passed validation
    * @param rejectionCallback runs instead, before or after the barrier, once the attempt is aborted
@@ -67,29 +68,40 @@ final class Speculation implements Attempt.Listener {
       SessionContext session,
       Transaction transaction,
       Batch batch,
+      boolean finish,
       Attempt.Listener listener,
       Runnable rejectionCallback) {
     ParsedStatement statement = batch.findOnlyExecution();
     if (statement == null
-        || transaction.isExplicit()
         || transaction.contention.hasPermit()
         || transaction.contention.getMode() != TransactionStart.Mode.NORMAL
         || !batch.getFences().tables().isEmpty()) {
       return null;
     }
-    Freshness freshness = new Freshness(cluster, session, true);
+    Freshness freshness = new Freshness(cluster, session, finish);
     ShapeProfile profile = freshness.findProfile(statement);
     Analysis analysis = freshness.findAnalysis(statement);
     if (profile == null || analysis == null || !analysis.isDiscardable()) {
       return null;
     }
     freshness.planSnapshot(batch, transaction.getRevealedId() == null);
-    CacheableRead read = CacheableRead.find(cluster, session, freshness, batch);
-    SpeculationBudget budget = profile.getSpeculationBudget();
+    CacheableRead read =
+        finish && !transaction.isExplicit()
+            ? CacheableRead.find(cluster, session, freshness, batch)
+            : null;
+    SpeculationBudget budget = profile.getSpeculationBudget(finish);
     return (read != null && read.findResult() != null) || !budget.tryAcquire()
         ? null
         : new Speculation(
-            cluster, session, transaction, batch, freshness, budget, listener, rejectionCallback);
+            cluster,
+            session,
+            transaction,
+            batch,
+            finish,
+            freshness,
+            budget,
+            listener,
+            rejectionCallback);
   }
 
   void start() {
@@ -105,9 +117,11 @@ final class Speculation implements Attempt.Listener {
       return;
     }
     heldResult = null;
+    Attempt attempt = result.attempt();
     // The object ids in the result belong to the database that the replica had then.
-    if (result.attempt().getReplica().hasServedSince(result.attempt().getSentNanos())) {
-      onDone(result.attempt(), result.messages(), result.completion());
+    if (attempt.getReplica().hasServedSince(attempt.getSentNanos())
+        && (attempt.isFinishing() || !attempt.hasEnded())) {
+      onDone(attempt, result.messages(), result.completion());
     } else {
       reject();
     }
@@ -167,8 +181,9 @@ final class Speculation implements Attempt.Listener {
   private boolean canHold(Attempt attempt, Completion completion) {
     ReplicaConnection replica = attempt.getReplica();
     Outcome outcome = completion.outcome();
-    return (outcome instanceof Outcome.Finished || outcome instanceof Outcome.Failed)
-        && attempt.hasEnded()
+    return (outcome instanceof Outcome.Finished
+            || outcome instanceof Outcome.Open
+            || outcome instanceof Outcome.Failed)
         && !attempt.hasOfferedMemory()
         && replica.getSchemaVersion() <= analyzedSchemaVersion;
   }

@@ -147,6 +147,55 @@ class SpeculationTest {
   }
 
   @Test
+  void anInteractiveTransactionContinuesOnTheAttemptThatRanDuringItsBarrier() {
+    warmUp("UPDATE seats");
+    client.query("BEGIN");
+    client.startQuery("UPDATE seats");
+    assertThat(client.receiveForMillis(15)).isEmpty();
+    assertThat(countExecutions("UPDATE seats")).isEqualTo(1);
+    assertThat(client.awaitReady()).isEqualTo("C:UPDATE Z:T");
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+    assertThat(countExecutions("UPDATE seats")).isEqualTo(1);
+    assertThat(cluster.certifier.submittedIds).hasSize(1);
+  }
+
+  @Test
+  void anInteractiveTransactionStartsAgainIfItsFirstResultIsStale() {
+    startOnStaleSnapshot(
+        "SELECT seats",
+        () -> {
+          cluster.certifier.commitForeignWrite("seats");
+          client.query("BEGIN");
+        });
+    assertThat(client.awaitReady()).isEqualTo("D:1 Z:T");
+    assertThat(cluster.countOpenAttempts()).isEqualTo(1);
+  }
+
+  @Test
+  void aLaterStatementSeesACommitThatTheSpeculativeSnapshotLacks() {
+    warmUp("SELECT events");
+    startOnStaleSnapshot(
+        "SELECT seats",
+        () -> {
+          cluster.certifier.commitForeignWrite("events");
+          client.query("BEGIN");
+        });
+    client.awaitReady();
+    assertThat(client.query("SELECT events")).isEqualTo("D:1 Z:T");
+  }
+
+  @Test
+  void aLinkThatBreaksDuringTheBarrierDoesNotAbortAnInteractiveTransaction() {
+    warmUp("SELECT seats");
+    client.query("BEGIN");
+    client.startQuery("SELECT seats");
+    cluster.runForMillis(15);
+    cluster.replicas.forEach(replica -> replica.reactor.breakLinks());
+    assertThat(client.awaitReady()).isEqualTo("D:0 Z:T");
+    assertThat(client.query("SELECT seats")).isEqualTo("D:0 Z:T");
+  }
+
+  @Test
   void theSettingDisablesIt() {
     SimulatedCluster plain = new SimulatedCluster(Map.of("dispatcher.speculation", "false"));
     TestClient plainClient = plain.connect();
