@@ -23,12 +23,16 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies the writeset stream in order and in batches, during one run of the engine. After a
  * failure it is stopped and replaced.
  */
 public final class StreamApplier implements CertifierClient.StreamListener {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamApplier.class);
+
   /** A batch becomes visible at once, so readers wait for all of it. */
   static final int MAX_BATCH_WRITESETS = 2000;
 
@@ -121,6 +125,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     LogPosition batchEnd = engine.getIncompleteBatchEnd();
     incompleteBatchEnd = batchEnd;
     if (batchEnd != null) {
+      LOG.info("completing the interrupted batch up to version {}", batchEnd.version());
       historyCheck =
           certifier.requestBarrier(
               position.version(),

@@ -112,9 +112,9 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
   private static boolean hasOnlyShortQueries(ProfileCache.@Nullable Entry[] entries) {
     for (ProfileCache.Entry entry : entries) {
       if (entry != null
-          && !(entry.speed.isShort()
-              && (entry.profile.kind() == StatementKind.QUERY
-                  || entry.profile.kind() == StatementKind.DML))) {
+          && (entry.speed.mayRunLong()
+              || (entry.profile.kind() != StatementKind.QUERY
+                  && entry.profile.kind() != StatementKind.DML))) {
         return false;
       }
     }

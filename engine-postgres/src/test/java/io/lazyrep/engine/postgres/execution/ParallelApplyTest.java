@@ -1,0 +1,326 @@
+package io.lazyrep.engine.postgres.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Applies every writeset in four lanes, whose position rows run a trigger of the test. */
+class ParallelApplyTest {
+  private static final int LANE_COUNT = 4;
+  private static final String UPDATE_ALL = "UPDATE counters SET value = value + 1";
+  private static final String LIST_VALUES =
+      "SELECT value, count(*) FROM counters GROUP BY value ORDER BY value";
+
+  @TempDir static Path directory;
+  private static TestReplica replica;
+  private static BackendConnection superuser;
+  private TestSession session;
+
+  @BeforeAll
+  static void startReplica() throws IOException {
+    replica =
+        new TestReplica(
+            directory,
+            Map.of(
+                PostgresSettings.MAX_APPLY_LANES.key(),
+                Integer.toString(LANE_COUNT),
+                PostgresSettings.WRITESETS_PER_LANE.key(),
+                "0"));
+    connectSuperuser();
+  }
+
+  @AfterAll
+  static void stopReplica() {
+    replica.close();
+  }
+
+  @BeforeEach
+  void createTables() {
+    removeLaneTrigger();
+    session = replica.openSession();
+    session.query("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
+    session.query(
+        "CREATE TABLE counters (id int PRIMARY KEY, value int)", "CREATE TABLE locked (id int)");
+    session.query("INSERT INTO counters SELECT id, 0 FROM generate_series(1, 100) id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "1, 3", "1, 2, 3"})
+  void recoveryAppliesOnlyTheMissingLanes(String missingLanes) throws IOException {
+    Writeset writeset =
+        capture(
+            UPDATE_ALL,
+            "DELETE FROM counters WHERE id <= 20",
+            "INSERT INTO counters SELECT id, 7 FROM generate_series(101, 140) id",
+            "INSERT INTO locked VALUES (1)");
+    long baseVersion = interruptEpoch(writeset, missingLanes);
+    assertThat(replica.engine.getIncompleteBatchEnd())
+        .isEqualTo(new LogPosition(baseVersion + 1, baseVersion + 1));
+    assertThatThrownBy(() -> replica.await(replica.engine::openSnapshot))
+        .hasMessageContaining("a part of an epoch");
+
+    replica.commit(writeset, version -> {});
+    assertThat(restartEngine()).isEqualTo(baseVersion + 1);
+    assertThat(replica.engine.getIncompleteBatchEnd()).isNull();
+    assertThat(session.query(LIST_VALUES, "TABLE locked")).containsExactly("1|80", "7|40", "1");
+  }
+
+  @Test
+  void recoveryRefusesOtherRowsThanThoseOfTheEpoch() throws IOException {
+    Writeset writeset = capture(UPDATE_ALL);
+    Writeset other = capture("UPDATE counters SET value = 5");
+    interruptEpoch(writeset, "2");
+    assertThatThrownBy(() -> replica.commit(other, version -> {}))
+        .hasMessageContaining("does not repeat the interrupted epoch");
+    restartEngine();
+    replica.commit(writeset, version -> {});
+    assertThat(session.query(LIST_VALUES)).containsExactly("1|100");
+  }
+
+  @Test
+  void firstRunIsRepeatedAfterAPartialSnapshot() {
+    double retryCount = getCount("snapshots_retried");
+    TestSession.Result result = readBetweenCommits(session.begin());
+    assertThat(result.getRows()).containsExactly("1|100");
+    assertThat(getCount("snapshots_retried")).isEqualTo(retryCount + 1);
+  }
+
+  @Test
+  void laterRunIsAbortedAfterAPartialSnapshot() {
+    TestSession.Transaction reader = session.begin();
+    reader.query("LOCK TABLE counters IN ACCESS SHARE MODE");
+    TestSession.Result result = readBetweenCommits(reader);
+    assertThat(result.getSqlState()).isEqualTo("40001");
+    assertThat(result.getRows()).isEmpty();
+  }
+
+  @Test
+  void checkDoesNotTakeTheSnapshotBeforeTheFirstQuery() {
+    TestSession.Transaction reader = session.begin();
+    reader.query("LOCK TABLE locked IN ACCESS SHARE MODE");
+    replica.openSession().query(UPDATE_ALL);
+    assertThat(reader.send(TestSession.toQueries(LIST_VALUES), true).awaitResult().getRows())
+        .containsExactly("1|100");
+  }
+
+  @Test
+  void shortStatementsSkipTheCheckOnlyWithoutRecentEpochs() {
+    waitUntil(() -> !runsCheck("SELECT 1"));
+    // The check period starts anew with each epoch, but a slow machine can outlast it.
+    waitUntil(() -> session.query(UPDATE_ALL).isEmpty() && runsCheck("SELECT 1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          id int PRIMARY KEY, value int UNIQUE | id | UPDATE moved SET value = -value; UPDATE moved SET value = 101 + value
+          id int PRIMARY KEY, value int4range, EXCLUDE USING gist (value WITH &&) | int4range(id, id + 1) | DELETE FROM moved; INSERT INTO moved SELECT id, int4range(101 - id, 102 - id) FROM generate_series(1, 100) id
+          id numeric PRIMARY KEY, value int | id | UPDATE moved SET id = id + 0.00
+          id float8 PRIMARY KEY, value int | id | UPDATE moved SET id = id + 1000; UPDATE moved SET id = id - 999
+          id int PRIMARY KEY, value int | id | UPDATE moved SET id = id + 1000; UPDATE moved SET id = id - 999
+          id int, value int | id % 2 | UPDATE moved SET id = value
+          """)
+  void valuesMoveBetweenRowsWithoutAWaitBetweenLanes(String columns, String value, String changes) {
+    session.query("CREATE TABLE moved (" + columns + ")");
+    session.query("INSERT INTO moved SELECT id, " + value + " FROM generate_series(1, 100) id");
+    double rollbackCount = getCount("apply_epochs_rolled_back");
+    assertThat(applyAndCountLanes("moved", changes.split(";", -1))).isEqualTo(LANE_COUNT);
+    assertThat(getCount("apply_epochs_rolled_back")).isEqualTo(rollbackCount);
+  }
+
+  @Test
+  void truncationsAndUserFunctionsTakeOneLane() {
+    assertThat(applyAndCountLanes("counters", "TRUNCATE locked", UPDATE_ALL)).isEqualTo(1);
+    session.query(
+        "CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'",
+        "CREATE INDEX ON counters (twice(value))");
+    assertThat(applyAndCountLanes("counters", UPDATE_ALL)).isEqualTo(1);
+  }
+
+  @Test
+  void bulkInsertionIsAnalyzedByOneLane() {
+    session.query("CREATE TABLE bulk (tenant int, id int, PRIMARY KEY (tenant, id))");
+    assertThat(applyAndCountLanes("bulk", "INSERT INTO bulk SELECT 1, generate_series(1, 8000)"))
+        .isEqualTo(LANE_COUNT);
+    // One prefix would put all rows in one lane, and so in one transaction.
+    assertThat(queryNumber("SELECT count(DISTINCT xmin::text) FROM public.bulk"))
+        .isEqualTo(LANE_COUNT);
+  }
+
+  @Test
+  void epochIsAppliedSeriallyAfterALaneHasFailed() {
+    addLaneTrigger("IMMEDIATE", "2", "RAISE 'lane failure';");
+    assertThat(applyAndCountLanes("counters", UPDATE_ALL)).isEqualTo(1);
+  }
+
+  @Test
+  void blockersOfEveryLaneAreAborted() {
+    Writeset writeset = capture(UPDATE_ALL);
+    List<TestSession.Transaction> blockers =
+        session.query("SELECT min(id) FROM counters GROUP BY xmin::text").stream()
+            .map(
+                id -> {
+                  TestSession.Transaction blocker = replica.openSession().begin();
+                  blocker.query("UPDATE counters SET value = 9 WHERE id = " + id);
+                  return blocker;
+                })
+            .toList();
+    double rollbackCount = getCount("apply_epochs_rolled_back");
+    replica.commit(writeset, version -> {});
+    assertThat(getCount("apply_epochs_rolled_back")).isEqualTo(rollbackCount);
+    assertThat(blockers)
+        .hasSize(LANE_COUNT)
+        .allSatisfy(blocker -> assertThat(blocker.commit().getSqlState()).isEqualTo("40001"));
+  }
+
+  /** Fails the commits of {@code missingLanes}, restarts the engine and returns its version. */
+  private long interruptEpoch(Writeset writeset, String missingLanes) throws IOException {
+    long baseVersion = queryNumber("SELECT max(version) FROM lazyrep_internal.applied_positions");
+    addLaneTrigger("DEFERRED", missingLanes, "RAISE 'lost commit';");
+    assertThatThrownBy(() -> replica.commit(writeset, version -> {}))
+        .hasMessageContaining("lost commit");
+    removeLaneTrigger();
+    assertThat(restartEngine()).isEqualTo(baseVersion);
+    return baseVersion;
+  }
+
+  /** The reader passes the gate, and waits for a lock until all lanes but one have committed. */
+  private TestSession.Result readBetweenCommits(TestSession.Transaction reader) {
+    Writeset writeset = capture(UPDATE_ALL);
+    addLaneTrigger(
+        "DEFERRED",
+        "1",
+        """
+        WHILE EXISTS (SELECT FROM pg_locks WHERE relation = 'pg_am'::regclass AND mode = 'RowShareLock')
+        LOOP PERFORM pg_sleep(0.001); END LOOP;
+        """);
+    executeScript("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK TABLE pg_am IN ROW SHARE MODE");
+    executeScript("SAVEPOINT reader; LOCK TABLE public.locked");
+    reader.send(TestSession.toQueries("LOCK TABLE locked IN ACCESS SHARE MODE", LIST_VALUES), true);
+    waitUntil(() -> queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1);
+
+    CompletableFuture<Void> applied =
+        CompletableFuture.runAsync(() -> replica.commit(writeset, version -> {}));
+    waitUntil(
+        () ->
+            queryNumber("SELECT coalesce(sum(weight), 0) FROM lazyrep_internal.applied_lanes") == -1
+                && queryNumber("SELECT count(DISTINCT value) FROM public.counters") == 2);
+    double retryCount = getCount("snapshots_retried");
+    executeScript("ROLLBACK TO reader");
+    waitUntil(() -> getCount("snapshots_retried") > retryCount);
+    executeScript("COMMIT");
+    applied.join();
+    return reader.awaitResult();
+  }
+
+  /** Checks that {@code table} gets the rows that the transaction saw. */
+  private int applyAndCountLanes(String table, String... statements) {
+    String query = "SELECT t::text FROM " + table + " t ORDER BY 1";
+    TestSession.Transaction transaction = session.begin();
+    transaction.query(statements);
+    List<String> expectedRows = transaction.query(query);
+    double laneSum = getLaneSum();
+    transaction.commit();
+    assertThat(session.query(query)).isEqualTo(expectedRows);
+    return (int) (getLaneSum() - laneSum);
+  }
+
+  private boolean runsCheck(String query) {
+    double checkCount = getCount("snapshots_checked");
+    session.query(query);
+    return getCount("snapshots_checked") > checkCount;
+  }
+
+  private Writeset capture(String... statements) {
+    TestSession.Transaction transaction = replica.openSession().begin();
+    transaction.query(statements);
+    return transaction.finishWithoutCommit();
+  }
+
+  private static void addLaneTrigger(String timing, String lanes, String body) {
+    executeScript(
+        """
+        CREATE FUNCTION lazyrep_internal.on_lane() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN %s RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER on_lane AFTER INSERT ON lazyrep_internal.applied_lanes
+        INITIALLY %s FOR EACH ROW WHEN (NEW.lane IN (%s)) EXECUTE FUNCTION lazyrep_internal.on_lane();
+        ALTER TABLE lazyrep_internal.applied_lanes ENABLE REPLICA TRIGGER on_lane
+        """
+            .formatted(body, timing, lanes));
+  }
+
+  private static void removeLaneTrigger() {
+    executeScript("DROP FUNCTION IF EXISTS lazyrep_internal.on_lane() CASCADE");
+  }
+
+  /** The restart is a crash, so a checkpoint first saves the asynchronous commits. */
+  private static long restartEngine() throws IOException {
+    executeScript("CHECKPOINT");
+    long version = replica.start();
+    connectSuperuser();
+    return version;
+  }
+
+  private static void connectSuperuser() throws IOException {
+    Path pidFile = directory.resolve(PostgresServer.DATA).resolve("postmaster.pid");
+    Connector connector =
+        new Connector(
+            replica.reactor.getEventLoop(),
+            replica.reactor.getUnixChannelType(),
+            Path.of(Files.readAllLines(pidFile).get(4), ".s.PGSQL.5432"),
+            "lazyrep");
+    superuser =
+        replica.await(() -> connector.connectAsSuperuser(SessionSettings.createAgentSettings()));
+  }
+
+  private static void executeScript(String sql) {
+    replica.await(() -> superuser.executeScript(sql));
+  }
+
+  private static long queryNumber(String sql) {
+    return replica.await(() -> superuser.query(sql)).getOnlyRow().getLong(0);
+  }
+
+  private static double getCount(String name) {
+    return replica.metrics.counter("lazyrep.postgres." + name).count();
+  }
+
+  private static double getLaneSum() {
+    return replica.metrics.summary("lazyrep.postgres.apply_lanes").totalAmount();
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime()).as("remaining nanoseconds").isPositive();
+      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    }
+  }
+}
