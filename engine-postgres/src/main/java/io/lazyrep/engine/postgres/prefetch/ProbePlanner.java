@@ -73,7 +73,7 @@ final class ProbePlanner {
 
   private List<Task> groupRows(List<TableChange> changes) {
     List<Task> tasks = new ArrayList<>();
-    Map<Probe, Task> partialTasks = new IdentityHashMap<>();
+    IdentityHashMap<Probe, Task> partialTasks = new IdentityHashMap<>();
     for (TableChange change : changes) {
       TableProbes probes = Objects.requireNonNull(probesByOid.get(change.table().oid()));
       addRows(tasks, partialTasks, probes.delete(), change.rows().deleted(), change.version());
@@ -86,7 +86,7 @@ final class ProbePlanner {
 
   private static void addRows(
       List<Task> tasks,
-      Map<Probe, Task> partialTasks,
+      IdentityHashMap<Probe, Task> partialTasks,
       @Nullable Probe probe,
       List<byte[]> images,
       long version) {
