@@ -102,7 +102,8 @@ class SequenceValuesTest {
             execute(connection, "ROLLBACK TO s");
             ids.add(
                 Long.valueOf(
-                    queryValue(connection, "INSERT INTO planned (n) VALUES (1), (2)" + returning)));
+                    queryValue(connection, "INSERT INTO planned (n) SELECT 1" + returning)));
+            execute(connection, "INSERT INTO planned (n) VALUES (1), (2)");
             String last = queryValue(connection, insert);
             ids.add(Long.valueOf(last));
             if (round % 2 == 0) {
@@ -112,7 +113,7 @@ class SequenceValuesTest {
           }
           assertThat(ids).isSorted();
         });
-    assertThat(queryValue(second, "SELECT count(*) FROM planned")).isEqualTo("500");
+    assertThat(queryValue(second, "SELECT count(*) FROM planned")).isEqualTo("600");
   }
 
   @Test
