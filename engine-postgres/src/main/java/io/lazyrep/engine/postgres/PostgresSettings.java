@@ -110,7 +110,7 @@ public final class PostgresSettings {
           "postgres.writesets_per_lane",
           32,
           0,
-          "A batch gets one apply connection for each multiple of this number of writesets. Smaller lanes cost more CPU. 0 always uses the maximum.");
+          "During a backlog, a batch gets one apply connection for each multiple of this number of writesets. Smaller lanes cost more CPU. 0 always uses the maximum.");
 
   public static final Setting<String> ATTACHED_REPLICAS =
       Setting.ofString(

@@ -152,7 +152,8 @@ public final class Applier {
     return submitJob(
         () ->
             (incompleteEpoch == null
-                    ? applyBatch(batch, target)
+                    ? parallelApplier.apply(
+                        planner, position, batch, () -> applySerially(batch, target))
                     : completeEpoch(incompleteEpoch, batch))
                 .thenRun(
                     () -> {
@@ -160,14 +161,6 @@ public final class Applier {
                       incompleteEpoch = null;
                       getGate().open();
                     }));
-  }
-
-  private CompletableFuture<Void> applyBatch(List<CommittedWriteset> batch, LogPosition target) {
-    return parallelApplier
-        .tryApply(planner, position, batch)
-        .thenCompose(
-            isApplied ->
-                isApplied ? CompletableFuture.completedFuture(null) : applySerially(batch, target));
   }
 
   private CompletableFuture<Void> applySerially(List<CommittedWriteset> batch, LogPosition target) {

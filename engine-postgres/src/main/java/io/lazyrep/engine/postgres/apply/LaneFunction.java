@@ -28,12 +28,19 @@ final class LaneFunction {
     rowCounts = new int[laneCount];
   }
 
-  /** Returns the part of {@code rows} for each lane, in the order of {@code rows}. */
-  List<Step.Rows> splitRows(Table table, Step.Rows rows) {
+  /**
+   * Returns the part of {@code rows} for each lane, in the order of {@code rows}.
+   *
+   * @param isBulkLoad whether to keep them together, because ANALYZE sees only the rows of its lane
+   */
+  List<Step.Rows> splitRows(Table table, Step.Rows rows, boolean isBulkLoad) {
     List<byte[]> images = new ArrayList<>(rows.deleted());
     images.addAll(rows.updated());
     images.addAll(rows.inserted());
-    int[] lanes = canSplit(table, rows) ? assignByKey(table, images) : assignWhole(images.size());
+    int[] lanes =
+        !isBulkLoad && canSplit(table, rows)
+            ? assignByKey(table, images)
+            : assignWhole(images.size());
 
     List<Step.Rows> parts = new ArrayList<>();
     for (int lane = 0; lane < laneCount; lane++) {

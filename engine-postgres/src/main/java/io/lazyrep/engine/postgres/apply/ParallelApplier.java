@@ -5,7 +5,6 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.PostgresSettings;
-import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +54,7 @@ final class ParallelApplier {
   private final PositionWriter positions;
   private final SnapshotGate gate;
   private final Map<String, String> laneSettings;
-  private final int maxLaneCount;
-  private final int writesetsPerLane;
+  private final LanePolicy policy;
   private final DistributionSummary laneCounts;
   private final Counter fallbackCounter;
   private final List<BackendConnection> lanes = new ArrayList<>();
@@ -65,11 +64,11 @@ final class ParallelApplier {
       Connector connector, PositionWriter positions, ClusterConfig cluster, MeterRegistry metrics) {
     this.connector = connector;
     this.positions = positions;
-    gate = new SnapshotGate(connector.getEventLoop(), metrics);
+    int maxLaneCount = PostgresSettings.getMaxApplyLanes(cluster);
+    gate = new SnapshotGate(connector.getEventLoop(), maxLaneCount > 1, metrics);
     laneSettings = SessionSettings.createApplierSettings(cluster.get(PostgresSettings.FILLFACTOR));
     laneSettings.put("lock_timeout", LOCK_TIMEOUT);
-    maxLaneCount = PostgresSettings.getMaxApplyLanes(cluster);
-    writesetsPerLane = cluster.get(PostgresSettings.WRITESETS_PER_LANE);
+    policy = new LanePolicy(maxLaneCount, cluster.get(PostgresSettings.WRITESETS_PER_LANE));
     laneCounts =
         DistributionSummary.builder("lazyrep.postgres.apply_lanes")
             .serviceLevelObjectives(1, 2, 4, 6, 8)
@@ -93,50 +92,54 @@ final class ParallelApplier {
     lanes.forEach(BackendConnection::clearStatementCache);
   }
 
-  /** Starts planning {@code batch}, which {@link #tryApply} will probably get next. */
+  /** Starts planning {@code batch}, which {@link #apply} will probably get next. */
   void planAhead(RowPlanner planner, List<CommittedWriteset> batch) {
-    if (chooseLaneCount(batch) > 1) {
+    int laneCount = chooseLaneCount(batch);
+    if (laneCount > 1) {
       pendingPlans.add(
-          new PendingPlan(planner, batch.get(0).version(), batch.size(), plan(planner, batch)));
+          new PendingPlan(
+              planner, batch.get(0).version(), batch.size(), plan(planner, batch, laneCount)));
     }
   }
 
   /**
-   * Returns a future of false, with nothing changed, if one connection must apply {@code batch}.
-   * After true, the caller advances its position and opens the gate.
+   * Applies {@code batch} as an epoch, or else with {@code serialApply}. The caller then advances
+   * its position and opens the gate.
    */
-  CompletableFuture<Boolean> tryApply(
-      RowPlanner planner, LogPosition base, List<CommittedWriteset> batch) {
-    int laneCount = chooseLaneCount(batch);
-    if (laneCount <= 1) {
-      laneCounts.record(1);
-      pendingPlans.clear();
-      return CompletableFuture.completedFuture(false);
-    }
+  CompletableFuture<Void> apply(
+      RowPlanner planner,
+      LogPosition base,
+      List<CommittedWriteset> batch,
+      Supplier<CompletableFuture<Void>> serialApply) {
+    long startNanos = System.nanoTime();
     LogPosition end = batch.get(batch.size() - 1).getPosition();
     return takePlan(planner, batch)
         .thenCompose(
             plan ->
                 plan.isPresent() && gate.tryBeginEpoch(end.version())
-                    ? runEpoch(new Epoch(base, end, plan.get().hash(), laneCount), plan.get())
-                    : CompletableFuture.completedFuture(false))
-        .thenApply(
-            isApplied -> {
-              laneCounts.record(isApplied ? laneCount : 1);
-              return isApplied;
+                    ? runEpoch(base, end, plan.get())
+                    : CompletableFuture.completedFuture(0))
+        .thenCompose(
+            laneCount ->
+                laneCount > 0
+                    ? CompletableFuture.completedFuture(laneCount)
+                    : serialApply.get().thenApply(applied -> 1))
+        .thenAccept(
+            laneCount -> {
+              laneCounts.record(laneCount);
+              policy.recordBatch(measureBatch(batch), laneCount, startNanos, System.nanoTime());
             });
   }
 
   private int chooseLaneCount(List<CommittedWriteset> batch) {
-    int laneCount =
-        writesetsPerLane == 0
-            ? maxLaneCount
-            : Math.min(maxLaneCount, batch.size() / writesetsPerLane);
-    return laneCount <= 1
-            || batch.get(0).changesSchema()
-            || Applier.countBytes(batch) > MAX_EPOCH_BYTES
+    return batch.get(0).changesSchema() || Applier.countBytes(batch) > MAX_EPOCH_BYTES
         ? 1
-        : laneCount;
+        : policy.chooseLaneCount(measureBatch(batch));
+  }
+
+  /** Returns the number of writesets, or of kilobytes if that is larger. */
+  private static int measureBatch(List<CommittedWriteset> batch) {
+    return (int) Math.max(batch.size(), Applier.countBytes(batch) >> 10);
   }
 
   private CompletableFuture<Optional<EpochPlan>> takePlan(
@@ -150,20 +153,26 @@ final class ParallelApplier {
         return pending.plan();
       }
     }
-    return plan(planner, batch);
+    int laneCount = chooseLaneCount(batch);
+    return laneCount > 1
+        ? plan(planner, batch, laneCount)
+        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   private CompletableFuture<Optional<EpochPlan>> plan(
-      RowPlanner planner, List<CommittedWriteset> batch) {
-    int laneCount = chooseLaneCount(batch);
-    return Changes.computeInlineIfSmall(
-        batch.size() > MAX_INLINE_WRITESETS ? Long.MAX_VALUE : Applier.countBytes(batch),
-        connector.getEventLoop(),
-        () -> planner.planEpoch(Applier.decodeSteps(batch), laneCount));
+      RowPlanner planner, List<CommittedWriteset> batch, int laneCount) {
+    Supplier<Optional<EpochPlan>> planning =
+        () -> planner.planEpoch(Applier.decodeSteps(batch), laneCount);
+    return measureBatch(batch) <= MAX_INLINE_WRITESETS
+        ? CompletableFuture.supplyAsync(planning, Runnable::run)
+        : CompletableFuture.supplyAsync(planning)
+            .whenCompleteAsync((plan, failure) -> {}, connector.getEventLoop());
   }
 
-  private CompletableFuture<Boolean> runEpoch(Epoch epoch, EpochPlan plan) {
-    int laneCount = epoch.laneCount();
+  /** Returns a future of the lane count, or of 0 if the lanes have rolled back. */
+  private CompletableFuture<Integer> runEpoch(LogPosition base, LogPosition end, EpochPlan plan) {
+    int laneCount = plan.lanes().size();
+    Epoch epoch = new Epoch(base, end, plan.hash(), laneCount);
     return connectLanes(laneCount)
         .thenCompose(
             connected ->
@@ -177,8 +186,8 @@ final class ParallelApplier {
         .handle(
             (written, failure) ->
                 failure == null
-                    ? commitLanes(laneCount).thenApply(committed -> true)
-                    : rollBackLanes(epoch, failure).thenApply(rolledBack -> false))
+                    ? commitLanes(laneCount).thenApply(committed -> laneCount)
+                    : rollBackLanes(epoch, failure).thenApply(rolledBack -> 0))
         .thenCompose(result -> result);
   }
 

@@ -37,6 +37,11 @@ final class RowCoalescer {
     steps.add(step);
   }
 
+  /** Whether one step inserts at least {@code minRowCount} rows. */
+  boolean hasInsertionOf(int minRowCount) {
+    return steps.stream().anyMatch(step -> step.inserted().size() >= minRowCount);
+  }
+
   Step.Rows merge() {
     if (steps.size() == 1) {
       return steps.get(0);

@@ -87,7 +87,9 @@ final class RowPlanner {
     LaneFunction function = new LaneFunction(laneCount);
     for (RowCoalescer coalescer : coalescers.values()) {
       Step.Rows rows = coalescer.merge();
-      List<Step.Rows> parts = function.splitRows(getTable(rows.table()), rows);
+      List<Step.Rows> parts =
+          function.splitRows(
+              getTable(rows.table()), rows, coalescer.hasInsertionOf(MIN_ANALYZED_ROWS));
       int largestLane = 0;
       for (int lane = 0; lane < laneCount; lane++) {
         addRowCalls(lanes.get(lane), parts.get(lane));

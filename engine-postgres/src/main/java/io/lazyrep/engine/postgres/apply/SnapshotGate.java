@@ -41,6 +41,7 @@ public final class SnapshotGate {
   }
 
   private final ScheduledExecutorService eventLoop;
+  private final boolean allowsEpochs;
   private final Counter checkCounter;
   private final Counter retryCounter;
   private final Set<Object> uncheckedReaders = new HashSet<>();
@@ -50,7 +51,8 @@ public final class SnapshotGate {
   private @Nullable CompletableFuture<Void> opening;
   private CompletableFuture<Void> delaysEnded = CompletableFuture.completedFuture(null);
 
-  SnapshotGate(ScheduledExecutorService eventLoop, MeterRegistry metrics) {
+  SnapshotGate(ScheduledExecutorService eventLoop, boolean allowsEpochs, MeterRegistry metrics) {
+    this.allowsEpochs = allowsEpochs;
     this.eventLoop = eventLoop;
     checkCounter = metrics.counter("lazyrep.postgres.snapshots_checked");
     retryCounter = metrics.counter("lazyrep.postgres.snapshots_retried");
@@ -63,10 +65,14 @@ public final class SnapshotGate {
 
   /**
    * Returns null if a transaction that began at {@code appliedVersion} must check its snapshot.
-   * Otherwise no epoch starts until the result is cancelled, which must follow soon.
+   * Otherwise no epoch starts until the result is cancelled.
+   *
+   * @param areShortQueries whether its statements certainly take a snapshot, and probably end soon
    */
-  public @Nullable Cancellable trySkipCheck(long appliedVersion) {
-    if (lastEpochVersion > appliedVersion || System.nanoTime() - checkUntilNanos < 0) {
+  public @Nullable Cancellable trySkipCheck(long appliedVersion, boolean areShortQueries) {
+    if ((allowsEpochs && !areShortQueries)
+        || lastEpochVersion > appliedVersion
+        || System.nanoTime() - checkUntilNanos < 0) {
       return null;
     }
     Object reader = new Object();

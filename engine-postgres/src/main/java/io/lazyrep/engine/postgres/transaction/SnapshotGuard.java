@@ -99,7 +99,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
    *     they may exclude epochs instead of running the check
    */
   public void protectStatements(boolean areShortQueries, ReplyHandler errorHandler) {
-    Cancellable exclusion = areShortQueries ? gate.trySkipCheck(appliedVersion) : null;
+    Cancellable exclusion = gate.trySkipCheck(appliedVersion, areShortQueries);
     if (exclusion != null) {
       state = State.UNCHECKED;
       epochExclusion = exclusion;

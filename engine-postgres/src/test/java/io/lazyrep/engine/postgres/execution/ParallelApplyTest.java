@@ -164,14 +164,13 @@ class ParallelApplyTest {
     assertThat(applyAndCountLanes("counters", UPDATE_ALL)).isEqualTo(1);
   }
 
-  @Test
-  void bulkInsertionIsAnalyzedByOneLane() {
+  @ParameterizedTest
+  @CsvSource({"900, 4", "8000, 1"})
+  void rowsWithOneKeyPrefixAreSplitUnlessTheyAreABulkLoad(int rowCount, int transactionCount) {
     session.query("CREATE TABLE bulk (tenant int, id int, PRIMARY KEY (tenant, id))");
-    assertThat(applyAndCountLanes("bulk", "INSERT INTO bulk SELECT 1, generate_series(1, 8000)"))
-        .isEqualTo(LANE_COUNT);
-    // One prefix would put all rows in one lane, and so in one transaction.
+    session.query("INSERT INTO bulk SELECT 1, generate_series(1, " + rowCount + ")");
     assertThat(queryNumber("SELECT count(DISTINCT xmin::text) FROM public.bulk"))
-        .isEqualTo(LANE_COUNT);
+        .isEqualTo(transactionCount);
   }
 
   @Test
