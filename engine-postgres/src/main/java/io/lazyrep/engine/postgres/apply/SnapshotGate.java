@@ -60,7 +60,7 @@ public final class SnapshotGate {
 
   /** Null while the gate is open. Otherwise the future completes after the epoch's commits. */
   public @Nullable CompletableFuture<Void> getOpening() {
-    return opening;
+    return InjectedFault.SKIP_SNAPSHOT_CHECK.isEnabled() ? null : opening;
   }
 
   /**

@@ -16,9 +16,10 @@ CREATE INDEX IF NOT EXISTS applied_lanes_index ON lazyrep_internal.applied_lanes
 
 -- Raises LZ001 if the transaction's snapshot was taken between the commits of an epoch. The
 -- snapshot is known to contain applied_version. Every name is qualified, which costs less than a
--- SET clause for search_path.
+-- SET clause for search_path. A custom plan looks cheaper, so each call would otherwise plan again.
 CREATE OR REPLACE FUNCTION lazyrep_internal.check_snapshot(applied_version bigint) RETURNS void
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET enable_seqscan = off SET enable_indexscan = on AS $$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET enable_seqscan = off SET enable_indexscan = on
+    SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     IF (SELECT pg_catalog.sum(weight) FROM lazyrep_internal.applied_lanes
         WHERE version OPERATOR(pg_catalog.>) applied_version) OPERATOR(pg_catalog.<>) 0
