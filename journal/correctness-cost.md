@@ -2,9 +2,9 @@
 
 ## Problem
 
-The fixes after `0a32697` may cost the on-sale at most 3%. **That limit is not shown to hold.** No loss
-is visible on PostgreSQL. The embedded engine lost 9.7%, and the causes that were found and removed
-afterwards are too small to explain all of it.
+The fixes after `0a32697` may cost the on-sale at most 3%. No loss is visible on PostgreSQL. The
+embedded engine lost 9.7%, and [0.3% after the changes below](#second-measurement). Part of that
+recovery comes from savings elsewhere, not from removing what the fixes added.
 
 ## Measurement
 
@@ -65,10 +65,32 @@ Their effect on the rate was not measured. The shares are of Java samples, on an
 | `Batch.hasRelativeTime` built a stream for each stored result | A loop | 2.6% before, with the regular expression that remains |
 | Each plan lookup hashed the statement's new `Signature` | `Statement.hashCode` omits it | 2.1% of an embedded replica before, 0.3% in `0a32697` |
 
+## Second measurement
+
+`0a32697` and `01d2e2b` then ran at the same time at 10,000 per second, under async-profiler on a shared
+machine. The embedded replicas used 7% more CPU, the dispatchers 1% more, and the certifiers 0 to 6% more
+on their request loop. A dispatcher allocated 12% more, and a replica 5% more.
+
+| cause | change | share |
+|---|---|---|
+| `SequenceDrawer.close` cancelled a future, which records a stack trace, in every transaction | It completes the future | 2.1% of an embedded replica |
+| Every session had its own instances of its state, which compete for the codec's 2,048 slots | Sessions with equal settings share one | Not separated; `RecordCodec.write` and its callees were 6.4% of a dispatcher |
+| A certifier verifies one file every 10 s | Kept: it is a check | Not visible in the CPU samples |
+| An undo entry and a portal for each Bind | Kept | About 1% of a dispatcher |
+
+[Other savings](cpu-per-transaction.md) offset what remains. The candidate below is `01d2e2b` with only
+`62b84a8` and `dbca829`. It ran alternately with `0a32697` in an idle 32-core VM, with the embedded
+command above and no anomaly or failure.
+
+| embedded on-sale | `0a32697` | candidate | change of the median |
+|---|---|---|---|
+| Transactions per second | 69,348; 68,847; 68,814 | 68,653; 68,155; 74,314 | -0.3% |
+
+The dispatchers' four loops were saturated in all six runs. The median of `0a32697` is 5% below that
+of the first measurement, so the 9.7% probably included noise. `7cd46b6` was not run again.
+
 ## Open
 
-- At 5,000 per second on the embedded engine, with both builds running at once, the cache answered 40.7%
-  of reads, against 42.4% in `0a32697`. After the first minute it was 41.5% against 42.8%.
-  The cause is unknown.
-- Each transaction has several new small allocations: an undo entry and a portal for each Bind, a
-  `TransactionHistory`, and an embedded replica's `SequenceDrawer`. None stands out in a profile.
+At 5,000 per second on the embedded engine, the cache answered 40.7% of reads, against 42.4% in
+`0a32697`, and at 10,000 it was 41.1% against 42.5%. The cause is unknown. The guess was that longer keys
+shorten the life of the entries, but on PostgreSQL at 2,500 per second, short keys left the share at 48.5%.
