@@ -68,7 +68,8 @@ public final class StreamService {
     compressor =
         new StreamCompressor(
             cluster.getNodes(Role.REPLICA).stream()
-                .anyMatch(replica -> !replica.host().equals(node.host())));
+                .anyMatch(replica -> !replica.host().equals(node.host())),
+            cluster.get(CertifierSettings.STREAM_MEMORY_KB) * 1024L);
     retentionBytes = cluster.get(CertifierSettings.LOG_RETENTION_KB) * 1024L;
   }
 

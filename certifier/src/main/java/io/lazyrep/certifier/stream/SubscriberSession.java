@@ -105,7 +105,7 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
       sendRecords();
     }
     if (current != null && !current.cursor.equals(current.reportedCursor)) {
-      sendMessage(current, List.of());
+      sendMessage(current, List.of(), false);
     }
     StreamResponse.Progress progress = progressSupplier.get();
     boolean isReading = current != null && current.isReading;
@@ -126,18 +126,23 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
   void sendRecords() {
     Subscription current = subscription;
     while (current != null && canSend(current)) {
-      List<LogRecord> records = new ArrayList<>();
       LogRecord record = log.findRecentRecord(current.cursor);
       if (record == null) {
         readFromStore(current);
         return;
       }
-      for (int byteCount = 0; record != null && byteCount < MESSAGE_BYTES; ) {
+      if (compressor.isCompressible(record)) {
+        sendSelected(current, List.of(record), true);
+        continue;
+      }
+      List<LogRecord> records = new ArrayList<>();
+      for (int byteCount = 0;
+          record != null && !compressor.isCompressible(record) && byteCount < MESSAGE_BYTES; ) {
         records.add(record);
         byteCount += record.payload().length;
         record = log.findRecentRecord(record.getNextCursor());
       }
-      sendSelected(current, records);
+      sendSelected(current, records, false);
     }
   }
 
@@ -165,35 +170,36 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
                 new StreamResponse.Missing(
                     current.request.subscriptionId(), log.getRetainedVersion()));
           } else {
-            sendSelected(current, records);
+            sendSelected(current, records, false);
             sendRecords();
           }
         });
   }
 
-  private void sendSelected(Subscription current, List<LogRecord> records) {
+  private void sendSelected(Subscription current, List<LogRecord> records, boolean isCompressed) {
     current.cursor = records.get(records.size() - 1).getNextCursor();
     List<LogRecord> selected =
         current.request.notificationsOnly()
             ? records.stream().filter(LogRecord::hasNotifications).toList()
             : records;
     if (!selected.isEmpty()) {
-      sendMessage(current, selected);
+      sendMessage(current, selected, isCompressed);
     }
   }
 
-  private void sendMessage(Subscription current, List<LogRecord> records) {
+  /** If {@code isCompressed}, there is exactly one record. */
+  private void sendMessage(Subscription current, List<LogRecord> records, boolean isCompressed) {
     for (LogRecord record : records) {
       current.unacknowledgedBytes += record.payload().length;
     }
     current.hasSentInInterval = true;
     current.reportedCursor = current.cursor;
+    long subscriptionId = current.request.subscriptionId();
     Objects.requireNonNull(link)
         .send(
-            compressor.createMessage(
-                current.request.subscriptionId(),
-                records,
-                current.cursor,
-                log.getCommittedVersion()));
+            isCompressed
+                ? new StreamResponse.Compressed(
+                    subscriptionId, compressor.compress(records.get(0)), current.cursor)
+                : new StreamResponse.Records(subscriptionId, records, current.cursor));
   }
 }

@@ -54,10 +54,13 @@ public final class SimulatedCertifiers {
     consensus = new FakeConsensusGroup(network, directory);
     nodeIds =
         IntStream.rangeClosed(1, nodeCount).mapToObj(number -> "certifier-" + number).toList();
+    // A replica on another host makes the certifiers compress the stream.
     List<NodeConfig> configs =
-        nodeIds.stream()
-            .map(id -> new NodeConfig(id, Role.CERTIFIER, "", 0, 0, 0, directory.resolve(id)))
-            .toList();
+        new ArrayList<>(
+            List.of(new NodeConfig("remote", Role.REPLICA, "remote", 0, 0, 0, directory)));
+    for (String id : nodeIds) {
+      configs.add(new NodeConfig(id, Role.CERTIFIER, "", 0, 0, 0, directory.resolve(id)));
+    }
     cluster = new ClusterConfig("test", "", EngineKind.EMBEDDED, "", "", "", configs, settings);
     nodeIds.forEach(this::startNode);
     network.runFor(Duration.ofMillis(1));

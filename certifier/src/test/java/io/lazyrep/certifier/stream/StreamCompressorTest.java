@@ -4,53 +4,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.certification.message.CompressedRecords;
-import io.lazyrep.core.certification.message.LogCursor;
 import io.lazyrep.core.certification.message.LogRecord;
-import io.lazyrep.core.certification.message.StreamResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StreamCompressorTest {
-  private static final LogCursor NEXT = new LogCursor(8, 0);
-
-  private final StreamCompressor compressor = new StreamCompressor(true);
+  private final StreamCompressor compressor = new StreamCompressor(true, 10_000);
 
   @Test
-  void compressesTheNewestRecordsOnceForAllSubscribers() {
-    List<LogRecord> records = createRecords("seats", 1000);
-    var first = (StreamResponse.Compressed) compressor.createMessage(1, records, NEXT, 7);
-    var second = (StreamResponse.Compressed) compressor.createMessage(2, records, NEXT, 7);
-    List<LogRecord> others = createRecords("order", 1000);
-    var third = (StreamResponse.Compressed) compressor.createMessage(2, others, NEXT, 7);
+  void compressesEachRecordOnceWhileItIsWithinTheCapacity() {
+    LogRecord first = createRecord("seats", 1000, 1);
+    LogRecord second = createRecord("order", 1000, 1);
+    CompressedRecords compressed = compressor.compress(first);
 
-    assertThat(first.records().data()).hasSizeLessThan(500).isSameAs(second.records().data());
-    assertThat(second.decompress())
-        .usingRecursiveComparison()
-        .isEqualTo(new StreamResponse.Records(2, records, NEXT));
-    assertThat(third.decompress().records().get(0).payload()).isEqualTo(others.get(0).payload());
+    assertThat(compressed.data()).hasSizeLessThan(500);
+    assertThat(compressed.decompress()).usingRecursiveComparison().isEqualTo(List.of(first));
+    assertThat(compressor.compress(second).decompress().get(0).payload())
+        .isEqualTo(second.payload());
+    assertThat(compressor.compress(first)).isSameAs(compressed);
+
+    compressor.compress(createRecord("holds", 1000, 1));
+    assertThat(compressor.compress(first)).isNotSameAs(compressed);
   }
 
   @Test
-  void sendsShortLongAndOldRecordsAsTheyAre() {
-    assertThat(
-            List.of(
-                compressor.createMessage(1, createRecords("seats", 10), NEXT, 7),
-                compressor.createMessage(1, createRecords("seats", 50_000), NEXT, 7),
-                compressor.createMessage(1, createRecords("seats", 1000), NEXT, 8)))
-        .hasOnlyElementsOfType(StreamResponse.Records.class);
+  void skipsShortRecordsAndPartsOfLargeWritesets() {
+    assertThat(compressor.isCompressible(createRecord("seats", 1000, 2))).isTrue();
+    assertThat(compressor.isCompressible(createRecord("seats", 10, 1))).isFalse();
+    assertThat(compressor.isCompressible(createRecord("seats", 1000, 4))).isFalse();
   }
 
   @Test
   void refusesToExpandBeyondTheLimit() {
-    var compressed = CompressedRecords.compress(createRecords("x", CompressedRecords.MAX_BYTES));
+    var compressed = compressor.compress(createRecord("x", CompressedRecords.MAX_BYTES, 1));
 
     assertThatThrownBy(compressed::decompress).hasMessageContaining("expand beyond");
   }
 
-  private static List<LogRecord> createRecords(String text, int repeatCount) {
-    return List.of(
-        new LogRecord(
-            5, 7, 0, 1, false, text.repeat(repeatCount).getBytes(StandardCharsets.UTF_8)));
+  private static LogRecord createRecord(String text, int repeatCount, int partCount) {
+    return new LogRecord(
+        5, 7, 0, partCount, false, text.repeat(repeatCount).getBytes(StandardCharsets.UTF_8));
   }
 }
