@@ -53,10 +53,13 @@ replica is one: it has executed each update itself, so the pages are cached when
   indexes, other index types, index columns from the first one with an expression, an enum or another
   type of a client, and TOAST.
 
-The first measurement had 48 MB of buffers and no page cache, and gained only from 1,500 to 2,400 per
-second. Its lookahead of 8,000 versions is about as large as such a cache, and every eviction was a
-direct write. With 160 MB for the same 269 MB there was no difference at all, because the working set
-fitted. So the lookahead needs some 100 MB of buffers or page cache.
+The first measurement had 48 MB of buffers for 269 MB and no page cache, and gained only from 1,500 to
+2,400 per second. The likely causes are that the lookahead of 8,000 versions is about as large as such
+a cache, and that every eviction was a direct write. With 160 MB there was no difference at all, since
+few reads remained. Each of these was one run.
+
+With `postgres.prefetch_threshold_us = 0`, the history checker found no anomaly in 32,000 transactions
+on three replicas, beside DDL and `TRUNCATE`, terminated prefetch backends and a killed replica.
 
 ## Other limits
 
