@@ -19,30 +19,36 @@ import org.junit.jupiter.api.Test;
 
 /** The history check with every batch applied in parallel. */
 class ParallelApplyFaultTest {
-  private static final int MAX_ROUND_COUNT = 20;
+  private static final int MAX_ROUND_COUNT = 60;
 
-  /** Ends the backend of lane 1 once the other lanes have committed, in this run of the server. */
-  private static final String KILL_LANE =
+  /** Runs a statement at each commit of lane 1, until the server restarts. */
+  private static final String ADD_TRIGGER =
       """
       SET default_transaction_read_only = off; COMMIT; SET session_replication_role = replica;
       CREATE TABLE lazyrep_internal.faulty_run AS SELECT pg_postmaster_start_time() AS start_time;
-      CREATE FUNCTION lazyrep_internal.kill_lane() RETURNS trigger LANGUAGE plpgsql AS $$
+      CREATE FUNCTION lazyrep_internal.on_lane() RETURNS trigger LANGUAGE plpgsql AS $$
       BEGIN
-        IF pg_postmaster_start_time() = (TABLE lazyrep_internal.faulty_run) THEN
-          WHILE EXISTS (SELECT FROM pg_locks WHERE relation = TG_RELID
-              AND mode = 'RowExclusiveLock' AND pid <> pg_backend_pid()) LOOP
-            PERFORM pg_sleep(0.001);
-          END LOOP;
-          PERFORM pg_switch_wal();
-          PERFORM lazyrep_pg_terminate_backend(pg_backend_pid(), 0), pg_sleep(60);
-        END IF;
+        IF pg_postmaster_start_time() = (TABLE lazyrep_internal.faulty_run) THEN %s END IF;
         RETURN NULL;
       END $$;
-      CREATE CONSTRAINT TRIGGER kill_lane AFTER INSERT ON lazyrep_internal.applied_lanes
+      CREATE CONSTRAINT TRIGGER on_lane AFTER INSERT ON lazyrep_internal.applied_lanes
       INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.lane = 1)
-      EXECUTE FUNCTION lazyrep_internal.kill_lane();
-      ALTER TABLE lazyrep_internal.applied_lanes ENABLE REPLICA TRIGGER kill_lane
+      EXECUTE FUNCTION lazyrep_internal.on_lane();
+      ALTER TABLE lazyrep_internal.applied_lanes ENABLE REPLICA TRIGGER on_lane
       """;
+
+  /** Ends the backend once the commits of the other lanes are on disk. */
+  private static final String KILL_LANE =
+      """
+      WHILE EXISTS (SELECT FROM pg_locks WHERE relation = TG_RELID
+          AND mode = 'RowExclusiveLock' AND pid <> pg_backend_pid()) LOOP
+        PERFORM pg_sleep(0.001);
+      END LOOP;
+      PERFORM pg_switch_wal();
+      PERFORM lazyrep_pg_terminate_backend(pg_backend_pid(), 0), pg_sleep(60);
+      """;
+
+  private static final String DELAY_COMMIT = "PERFORM pg_sleep(0.005);";
 
   @Test
   void historyIsValidWhileReplicasAreKilled() throws Exception {
@@ -50,10 +56,13 @@ class ParallelApplyFaultTest {
       FaultHistory.checkHistory(
           cluster,
           () -> {
-            cluster.waitForCommits(200);
             cluster.restart("replica-1");
             cluster.waitUntilUp();
-            interruptEpoch(cluster, "replica-2");
+            addLaneTrigger(cluster, "replica-1", DELAY_COMMIT);
+            addLaneTrigger(cluster, "replica-2", KILL_LANE);
+            cluster.waitUntil(
+                "replica-2 recovers an incomplete epoch",
+                () -> cluster.readLog("replica-2").contains("completing the interrupted batch"));
           });
       assertThat(readMetric(cluster, "lazyrep_postgres_apply_lanes_sum"))
           .isGreaterThan(2 * readMetric(cluster, "lazyrep_postgres_apply_lanes_count"));
@@ -64,20 +73,21 @@ class ParallelApplyFaultTest {
   void historyCheckCatchesSkippedSnapshotCheck() throws Exception {
     try (TestCluster cluster =
         createBuilder().replicas(1).injectFault(InjectedFault.SKIP_SNAPSHOT_CHECK).start()) {
+      addLaneTrigger(cluster, "replica-1", DELAY_COMMIT);
       CheckSettings settings = new CheckSettings();
       settings.models = List.of(ModelKind.BANK);
       // A round can end without any snapshot between the commits of an epoch.
       CheckReport report;
       int roundCount = 0;
       do {
-        report =
-            FaultHistory.recordHistoryAtRate(cluster, settings, () -> cluster.waitForCommits(200));
+        report = FaultHistory.recordHistory(cluster, settings, () -> {});
       } while (report.anomalies().isEmpty() && ++roundCount < MAX_ROUND_COUNT);
       assertThat(report.anomalies()).extracting(Anomaly::kind).contains("wrong_total");
     }
   }
 
-  private static void interruptEpoch(TestCluster cluster, String replicaId) throws IOException {
+  private static void addLaneTrigger(TestCluster cluster, String replicaId, String statement)
+      throws IOException {
     Path data = cluster.getDataDirectory(replicaId).resolve("engine").resolve(PostgresServer.DATA);
     cluster
         .runProgram(
@@ -87,16 +97,15 @@ class ParallelApplyFaultTest {
             "--port=5432",
             "--username=" + Connector.SUPERUSER,
             "--dbname=" + TestCluster.DATABASE,
-            "--command=" + KILL_LANE)
+            "--command=" + ADD_TRIGGER.formatted(statement))
         .requireSuccess();
-    cluster.waitUntil(
-        replicaId + " recovers an incomplete epoch",
-        () -> cluster.readLog(replicaId).contains("completing the interrupted batch"));
   }
 
+  /** Transactions queue for a backend, so that their snapshots fall into later epochs. */
   private static TestCluster.Builder createBuilder() {
     return TestCluster.builder(EngineKind.POSTGRES)
         .certifiers(1)
+        .set(PostgresSettings.ACTIVE_CONNECTIONS.key(), 1)
         .set(PostgresSettings.MAX_APPLY_LANES.key(), 4)
         .set(PostgresSettings.WRITESETS_PER_LANE.key(), 0);
   }
