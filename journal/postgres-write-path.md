@@ -51,8 +51,8 @@ a duplicate key and stop every applier.
 `RESET ALL` resets superusers' parameters too, so the reset value has to mean "capture". Suspension is
 the session's value, because setting it in each transaction would cost a statement on the hot path.
 
-**Savepoints** need no bookkeeping. The first savepoint resumes the triggers for the rest of the
-transaction, so the returned images are a prefix that only a full rollback can undo.
+**Savepoints** first needed no bookkeeping, because they resumed the triggers for the rest of the
+transaction. That was [too slow for ORMs](interactive-transaction-cost.md).
 
 **Two holes were found before the change was used.** A failed transaction whose finish was only a
 `ROLLBACK` returned a writeset, because the failing extraction had been the check. And a schema
