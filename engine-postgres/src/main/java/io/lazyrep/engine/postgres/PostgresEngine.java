@@ -15,6 +15,7 @@ import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.prefetch.Prefetcher;
 import io.lazyrep.engine.postgres.schema.CollationCheck;
 import io.lazyrep.engine.postgres.server.AttachedServer;
+import io.lazyrep.engine.postgres.server.BackendPriority;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.ChangeReport;
@@ -115,6 +116,14 @@ public final class PostgresEngine implements Engine {
         .thenCompose(position -> position);
   }
 
+  /** Beside other nodes, backends with a low priority would yield to those too. */
+  private boolean isAloneOnItsHost() {
+    return context.cluster().nodes().stream()
+            .filter(node -> node.host().equals(context.node().host()))
+            .count()
+        == 1;
+  }
+
   private Path startServer() {
     try {
       return server.start();
@@ -131,6 +140,9 @@ public final class PostgresEngine implements Engine {
             socket,
             context.cluster().database());
     started.connector = connector;
+    if (server instanceof PostgresServer && isAloneOnItsHost()) {
+      connector.setClientBackendListener(BackendPriority::lowerPriority);
+    }
     connector.setCorruptionListener(
         error ->
             context

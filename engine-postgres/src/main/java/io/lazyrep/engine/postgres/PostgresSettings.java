@@ -103,7 +103,7 @@ public final class PostgresSettings {
           "postgres.max_apply_lanes",
           0,
           PostgresSettings::parseLaneCount,
-          "The most connections that apply a backlog in parallel, up to 8. 1 applies serially, and 0 means three quarters of the cores.");
+          "The most connections that apply a backlog in parallel, up to 8. 1 applies serially, and 0 means three quarters of the cores, or 1 on up to 4 cores.");
 
   public static final Setting<Integer> WRITESETS_PER_LANE =
       Setting.ofInt(
@@ -164,9 +164,11 @@ public final class PostgresSettings {
   /** Resolves {@link #MAX_APPLY_LANES} for this machine. */
   public static int getMaxApplyLanes(ClusterConfig cluster) {
     int configured = cluster.get(MAX_APPLY_LANES);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // Few cores run out before one connection does, and lanes cost CPU: journal/parallel-apply.md.
     return configured > 0
         ? configured
-        : Math.min(LANE_LIMIT, Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
+        : coreCount <= 4 ? 1 : Math.min(LANE_LIMIT, coreCount * 3 / 4);
   }
 
   private static int parseLaneCount(String text) {

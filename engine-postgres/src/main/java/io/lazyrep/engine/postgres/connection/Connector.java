@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Opens connections to one run of a server, and closes all of them when that run ends. */
 public final class Connector {
@@ -32,6 +33,7 @@ public final class Connector {
   private final Path socketDirectory;
   private final String database;
   private final Set<Channel> channels = new HashSet<>();
+  private IntConsumer clientBackendListener = processId -> {};
   private Consumer<PostgresException> corruptionListener = error -> {};
   private boolean isClosed;
 
@@ -58,6 +60,15 @@ public final class Connector {
    */
   public void setCorruptionListener(Consumer<PostgresException> listener) {
     corruptionListener = listener;
+  }
+
+  /** The listener gets the process id of each backend that runs clients' statements. */
+  public void setClientBackendListener(IntConsumer listener) {
+    clientBackendListener = listener;
+  }
+
+  public void onClientBackend(BackendConnection connection) {
+    clientBackendListener.accept(connection.getProcessId());
   }
 
   /** A directory that only the agent and the server can enter. */

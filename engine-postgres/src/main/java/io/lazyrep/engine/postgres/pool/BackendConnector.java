@@ -76,6 +76,9 @@ final class BackendConnector {
         .whenCompleteAsync(
             (connection, failure) -> {
               timeout.cancel();
+              if (failure == null) {
+                connector.onClientBackend(connection);
+              }
               schemaChange.thenRun(() -> callback.accept(connection, failure));
             },
             scheduler);

@@ -141,7 +141,10 @@ public final class Prefetcher {
                 Row row = result.getOnlyRow();
                 monitor.recordSample(
                     new ReadWaitMonitor.Sample(
-                        scheduler.getNanoTime(), row.getLong(0), row.getLong(1)));
+                        scheduler.getNanoTime(),
+                        row.getLong(0),
+                        row.getLong(1),
+                        ReadWaitMonitor.readDiskKilobytes()));
                 updateActivity();
               }
             });

@@ -26,6 +26,15 @@ class ReadWaitMonitorTest {
   }
 
   @Test
+  void ignoresReadTimeWhileNoDiskIsRead() {
+    monitor.recordSample(new ReadWaitMonitor.Sample(0, 0, 0, 500));
+    monitor.recordSample(
+        new ReadWaitMonitor.Sample(TimeUnit.SECONDS.toNanos(1), 800_000, 1000, 508));
+
+    assertThat(isWaitingAt(1)).isFalse();
+  }
+
+  @Test
   void endsTenSecondsAfterTheLastWait() {
     recordSample(0, 0, 0);
     recordSample(1, 900_000, 1000);
@@ -37,7 +46,8 @@ class ReadWaitMonitorTest {
 
   private void recordSample(int second, long readMicros, long rowCount) {
     monitor.recordSample(
-        new ReadWaitMonitor.Sample(TimeUnit.SECONDS.toNanos(second), readMicros, rowCount));
+        new ReadWaitMonitor.Sample(
+            TimeUnit.SECONDS.toNanos(second), readMicros, rowCount, second * 8000L));
   }
 
   private boolean isWaitingAt(int second) {
