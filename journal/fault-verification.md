@@ -164,3 +164,41 @@ on every other replica. The daily timer would have done that to 15 replicas of 3
 speed measurement, because timeouts during outages left under 18% of its transactions as updates. Its
 checks ran all the same. In the fifth round, PostgreSQL's `on-sale` missed its start time and did
 not run, which is why there is a sixth.
+
+## Speculation, early snapshots, previewed commits and parallel apply
+
+A model that wrote none of the system checked these together, against the promises in the table above.
+A local PostgreSQL 15 cluster had 3 certifiers, 3 replicas and 2 dispatchers, with
+`postgres.max_apply_lanes = 4` and `postgres.writesets_per_lane = 0`, so that every eligible batch used
+lanes. `check --clients 24` ran beside `bench on-sale --scale 10 --rate 2500`, and `verify` followed.
+Faults overlapped, on at most one certifier, one dispatcher and two replicas.
+
+| | `e092501`, 250 s | `3f7fa82`, 220 s |
+|---|---|---|
+| Certifier killed; paused; wiped | 6; 3; 4 | 5; 13; 1 |
+| Replica's agent or server killed; paused; wiped | 11; 11; 3 | 14; 11; 9 |
+| Dispatcher killed; paused; wiped | 3; 6; 5 | 7; 2; 3 |
+| **Faults** | **52** | **65** |
+| Committed transactions of `check` | 102,538 | 150,319 |
+| Freshness checks of `on-sale` | 18,356 | 21,648 |
+| **Anomalies or differing replicas** | **0** | **0** |
+
+The fast paths were in use. After the second round, the counters since each node's last start showed
+39,471 speculations, 1,286 failed ones, 18 moves and 1,000 retried partial snapshots.
+
+Two throwaway probes then tried combinations that `check` does not generate. Neither found a defect.
+
+- 32 pairs of an unapplied write and a statement, on a replica whose apply was held: cascading, deferred,
+  composite and self-referencing foreign keys, partial and exclusion constraints, coerced values,
+  defaults, errors, `TRUNCATE` and `ALTER TABLE`. Each statement ran in autocommit, and as the first and as
+  a later statement of a transaction. Results and final rows equalled those without the hold, except for a
+  serial value that the probe's own warm-up had shifted.
+- 471 assertions on transactions that commit at once after their last statement, with `NOTIFY`,
+  savepoints, errors, `READ ONLY`, `currval`, `SET`, `AND CHAIN`, deferred constraints, and a concurrent
+  write or DDL. They passed in three runs, one of them with prepared statements.
+
+**What this does not show.** There was no partition or power loss, and few moves. The probes did not count
+which statements took a fast path. The rounds say little about the promise of laziness: 36% and 16% of
+`on-sale`'s transactions failed, nearly all by timeout, and the longest commit gaps were 3.9 and 3.6 s.
+The first round stayed near 1,000 per second for its last 170 s. The machine was shared and oversubscribed,
+and the second round served the full rate while the run queue was short, but the cause was not isolated.
