@@ -133,7 +133,9 @@ class ConflictKeysTest extends EngineTest {
     assertThat(analyze("SELECT 1 FROM t WHERE 1 = 0 AND EXISTS (SELECT 1 FROM g)").tables())
         .containsExactly("public.g", "public.t");
     assertThat(analyze("INSERT INTO g VALUES (1)"))
-        .isEqualTo(new Analysis(List.of("public.c", "public.g"), false, false, true, List.of()));
+        .isEqualTo(
+            new Analysis(
+                List.of("public.c", "public.g"), false, false, true, List.of(), true, true, null));
     assertThat(analyze("DELETE FROM t").tables())
         .containsExactly("public.c", "public.g", "public.t");
     assertThat(analyze("SELECT * FROM t FOR UPDATE").isPlainRead()).isFalse();
