@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       "Never run it for a certifier that lost its disk: start that node empty, and it catches up."
     })
 final class FormatCommand implements Callable<Integer> {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(8);
 
   @Mixin private NodeOptions options = new NodeOptions();
 
