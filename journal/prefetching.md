@@ -85,3 +85,11 @@ on three replicas, beside DDL and `TRUNCATE`, terminated prefetch backends and a
   statements of 1,000 rows took 11.5 s for 880,000. Scale 1,000 loads into two replicas in 72 s.
 - A profile of the driver showed no Java method above 3 samples, so it is unchanged. See
   [load-driver.md](load-driver.md) for its time in the kernel.
+
+## A false signal on busy machines
+
+On four-core VMs with all data in the page cache, prefetching switched on after each restart under load:
+1.8 to 2.5 million rows in 45 s. The read time is wall time, so it includes the waits for a core during a
+copy from the page cache. That added CPU, routing by key and three times the connections to replicas that
+lacked only CPU. The signal now also requires `pgpgin` of `/proc/vmstat` to rise. No row was prefetched in
+the next runs, but those began with a fresh load and not with a restart, so only a unit test shows the fix.
