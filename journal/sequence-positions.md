@@ -78,6 +78,11 @@ or after a cache refill. `pg_stat_get_xact_blocks_fetched` can: it counts this b
 sequence. Only a `WITH` query that inserts twice into one table while others draw remains ambiguous, and
 gets `40001`.
 
+`CACHE 20` under concurrent inserts still replaced one explicit value in 240, in one of three test runs. When
+the applier had moved the storage by less than a cache, the trigger took the skipped values for the rest of
+its own cache. Such a range is now uncertain, and no range is inferred for a client's own statement that has
+no `WITH` query.
+
 A comparison with one server found that the trigger stored null in a column that its transaction had
 added. `jsonb_populate_record` caches the row type, and PL/pgSQL keeps the state of a simple expression
 until the transaction ends. Each call is now a subquery.

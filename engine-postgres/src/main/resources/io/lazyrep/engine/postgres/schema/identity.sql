@@ -135,6 +135,8 @@ BEGIN
   ELSIF read_count = 0
     OR (previous - (state ->> 'native')::numeric) / step BETWEEN 0 AND cache_size - 1
   THEN
+    -- The values in between can be the rest of this backend's cache, or a move by the applier.
+    is_uncertain := is_uncertain OR (read_count > 0 AND previous <> (state ->> 'native')::numeric);
     previous := state ->> 'native';
   END IF;
   RETURN CASE WHEN (native_value - previous) / step > 1 THEN jsonb_build_object(
@@ -230,7 +232,8 @@ BEGIN
   -- setval and the applier can move the storage back, so a native value can repeat.
   IF native_value IS DISTINCT FROM (state ->> 'native')::bigint OR read_count > 0 THEN
     draws := lazyrep_internal.find_unobserved_draws(sequence, state, native_value, read_count);
-    IF draws IS NOT NULL THEN
+    -- A client's own statement without a WITH query shows each of its draws to this trigger.
+    IF draws IS NOT NULL AND (depth > 1 OR current_query() ~* '\m(with|execute)\M') THEN
       pending := pending || (draws || jsonb_build_object('depth', depth));
     END IF;
     IF lazyrep_internal.has_value(new_row, column_name, native_value) THEN
