@@ -167,7 +167,11 @@ public final class Freshness {
         return barrierVersion;
       }
       for (RowSet rows : listDependencies(batch, statement, analysis)) {
-        if (isBlindInsertionAllowed && rows.isChecked() && !rows.isScope()) {
+        // A failed insertion runs again, which would draw a second sequence value.
+        if (isBlindInsertionAllowed
+            && analysis.isDiscardable()
+            && rows.isChecked()
+            && !rows.isScope()) {
           hasSkippedChecks = true;
         } else {
           required = Math.max(required, rows.getVersion(versions));
