@@ -55,7 +55,7 @@ public final class DispatcherSettings {
       Setting.ofMillis(
           "dispatcher.target_lag_ms",
           20,
-          "The apply lag of the serving replicas above which updates are delayed. It is at least five round trips to the certifiers.");
+          "The apply lag of the serving replicas above which updates are delayed. It is at least five round trips to the certifiers, and between hosts twenty, up to 60 ms.");
   public static final Setting<Duration> ADMISSION_TIMEOUT =
       Setting.ofMillis(
           "dispatcher.admission_timeout_ms",

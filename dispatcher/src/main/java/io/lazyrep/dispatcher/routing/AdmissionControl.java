@@ -25,6 +25,16 @@ public final class AdmissionControl {
    */
   private static final int ROUND_TRIPS_OF_LAG = 5;
 
+  /**
+   * Between hosts the target is this many round trips, up to a limit. The limit makes it equal for
+   * dispatchers at different distances, of which the nearest would otherwise starve. See
+   * journal/admission-control.md.
+   */
+  private static final int ROUND_TRIPS_OF_LAG_BETWEEN_HOSTS = 20;
+
+  private static final long MAX_LAG_BETWEEN_HOSTS_NANOS = 60_000_000;
+
+  private final boolean spansHosts;
   private final Scheduler scheduler;
   private final ReplicaPool replicas;
   private final VersionVector versions;
@@ -40,7 +50,9 @@ public final class AdmissionControl {
       ReplicaPool replicas,
       VersionVector versions,
       BarrierBatcher barriers,
-      Duration targetLag) {
+      Duration targetLag,
+      boolean spansHosts) {
+    this.spansHosts = spansHosts;
     this.scheduler = scheduler;
     this.replicas = replicas;
     this.versions = versions;
@@ -95,7 +107,15 @@ public final class AdmissionControl {
         || versions.getCommittedVersion() - reference.getAppliedVersion() < MIN_BACKLOG_VERSIONS) {
       return 0;
     }
-    return (double) reference.getLagNanos()
-        / Math.max(1, Math.max(targetLagNanos, ROUND_TRIPS_OF_LAG * barriers.getRoundTripNanos()));
+    long roundTripNanos = barriers.getRoundTripNanos();
+    long allowedNanos = Math.max(targetLagNanos, ROUND_TRIPS_OF_LAG * roundTripNanos);
+    if (spansHosts) {
+      allowedNanos =
+          Math.max(
+              allowedNanos,
+              Math.min(
+                  MAX_LAG_BETWEEN_HOSTS_NANOS, ROUND_TRIPS_OF_LAG_BETWEEN_HOSTS * roundTripNanos));
+    }
+    return (double) reference.getLagNanos() / Math.max(1, allowedNanos);
   }
 }

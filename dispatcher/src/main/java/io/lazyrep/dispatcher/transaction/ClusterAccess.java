@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
@@ -74,7 +75,12 @@ public record ClusterAccess(
             new AnalysisCache(reactor, replicas, versions),
             new VerifierCache(replicas, versions, barriers),
             new AdmissionControl(
-                reactor, replicas, versions, barriers, config.get(DispatcherSettings.TARGET_LAG)),
+                reactor,
+                replicas,
+                versions,
+                barriers,
+                config.get(DispatcherSettings.TARGET_LAG),
+                config.nodes().stream().map(NodeConfig::host).distinct().count() > 1),
             new ResendPolicy(),
             new Watchdog(reactor),
             new NotificationHub(certifier),
