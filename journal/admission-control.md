@@ -45,3 +45,8 @@ The lag was that of the replicas in use, so updates were delayed while idle ones
 ([one machine](one-machine-tuning.md)). It is now the lower of the first quartiles of those in use and
 of all. Idle replicas that fall behind on a slow host therefore still do not count. Replicas with an
 [old snapshot](old-snapshots.md) never count.
+
+## The target between hosts
+
+On VMs, five round trips were too little and differed between dispatchers. The target there is now twenty
+round trips, up to 60 ms. [The runs on VMs](shorter-path-on-vms.md) have the figures.

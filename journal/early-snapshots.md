@@ -69,3 +69,8 @@ Of 7,710 interactive ones, 2 moved and 1 of those failed. The simulation moves 2
   lag it was under 0.1%, which says little about the peak.
 - I took a scoped `UPDATE` for independent of other tables. `UPDATE orders` still waited for `payments`,
   which references it.
+
+## Insertions that draw a value
+
+An autocommit insertion that skips its wait runs again after an error. With a `serial` column it then drew twice,
+and the comparison with one server found the gap. Such an insertion now waits.

@@ -82,3 +82,6 @@ The runs alternated. Catch-up is a restarted replica with a cold JVM and cache, 
 Decoding and planning take 6–11 µs per writeset on one thread, which bounds a replica near 100,000 to
 150,000 per second. These runs do not show whether 8 dedicated cores reach 40,000 per second at a lag p99
 of 25 ms, or catch up at 80,000.
+
+[On VMs](shorter-path-on-vms.md), lanes raised the rate of eight-core replicas and lowered that of four-core ones,
+which therefore default to one lane.

@@ -12,7 +12,7 @@ import java.sql.SQLException;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens what {@code scripts/write-format-sample} stored. A failure means that a format has changed:
@@ -22,15 +22,15 @@ class StoredFormatTest {
   private static final long LAST_VERSION = 11;
 
   @ParameterizedTest
-  @EnumSource
-  void opensTheDataDirectoriesOfFormatVersion1(EngineKind engine) throws Exception {
+  @CsvSource({"1, EMBEDDED", "1, POSTGRES", "2, EMBEDDED", "2, POSTGRES"})
+  void opensTheDataDirectories(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
       ClusterConfig config = cluster.getConfig();
       for (NodeConfig node : config.nodes()) {
         cluster.powerOff(node.id());
         cluster.wipe(node.id());
       }
-      extractSample(cluster, engine, "cluster-id", "data");
+      extractSample(cluster, formatVersion, engine, "cluster-id", "data");
       Path configFile = cluster.getDirectory().resolve("lazyrep.toml");
       String clusterId = Files.readString(cluster.getDirectory().resolve("cluster-id")).strip();
       Files.writeString(
@@ -46,10 +46,10 @@ class StoredFormatTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void restoresABackupOfFormatVersion1(EngineKind engine) throws Exception {
+  @CsvSource({"1, EMBEDDED", "1, POSTGRES", "2, EMBEDDED", "2, POSTGRES"})
+  void restoresABackup(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
-      extractSample(cluster, engine, "backup");
+      extractSample(cluster, formatVersion, engine, "backup");
       cluster
           .runOnDirectory("restore", "--from=" + cluster.getDirectory().resolve("backup"))
           .requireSuccess();
@@ -61,11 +61,12 @@ class StoredFormatTest {
     return TestCluster.builder(engine).certifiers(1).replicas(1).dispatchers(1).start();
   }
 
-  private static void extractSample(TestCluster cluster, EngineKind engine, String... members) {
+  private static void extractSample(
+      TestCluster cluster, int formatVersion, EngineKind engine, String... members) {
     Path archive =
         Path.of(
             "src/test/resources/formats",
-            "1-" + engine.name().toLowerCase(Locale.ROOT) + ".tar.gz");
+            formatVersion + "-" + engine.name().toLowerCase(Locale.ROOT) + ".tar.gz");
     cluster
         .runProgram(
             Stream.concat(

@@ -43,13 +43,23 @@ class SeparateHostsTest {
 
   @Test
   void delaysUpdatesAtTheSameLagWithAShortRoundTrip() {
+    shortenRoundTrip();
     assertThat(countUpdatesDelayedByLag()).isPositive();
   }
 
   @Test
   void admitsUpdatesWhileAnUnusedReplicaIsWithinItsDeliberateDelay() {
+    shortenRoundTrip();
     cluster.replicas.get(2).idleDelayNanos = Duration.ofMillis(150).toNanos();
     assertThat(countUpdatesDelayedByLag()).isZero();
+  }
+
+  /** Twenty such round trips are less than the configured target. */
+  private void shortenRoundTrip() {
+    cluster.certifier.latency = Duration.ofNanos(200_000);
+    for (int count = 0; count < 600; count++) {
+      clients.get(0).query("SELECT seats");
+    }
   }
 
   /** Lets every replica fall behind for 100 ms, during which an update starts each millisecond. */
