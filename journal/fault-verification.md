@@ -202,3 +202,16 @@ which statements took a fast path. The rounds say little about the promise of la
 `on-sale`'s transactions failed, nearly all by timeout, and the longest commit gaps were 3.9 and 3.6 s.
 The first round stayed near 1,000 per second for its last 170 s. The machine was shared and oversubscribed,
 and the second round served the full rate while the run queue was short, but the cause was not isolated.
+
+## The fast paths on separate machines
+
+16 PostgreSQL 15 replicas and 3 certifiers, with default settings and data on disks that lose unsynced writes.
+`check --clients 48` ran beside `on-sale`. A fault came every 5 to 9 s, often during the last one's recovery.
+
+| commit | replicas' cores | offered | power losses; partitions; pauses | `check` commits | longest gap | anomalies | `verify` |
+|---|---|---|---|---|---|---|---|
+| `3f7fa82` | 8, with lanes | 56,000 | 13; 11; 5 | 224,257 | 2.8 s | 0 | identical |
+| `6104831` | 4 | 60,000 | 5; 2; 2 | 61,797 | 1.6 s | 0 | identical |
+
+The full rate returned after every fault, so the lasting slowdown of the first local run did not recur. No power
+loss fell inside an epoch, so only the system tests cover that recovery.
