@@ -2,7 +2,9 @@ package io.lazyrep.engine.postgres;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -56,6 +58,13 @@ public final class TestPostgres implements AutoCloseable {
 
   public Connector createConnector(String database) {
     return new Connector(getEventLoop(), NioDomainSocketChannel.class, socket, database);
+  }
+
+  /** Installs the agent's schema in {@code lazyrep}, and connects with the applier's settings. */
+  public BackendConnection openApplierConnection() {
+    Connector connector = createConnector("lazyrep");
+    await(() -> ReplicatedDatabase.open(connector, createCluster(Map.of())));
+    return await(() -> connector.connectAsSuperuser(SessionSettings.createApplierSettings(100)));
   }
 
   /** Calls {@code action} on the event loop and waits for its future. */

@@ -2,17 +2,13 @@ package io.lazyrep.engine.postgres.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.TestPostgres;
 import io.lazyrep.engine.postgres.catalog.CatalogLoader;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.connection.Connector;
-import io.lazyrep.engine.postgres.schema.SessionSettings;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,11 +22,7 @@ class UpdatePlanTest {
   @BeforeAll
   static void startServer(@TempDir Path directory) throws Exception {
     postgres = new TestPostgres(directory);
-    Connector connector = postgres.createConnector("lazyrep");
-    postgres.await(() -> ReplicatedDatabase.open(connector, TestPostgres.createCluster(Map.of())));
-    connection =
-        postgres.await(
-            () -> connector.connectAsSuperuser(SessionSettings.createApplierSettings(100)));
+    connection = postgres.openApplierConnection();
   }
 
   @AfterAll
