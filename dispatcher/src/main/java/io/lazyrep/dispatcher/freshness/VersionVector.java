@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.scope.ScopeKey;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.List;
 
 /** The latest committed version of each table and scope, as of the newest merged barrier. */
 public final class VersionVector {
@@ -88,6 +89,16 @@ public final class VersionVector {
   /** The least version at which the schema and the table {@code schema.name} are current. */
   public long getTableVersion(String table) {
     return Math.max(schemaVersion, tableVersions.getLong(table));
+  }
+
+  /** Adds the schema to {@code name} if exactly one table with that name has recent commits. */
+  public String qualifyName(String name) {
+    List<String> matches =
+        tableVersions.keySet().stream()
+            .filter(table -> table.endsWith(name) && getUnqualifiedName(table).equals(name))
+            .limit(2)
+            .toList();
+    return matches.size() == 1 ? matches.get(0) : name;
   }
 
   /** The least version at which the tables with this name in all schemas are current. */

@@ -325,6 +325,11 @@ final class Pipeline implements ResultListener {
 
   private void reportFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
     transitionTo(Simple.READY);
+    if (sqlState.equals(SqlError.SERIALIZATION_FAILURE)) {
+      cluster
+          .metrics()
+          .recordConflict(transaction.meter.takeConflictTable(errorResponse, cluster.versions()));
+    }
     undoLog.undoUnconfirmed();
     owner.onError(errorResponse);
     if (state == Simple.CLOSED) {
@@ -374,6 +379,11 @@ final class Pipeline implements ResultListener {
       throw new IllegalStateException(
           "illegal transition of a pipeline from " + state + " to " + next);
     }
+    if (next instanceof Executing executing) {
+      transaction.meter.beginWait(executing.batch(), cluster.getNanoTime());
+    } else if (state instanceof Executing) {
+      transaction.meter.endWait(cluster.getNanoTime());
+    }
     state = next;
   }
 
@@ -386,8 +396,8 @@ final class Pipeline implements ResultListener {
             : () -> broadcastMaintenance(maintenance, afterEnd);
     DispatcherMetrics.TransactionOutcome recorded =
         Objects.requireNonNullElse(transaction.getFailure(), outcome);
-    if (transaction.hasStarted() || !recorded.isCommitted()) {
-      cluster.metrics().recordTransaction(recorded);
+    if (transaction.hasStarted() || transaction.meter.isCachedRead() || !recorded.isCommitted()) {
+      cluster.metrics().recordTransaction(recorded, transaction.meter.getWaitNanos());
     }
     transaction.abortAttempt();
     transaction = new Transaction();

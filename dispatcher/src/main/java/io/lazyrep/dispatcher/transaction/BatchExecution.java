@@ -287,6 +287,7 @@ public final class BatchExecution
     byte[] cachedResult = cacheableRead == null ? null : cacheableRead.findResult();
     if (cachedResult != null) {
       cluster.metrics().recordCachedRead();
+      transaction.meter.markCachedRead();
       end();
       listener.onOutput(cachedResult);
       listener.onCommitted(false);
@@ -440,7 +441,8 @@ public final class BatchExecution
   private void onOperationFailed(Attempt source, Completion result, Outcome.Failed failure) {
     if (RetryPolicy.isConflict(failure)) {
       session.getContention().recordConflict(transaction, null);
-      if (canRetry() && retryAfterLoss(null)) {
+      transaction.meter.setFailedOperation(batch, failure.operationIndex());
+      if (canRetry() && retryAfterLoss(null, failure.errorResponse())) {
         return;
       }
     }
@@ -474,7 +476,7 @@ public final class BatchExecution
     avoidedReplica = source.getReplica();
     if (canRetry()
         && error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
-        && retryAfterLoss(null)) {
+        && retryAfterLoss(null, encodeError(error))) {
       return;
     }
     if (canRetry()
@@ -551,6 +553,7 @@ public final class BatchExecution
       session.getContention().recordConflict(transaction, getFinished().writeset());
     }
     SqlError error = ClusterErrors.describeAbort(abort);
+    transaction.meter.setReportedTable(abort.table());
     if (!canRetry()
         || transaction.getRevealedId() != null
         || abort.cause() == Verdict.Cause.LOCK_LOST
@@ -559,7 +562,7 @@ public final class BatchExecution
     } else if (abort.cause() == Verdict.Cause.FENCED) {
       preconditions.renewStartDeadline();
       retry(retryPolicy.recordWait());
-    } else if (!retryAfterLoss(getFinished().writeset())) {
+    } else if (!retryAfterLoss(getFinished().writeset(), encodeError(error))) {
       fail(error);
     }
   }
@@ -570,11 +573,15 @@ public final class BatchExecution
   }
 
   /** Returns false if the transaction has lost too often. */
-  private boolean retryAfterLoss(@Nullable Writeset lostWriteset) {
+  private boolean retryAfterLoss(@Nullable Writeset lostWriteset, byte[] errorResponse) {
     Duration delay = retryPolicy.recordLoss();
     if (delay == null) {
       return false;
     }
+    cluster
+        .metrics()
+        .recordRetriedConflict(
+            transaction.meter.takeConflictTable(errorResponse, cluster.versions()));
     if (finish && retryPolicy.needsFences(lostWriteset)) {
       List<String> tables =
           lostWriteset == null
@@ -694,10 +701,11 @@ public final class BatchExecution
   }
 
   private void reportError(SqlError error, boolean isCommitFailure) {
-    listener.onFailure(
-        error.sqlState(),
-        WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error)),
-        isCommitFailure);
+    listener.onFailure(error.sqlState(), encodeError(error), isCommitFailure);
+  }
+
+  private static byte[] encodeError(SqlError error) {
+    return WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error));
   }
 
   private void stopWaiting() {

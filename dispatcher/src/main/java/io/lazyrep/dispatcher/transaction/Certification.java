@@ -167,9 +167,6 @@ public final class Certification implements Attempt.Listener {
     } else if (verdict instanceof Verdict.Aborted abort) {
       attempt.abort();
       session.getLocks().getMonitor().addToCommitCount(-1);
-      if (abort.cause() == Verdict.Cause.CONFLICT) {
-        cluster.metrics().recordConflict(abort.table());
-      }
       if (abort.cause() == Verdict.Cause.LOCK_LOST) {
         // On one server too, a session loses a lock only together with its connection.
         session.getLocks().getMonitor().reportRevocation();

@@ -21,8 +21,10 @@ public final class DispatcherMetrics {
     READ,
     /** Committed with a version. */
     UPDATE,
-    /** Rolled back on request or after an error of the engine. */
+    /** Rolled back on request, without an error. */
     ROLLED_BACK,
+    /** Failed with a SQLSTATE other than those below, such as a constraint violation. */
+    FAILED,
     /** Failed with 40001. */
     ABORTED,
     /** Failed with 57P03. */
@@ -35,7 +37,7 @@ public final class DispatcherMetrics {
         case SqlError.SERIALIZATION_FAILURE -> ABORTED;
         case SqlError.CANNOT_CONNECT_NOW -> REFUSED;
         case SqlError.TRANSACTION_RESOLUTION_UNKNOWN -> UNKNOWN;
-        default -> ROLLED_BACK;
+        default -> FAILED;
       };
     }
 
@@ -51,6 +53,8 @@ public final class DispatcherMetrics {
   private final Map<TransactionOutcome, Counter> transactions =
       new EnumMap<>(TransactionOutcome.class);
   private final Map<String, Counter> conflicts = new ConcurrentHashMap<>();
+  private final Map<String, Counter> retriedConflicts = new ConcurrentHashMap<>();
+  private final Timer transactionLatency;
   private final Map<Stage, Timer> stages = new EnumMap<>(Stage.class);
   private final Timer startDelay;
   private final Counter retries;
@@ -97,6 +101,11 @@ public final class DispatcherMetrics {
             .description("Time from the arrival of a transaction until its barrier has returned")
             .serviceLevelObjectives(buckets)
             .register(registry);
+    transactionLatency =
+        Timer.builder(PREFIX + "transaction_latency")
+            .description("Time for which a transaction's client waited, without idle time")
+            .serviceLevelObjectives(listLatencyBounds())
+            .register(registry);
     interactiveStarts = createCounter("interactive_starts", "Started interactive transactions");
     heldBackStarts =
         createCounter(
@@ -119,8 +128,9 @@ public final class DispatcherMetrics {
     delayedUpdates = createCounter("delayed_updates", "Updates that waited for admission");
   }
 
-  public void recordTransaction(TransactionOutcome outcome) {
+  public void recordTransaction(TransactionOutcome outcome, long waitNanos) {
     Objects.requireNonNull(transactions.get(outcome)).increment();
+    transactionLatency.record(waitNanos, TimeUnit.NANOSECONDS);
   }
 
   public void recordStartDelay(long delayNanos) {
@@ -131,15 +141,26 @@ public final class DispatcherMetrics {
     Objects.requireNonNull(stages.get(stage)).record(durationNanos, TimeUnit.NANOSECONDS);
   }
 
+  /** Counts a 40001 that a client gets. {@code table} is empty if the conflict has none. */
   public void recordConflict(String table) {
+    countByTable(conflicts, "conflicts", "Errors with SQLSTATE 40001 that clients got", table);
+  }
+
+  void recordRetriedConflict(String table) {
+    countByTable(
+        retriedConflicts, "retried_conflicts", "Conflicts that an internal retry hid", table);
+  }
+
+  private void countByTable(
+      Map<String, Counter> counters, String name, String description, String table) {
     String tag =
-        conflicts.size() < MAX_CONFLICT_TABLES || conflicts.containsKey(table) ? table : "other";
-    conflicts
+        counters.size() < MAX_CONFLICT_TABLES || counters.containsKey(table) ? table : "(other)";
+    counters
         .computeIfAbsent(
             tag,
             key ->
-                Counter.builder(PREFIX + "conflicts")
-                    .description("Writesets that lost certification")
+                Counter.builder(PREFIX + name)
+                    .description(description)
                     .tag("table", key)
                     .register(registry))
         .increment();
@@ -177,10 +198,8 @@ public final class DispatcherMetrics {
     groupedStatements.increment(statementCount);
   }
 
-  /** Also counts the transaction, which no replica has started. */
   public void recordCachedRead() {
     cachedReads.increment();
-    recordTransaction(TransactionOutcome.READ);
   }
 
   void recordSpeculation(boolean isValid) {
@@ -196,6 +215,15 @@ public final class DispatcherMetrics {
 
   public void recordDelayedUpdate() {
     delayedUpdates.increment();
+  }
+
+  /** From 0.5 ms to 70 s, in steps of 1, 1.5, 2, 3, 5 and 7 for each power of ten. */
+  private static Duration[] listLatencyBounds() {
+    return LongStream.iterate(10, micros -> micros <= 1_000_000, micros -> micros * 10)
+        .flatMap(micros -> LongStream.of(10, 15, 20, 30, 50, 70).map(step -> step * micros))
+        .filter(micros -> micros >= 500)
+        .mapToObj(micros -> Duration.ofNanos(micros * 1000))
+        .toArray(Duration[]::new);
   }
 
   private Counter createCounter(String name, String description) {

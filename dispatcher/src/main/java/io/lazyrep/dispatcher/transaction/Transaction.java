@@ -49,6 +49,7 @@ public final class Transaction {
   public long runNanos;
 
   public final ContentionState contention = new ContentionState();
+  public final TransactionMeter meter = new TransactionMeter();
 
   public boolean isExplicit() {
     return isExplicit;

@@ -23,7 +23,7 @@ class FailureTest {
         };
     assertThat(client.runPipeline("UPDATE seats")).isEqualTo("1 2 C:UPDATE Z:I");
     assertThat(cluster.certifier.submittedIds).hasSize(2).doesNotHaveDuplicates();
-    assertThat(cluster.getCount("conflicts")).isEqualTo(1);
+    assertThat(cluster.getCount("retried_conflicts")).isEqualTo(1);
   }
 
   @Test
