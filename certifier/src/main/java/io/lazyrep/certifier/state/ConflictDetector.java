@@ -71,11 +71,15 @@ final class ConflictDetector {
       if (access.mode() == Mode.EXCLUSIVE && versions.access() > access.stableSinceVersion()) {
         return new Aborted(Cause.CONFLICT, versions.access(), access.table(), 0);
       }
+      long keyVersion =
+          access.mode() == Mode.EXCLUSIVE
+              ? snapshotVersion
+              : Math.max(snapshotVersion, access.stableSinceVersion());
       boolean hasKeys = access.exclusiveKeys().length > 0 || access.sharedKeys().length > 0;
-      if (hasKeys && snapshotVersion < window.getEvictedVersion()) {
+      if (hasKeys && keyVersion < window.getEvictedVersion()) {
         return new Aborted(Cause.SNAPSHOT_TOO_OLD, committedVersion, access.table(), 0);
       }
-      Aborted conflict = findKeyConflict(access, snapshotVersion);
+      Aborted conflict = findKeyConflict(access, keyVersion);
       if (conflict != null && !InjectedFault.SKIP_CONFLICT_KEYS.isEnabled()) {
         return conflict;
       }

@@ -23,8 +23,8 @@ public sealed interface ReplicaRequest {
    * which does not finish.
    *
    * @param start present in the first Run of an attempt
-   * @param requiredVersion delays a later Run until the replica has applied it, as DDL needs after
-   *     it has taken a fence; otherwise 0
+   * @param requiredVersion delays a later Run until the replica has applied it, for a statement at
+   *     READ COMMITTED or after a fence; otherwise 0
    * @param finish whether to end the transaction after the operations and return its writeset
    */
   record Run(
@@ -49,6 +49,18 @@ public sealed interface ReplicaRequest {
 
   /** An attempt that awaits its verdict committed as {@code version}. The reply is a Done. */
   record Resolve(long attemptId, long version) implements ReplicaRequest {}
+
+  /**
+   * The preview of an attempt at home is being submitted. The attempt continues as if a finish had
+   * returned it. No reply.
+   */
+  record SubmitPreview(long attemptId) implements ReplicaRequest {}
+
+  /**
+   * The writeset of an attempt at home, which awaits no verdict, committed as {@code version}. Any
+   * other verdict is an Abort. Until either arrives the attempt keeps its locks. No reply.
+   */
+  record Settle(long attemptId, long version) implements ReplicaRequest {}
 
   /** The dispatcher has consumed {@code byteCount} bytes of Output messages. */
   record Acknowledge(long attemptId, int byteCount) implements ReplicaRequest {}

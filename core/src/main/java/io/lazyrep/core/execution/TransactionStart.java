@@ -9,6 +9,10 @@ import io.lazyrep.core.certification.message.SessionId;
  * @param isExplicit whether the client sent {@code BEGIN}
  * @param isPinned whether an earlier outcome pinned the session to this replica; the attempt fails
  *     with {@link Outcome.SessionLost} if that state no longer exists
+ * @param isReadCommitted whether each statement takes its own snapshot. Each later Run then has its
+ *     own required version. The embedded engine ignores it.
+ * @param isAtHome whether the transaction keeps its locks after it has returned a writeset, and
+ *     commits in place when the stream reaches that. The embedded engine ignores it.
  */
 public record TransactionStart(
     SessionId session,
@@ -17,7 +21,22 @@ public record TransactionStart(
     boolean isExplicit,
     boolean isReadOnly,
     boolean isPinned,
-    Mode mode) {
+    Mode mode,
+    boolean isReadCommitted,
+    boolean isAtHome) {
+
+  /** Creates the start of a transaction at snapshot isolation that ends with a rollback. */
+  public TransactionStart(
+      SessionId session,
+      SessionState state,
+      long requiredVersion,
+      boolean isExplicit,
+      boolean isReadOnly,
+      boolean isPinned,
+      Mode mode) {
+    this(session, state, requiredVersion, isExplicit, isReadOnly, isPinned, mode, false, false);
+  }
+
   /** The treatment of a transaction whose kind keeps conflicting. */
   public enum Mode {
     NORMAL,

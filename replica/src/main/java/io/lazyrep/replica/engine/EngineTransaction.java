@@ -14,6 +14,16 @@ public interface EngineTransaction {
   /** Tells a transaction that awaits its verdict that it committed. One onComplete follows. */
   void resolve(long version);
 
+  /** See {@code ReplicaRequest.SubmitPreview}. */
+  default void submitPreview() {
+    abort();
+  }
+
+  /** See {@code ReplicaRequest.Settle}. The transaction then ends by itself. */
+  default void settle(long version) {
+    abort();
+  }
+
   /** Cancels the running or queued operations. */
   void cancel();
 

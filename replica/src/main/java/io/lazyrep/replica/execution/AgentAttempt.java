@@ -85,6 +85,15 @@ final class AgentAttempt implements TransactionListener {
     Objects.requireNonNull(transaction).resolve(version);
   }
 
+  void submitPreview() {
+    Objects.requireNonNull(transaction).submitPreview();
+  }
+
+  void settle(long version) {
+    connection.removeAttempt(id);
+    Objects.requireNonNull(transaction).settle(version);
+  }
+
   void cancel() {
     if (holdBack != null) {
       fail(CANCELED);
@@ -177,7 +186,8 @@ final class AgentAttempt implements TransactionListener {
 
   private boolean endsAttempt(Outcome outcome) {
     if (outcome instanceof Outcome.Finished finished) {
-      return isResolving || !finished.awaitsVerdict();
+      boolean keepsLocks = start.isAtHome() && finished.writeset() != null;
+      return isResolving || !(finished.awaitsVerdict() || keepsLocks);
     }
     return isFinishing
         || outcome instanceof Outcome.Aborted

@@ -69,6 +69,10 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     } else if (message instanceof ReplicaRequest.Abort abort) {
       responses.discard(abort.attemptId());
       withAttempt(abort.attemptId(), AgentAttempt::abort);
+    } else if (message instanceof ReplicaRequest.SubmitPreview submit) {
+      withAttempt(submit.attemptId(), AgentAttempt::submitPreview);
+    } else if (message instanceof ReplicaRequest.Settle settle) {
+      withAttempt(settle.attemptId(), attempt -> attempt.settle(settle.version()));
     } else if (message instanceof ReplicaRequest.Accept accept) {
       responses.onAccepted(accept.attemptId());
     } else if (message instanceof ReplicaRequest.Cancel cancel) {
