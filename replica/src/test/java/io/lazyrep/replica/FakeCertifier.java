@@ -15,7 +15,6 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TransactionId;
-import io.lazyrep.core.writeset.Writeset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,11 +90,7 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Submission certify(
-      TransactionId id,
-      Writeset writeset,
-      SessionId session,
-      List<LockName> requiredLocks,
-      Consumer<Verdict> callback) {
+      Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -17,6 +17,7 @@ import io.lazyrep.core.runtime.Reactor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -25,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 /** Serves the certifier's clients: their commands, their barriers and the leases of their locks. */
 final class ClientService {
   private static final Duration LEASE_TICK = Duration.ofMillis(100);
+  private static final Duration HOME_LEASE = Duration.ofSeconds(4);
+
+  /** Has no effect, and marks the position of a {@link Command.ClaimHome} in the log. */
+  private static final Command CLAIM_MARKER = new Command.DropCounters(List.of());
 
   /** What exists only while this node leads. */
   private static final class Leadership {
     final long term;
     final ProposalQueue proposals;
+    final HomeTable homes = new HomeTable(HOME_LEASE.dividedBy(LEASE_TICK));
 
     /** The ticks for which each holder of a lease has sent nothing. */
     final Map<Long, Integer> silentTicks = new HashMap<>();
@@ -65,7 +71,7 @@ final class ClientService {
 
   void start() {
     reactor.serve(CertifierRequest.PROTOCOL, ClientSession::new);
-    reactor.scheduleRepeating(LEASE_TICK, this::revokeSilentClients);
+    reactor.scheduleRepeating(LEASE_TICK, this::expireLeases);
   }
 
   void onLeaderStart(long term) {
@@ -100,6 +106,9 @@ final class ClientService {
   }
 
   void sendResult(LogEntry.Request request, CommandResult result) {
+    if (leadership != null && request.command().equals(CLAIM_MARKER)) {
+      leadership.homes.confirmClaim();
+    }
     Link<CertifierResponse> link =
         leadership == null ? null : linksByClientId.get(request.clientId());
     if (link != null) {
@@ -120,10 +129,11 @@ final class ClientService {
             leadership == null ? CertifierResponse.Leadership.NO_TERM : leadership.term));
   }
 
-  private void revokeSilentClients() {
+  private void expireLeases() {
     if (leadership == null) {
       return;
     }
+    leadership.homes.tick();
     Set<Long> holders = state.get().getLeaseHolders();
     Map<Long, Integer> silentTicks = leadership.silentTicks;
     silentTicks.keySet().retainAll(holders);
@@ -133,6 +143,20 @@ final class ClientService {
         proposeCommand(new Command.RevokeClient(clientId));
       }
     }
+  }
+
+  /** Returns the command to log for {@code command}. */
+  private static Command resolveHoming(Command command, HomeTable homes) {
+    if (command instanceof Command.ClaimHome claim) {
+      homes.addClaim(claim);
+      return CLAIM_MARKER;
+    } else if (command instanceof Command.CertifyUnlessHomed conditional) {
+      Command.Certify certify = conditional.certify();
+      return homes.accessesHomedTable(certify.writeset())
+          ? new Command.Abort(certify.id(), Verdict.Cause.CONFLICT)
+          : certify;
+    }
+    return command;
   }
 
   /** Replaces a writeset with its logged refusal when there is no room for it. */
@@ -162,7 +186,8 @@ final class ClientService {
         answerBarrier(link, barrier);
       } else if (request instanceof CertifierRequest.Submit submit) {
         if (leadership != null && leadership.term == submit.term()) {
-          Command command = admitCommand(submit.command(), leadership.proposals);
+          Command command =
+              admitCommand(resolveHoming(submit.command(), leadership.homes), leadership.proposals);
           leadership.proposals.addRequest(
               new LogEntry.Request(clientId, submit.requestId(), command));
         }
@@ -197,7 +222,9 @@ final class ClientService {
                   new CertifierResponse.LeaderBarrier(
                       request.round(),
                       term,
-                      barrier,
+                      leadership == null
+                          ? barrier
+                          : barrier.withHoming(leadership.homes.getConfirmed()),
                       state.get().findMissingLocks(request.checkedLocks())));
             }
           });

@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.HeldLock;
+import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.SessionId;
@@ -29,9 +30,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A certifier group in which writesets conflict when they share a table. */
 final class FakeCertifier implements CertifierClient {
+  Homing homing = Homing.NONE;
+
   private record Owner(SessionId session, LockName name, boolean shared) {}
 
   private final Scheduler scheduler;
@@ -91,21 +95,30 @@ final class FakeCertifier implements CertifierClient {
   public Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
     barrierCount++;
     return answer(
-        () -> new Barrier(committedVersion, schemaVersion, Map.copyOf(tableVersions)), callback);
+        () ->
+            new Barrier(committedVersion, schemaVersion, Map.copyOf(tableVersions))
+                .withHoming(homing),
+        callback);
   }
 
   @Override
   public Submission certify(
-      TransactionId id,
-      Writeset writeset,
-      SessionId session,
-      List<LockName> requiredLocks,
-      Consumer<Verdict> callback) {
+      Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
+    TransactionId id = command.id();
     submittedIds.add(id);
     boolean isReceived = hasQuorum;
     Cancellable reply =
         answer(
-            () -> verdicts.computeIfAbsent(id, key -> decide(writeset, session, requiredLocks)),
+            () ->
+                verdicts.computeIfAbsent(
+                    id,
+                    key ->
+                        yieldsToHome
+                                && command.writeset().tables().stream()
+                                    .anyMatch(access -> homing.includes(access.table()))
+                            ? createAbort(Verdict.Cause.CONFLICT, "")
+                            : decide(
+                                command.writeset(), command.session(), command.requiredLocks())),
             losesVerdicts ? verdict -> {} : callback);
     return () -> {
       reply.cancel();
@@ -170,7 +183,20 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Cancellable submit(Command command, Consumer<CommandResult> callback) {
-    throw new UnsupportedOperationException();
+    Command.ClaimHome claim = (Command.ClaimHome) command;
+    return answer(
+        () -> {
+          boolean isVacant =
+              homing.replicaId().isEmpty() || homing.replicaId().equals(claim.failedReplicaId());
+          homing =
+              new Homing(
+                  isVacant ? claim.replicaId() : homing.replicaId(),
+                  Stream.concat(homing.tables().stream(), claim.tables().stream())
+                      .distinct()
+                      .toList());
+          return new CommandResult.Done();
+        },
+        callback);
   }
 
   @Override

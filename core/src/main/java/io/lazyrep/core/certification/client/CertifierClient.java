@@ -79,12 +79,20 @@ public interface CertifierClient extends AutoCloseable {
    * requiredLocks}. An {@code Expired} verdict on the only transmission is reported as an abort
    * with {@code SNAPSHOT_TOO_OLD}.
    */
-  Submission certify(
+  default Submission certify(
       TransactionId id,
       Writeset writeset,
       SessionId session,
       List<LockName> requiredLocks,
-      Consumer<Verdict> callback);
+      Consumer<Verdict> callback) {
+    return certify(new Command.Certify(id, writeset, session, requiredLocks), false, callback);
+  }
+
+  /**
+   * If {@code yieldsToHome}, a small writeset that accesses a homed table gets a {@code CONFLICT}
+   * without a table.
+   */
+  Submission certify(Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback);
 
   /** Returns the verdict of {@code id}, after it has logged an abort if there is none yet. */
   Cancellable resolve(TransactionId id, Consumer<Verdict> callback);

@@ -19,7 +19,6 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TransactionId;
-import io.lazyrep.core.writeset.Writeset;
 import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,13 +82,8 @@ public final class RemoteCertifierClient implements CertifierClient {
 
   @Override
   public Submission certify(
-      TransactionId id,
-      Writeset writeset,
-      SessionId session,
-      List<LockName> requiredLocks,
-      Consumer<Verdict> callback) {
-    return new WritesetSubmission(
-        reactor, commands, new Command.Certify(id, writeset, session, requiredLocks), callback);
+      Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
+    return new WritesetSubmission(reactor, commands, command, yieldsToHome, callback);
   }
 
   @Override

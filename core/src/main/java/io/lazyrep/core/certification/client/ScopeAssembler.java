@@ -41,7 +41,11 @@ final class ScopeAssembler {
       }
     }
     return new Barrier(
-        answer.committedVersion(), answer.schemaVersion(), answer.tableVersions(), scopes);
+        answer.committedVersion(),
+        answer.schemaVersion(),
+        answer.tableVersions(),
+        scopes,
+        answer.homing());
   }
 
   private static ScopeChanges joinChanges(ScopeChanges earlier, ScopeChanges later) {

@@ -43,13 +43,17 @@ final class WritesetSubmission implements CertifierClient.Submission {
       Scheduler scheduler,
       CommandSender sender,
       Command.Certify command,
+      boolean yieldsToHome,
       Consumer<Verdict> callback) {
     this.scheduler = scheduler;
     this.sender = sender;
     this.id = command.id();
     this.callback = callback;
     if (command.writeset().estimateBytes() <= FRAGMENT_BYTES) {
-      decidingRequests.add(sender.submit(command, result -> onResult(result, true)));
+      decidingRequests.add(
+          sender.submit(
+              yieldsToHome ? new Command.CertifyUnlessHomed(command) : command,
+              result -> onResult(result, true)));
     } else {
       // A buffer that grows would hold the writeset twice.
       encoded = Unpooled.buffer((int) command.writeset().estimateBytes() + FRAGMENT_BYTES);

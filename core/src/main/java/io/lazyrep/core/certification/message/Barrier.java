@@ -14,7 +14,17 @@ public record Barrier(
     long committedVersion,
     long schemaVersion,
     Map<String, Long> tableVersions,
-    ScopeChanges scopes) {
+    ScopeChanges scopes,
+    Homing homing) {
+  /** Creates a barrier without a home replica. */
+  public Barrier(
+      long committedVersion,
+      long schemaVersion,
+      Map<String, Long> tableVersions,
+      ScopeChanges scopes) {
+    this(committedVersion, schemaVersion, tableVersions, scopes, Homing.NONE);
+  }
+
   /** Creates a barrier that tells nothing about scopes. */
   public Barrier(long committedVersion, long schemaVersion, Map<String, Long> tableVersions) {
     this(
@@ -22,5 +32,9 @@ public record Barrier(
         schemaVersion,
         tableVersions,
         new ScopeChanges(committedVersion, new long[0]));
+  }
+
+  public Barrier withHoming(Homing newHoming) {
+    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newHoming);
   }
 }
