@@ -229,7 +229,7 @@ public final class Applier {
             steps -> {
               recordRewrites(steps, getCatalog(), writeset.version());
               List<Step> bounds = steps.stream().filter(SequencePositions::isPosition).toList();
-              return commit.get().thenCompose(committed -> runRowSteps(planner, bounds, 0));
+              return commit.get().thenCompose(committed -> createRunner(false).runSteps(bounds, 0));
             })
         .thenRun(() -> position = writeset.getPosition());
   }
@@ -256,7 +256,7 @@ public final class Applier {
               }
               return connection
                   .query("BEGIN")
-                  .thenCompose(begun -> runSteps(steps, byteCount, true))
+                  .thenCompose(begun -> createRunner(true).runSteps(steps, byteCount))
                   .thenCompose(done -> CatalogLoader.reload(connection, getCatalog()))
                   .thenAccept(changedCatalog::complete)
                   .thenCompose(
@@ -352,16 +352,20 @@ public final class Applier {
 
   private CompletableFuture<Void> applyStepwise(
       List<Step> steps, long byteCount, boolean changesSchema, LogPosition target) {
+    StepRunner runner = createRunner(false);
     return connection
         .query("BEGIN")
-        .thenCompose(begun -> runSteps(steps, byteCount, false))
+        .thenCompose(begun -> runner.runSteps(steps, byteCount))
         .thenCompose(
             done ->
-                changesSchema ? finishSchemaChange() : CompletableFuture.completedFuture(planner))
+                changesSchema
+                    ? runner.finishSchemaChange()
+                    : CompletableFuture.completedFuture(planner))
         .thenCompose(
             newPlanner -> {
               recordRewrites(steps, newPlanner.getCatalog(), target.version());
               if (changesSchema) {
+                discardRowStatements();
                 // Before the commit, so that no snapshot is ever newer than the catalog.
                 planner = newPlanner;
                 schemaVersion = target.version();
@@ -372,78 +376,13 @@ public final class Applier {
             });
   }
 
-  private CompletableFuture<RowPlanner> finishSchemaChange() {
-    return connection
-        .query("SELECT lazyrep_internal.finish_schema_change()")
-        .thenCompose(finished -> reloadPlanner());
-  }
-
-  private CompletableFuture<RowPlanner> reloadPlanner() {
-    discardRowStatements();
-    return CatalogLoader.reload(connection, getCatalog()).thenApply(RowPlanner::new);
+  private StepRunner createRunner(boolean isTrial) {
+    return new StepRunner(connection, eventLoop, planner, isTrial);
   }
 
   private void discardRowStatements() {
     connection.retainStatements(CatalogLoader.getQueries());
     parallelApplier.discardRowStatements();
-  }
-
-  /** Runs the steps inside the open transaction. Row steps after DDL need the new catalog. */
-  private CompletableFuture<Void> runSteps(List<Step> steps, long byteCount, boolean isTrial) {
-    CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
-    int index = 0;
-    while (index < steps.size()) {
-      Step step = steps.get(index);
-      int start = index++;
-      if (step instanceof Step.Ddl ddl) {
-        previous =
-            previous.thenCompose(
-                done ->
-                    connection.query(
-                        "SELECT lazyrep_internal.apply_ddl($1::jsonb, $2::text, $3::boolean)",
-                        ddl.settings(),
-                        ddl.sql(),
-                        isTrial));
-      } else if (step instanceof Step.AlignOids alignment) {
-        previous =
-            previous.thenCompose(
-                done ->
-                    connection.query(
-                        "SELECT lazyrep_internal.advance_oid_counter($1::int8)",
-                        alignment.nextOid()));
-      } else if (step instanceof Step.AgentStatement statement) {
-        previous = previous.thenCompose(done -> connection.executeScript(statement.sql()));
-      } else {
-        while (index < steps.size() && isRowStep(steps.get(index))) {
-          index++;
-        }
-        List<Step> rowSteps = steps.subList(start, index);
-        previous =
-            previous
-                .thenCompose(
-                    done ->
-                        start == 0 ? CompletableFuture.completedFuture(planner) : reloadPlanner())
-                .thenCompose(current -> runRowSteps(current, rowSteps, byteCount));
-      }
-    }
-    return previous.thenAccept(done -> {});
-  }
-
-  private static boolean isRowStep(Step step) {
-    return !(step instanceof Step.Ddl || step instanceof Step.AgentStatement);
-  }
-
-  private CompletableFuture<Void> runRowSteps(
-      RowPlanner current, List<Step> steps, long byteCount) {
-    return Changes.computeInlineIfSmall(byteCount, eventLoop, () -> current.planSteps(steps))
-        .thenCompose(
-            calls ->
-                Futures.forEachInOrder(
-                    calls,
-                    supplier -> {
-                      Call call = supplier.get();
-                      return connection.query(call.sql(), call.parameters());
-                    }));
   }
 
   private void recordRewrites(List<Step> steps, Catalog newCatalog, long version) {

@@ -1,0 +1,117 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.CatalogLoader;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
+import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Runs the steps of one open transaction, and follows the schema changes among them. */
+final class StepRunner {
+  private final BackendConnection connection;
+  private final Executor eventLoop;
+  private final RowPlanner basePlanner;
+  private final boolean isTrial;
+  private RowPlanner planner;
+  private boolean isPlannerStale;
+
+  /** {@code basePlanner} has the schema before the transaction. */
+  StepRunner(
+      BackendConnection connection, Executor eventLoop, RowPlanner basePlanner, boolean isTrial) {
+    this.connection = connection;
+    this.eventLoop = eventLoop;
+    this.basePlanner = basePlanner;
+    this.isTrial = isTrial;
+    planner = basePlanner;
+  }
+
+  /** One call may be in flight at a time. {@code byteCount} is the encoded size of the steps. */
+  CompletableFuture<Void> runSteps(List<Step> steps, long byteCount) {
+    CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
+    int index = 0;
+    while (index < steps.size()) {
+      Step step = steps.get(index);
+      int start = index++;
+      if (step instanceof Step.Ddl ddl) {
+        previous =
+            previous.thenCompose(
+                done -> {
+                  isPlannerStale = true;
+                  return connection.query(
+                      "SELECT lazyrep_internal.apply_ddl($1::jsonb, $2::text, $3::boolean)",
+                      ddl.settings(),
+                      ddl.sql(),
+                      isTrial);
+                });
+      } else if (step instanceof Step.AlignOids alignment) {
+        previous =
+            previous.thenCompose(
+                done ->
+                    connection.query(
+                        "SELECT lazyrep_internal.advance_oid_counter($1::int8)",
+                        alignment.nextOid()));
+      } else if (step instanceof Step.AgentStatement statement) {
+        previous =
+            previous.thenCompose(
+                done -> {
+                  isPlannerStale = true;
+                  return connection.executeScript(statement.sql());
+                });
+      } else {
+        while (index < steps.size() && isRowStep(steps.get(index))) {
+          index++;
+        }
+        List<Step> rowSteps = steps.subList(start, index);
+        previous =
+            previous
+                .thenCompose(done -> getPlanner())
+                .thenCompose(current -> runRowSteps(current, rowSteps, byteCount));
+      }
+    }
+    return previous.thenAccept(done -> {});
+  }
+
+  /** Returns the planner for the schema after the steps so far. */
+  CompletableFuture<RowPlanner> getPlanner() {
+    return isPlannerStale ? reloadPlanner() : CompletableFuture.completedFuture(planner);
+  }
+
+  /** Must follow the last step of a schema change. Returns the planner for the new schema. */
+  CompletableFuture<RowPlanner> finishSchemaChange() {
+    return connection
+        .query("SELECT lazyrep_internal.finish_schema_change()")
+        .thenCompose(finished -> reloadPlanner());
+  }
+
+  private CompletableFuture<RowPlanner> reloadPlanner() {
+    connection.retainStatements(CatalogLoader.getQueries());
+    return CatalogLoader.reload(connection, basePlanner.getCatalog())
+        .thenApply(
+            catalog -> {
+              planner = new RowPlanner(catalog);
+              isPlannerStale = false;
+              return planner;
+            });
+  }
+
+  private static boolean isRowStep(Step step) {
+    return !(step instanceof Step.Ddl || step instanceof Step.AgentStatement);
+  }
+
+  private CompletableFuture<Void> runRowSteps(
+      RowPlanner current, List<Step> steps, long byteCount) {
+    return Changes.computeInlineIfSmall(byteCount, eventLoop, () -> current.planSteps(steps))
+        .thenCompose(
+            calls ->
+                Futures.forEachInOrder(
+                    calls,
+                    supplier -> {
+                      Call call = supplier.get();
+                      return connection.query(call.sql(), call.parameters());
+                    }));
+  }
+}
