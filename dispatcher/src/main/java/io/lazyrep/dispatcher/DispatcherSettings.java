@@ -97,14 +97,7 @@ public final class DispatcherSettings {
       Setting.ofBoolean(
           "dispatcher.contention_control",
           true,
-          "Whether transactions that keep conflicting are queued, and autocommit updates among them committed in groups.");
-
-  public static final Setting<Integer> MAX_ROW_QUEUE_LENGTH =
-      Setting.ofInt(
-          "dispatcher.max_row_queue_length",
-          16,
-          1,
-          "How many interactive transactions may wait for one contended row. Further writers get 40001. A higher value fails fewer, and leaves fewer connections to other rows.");
+          "Whether the losers of a conflict queue for its row, and transactions that keep conflicting run on the home replica or commit in groups.");
 
   public static final Setting<Integer> RESULT_CACHE_MB =
       Setting.ofInt(
@@ -158,7 +151,6 @@ public final class DispatcherSettings {
           EARLY_SNAPSHOTS,
           CONSTRAINT_SCOPES,
           CONTENTION_CONTROL,
-          MAX_ROW_QUEUE_LENGTH,
           EVENT_LOOPS,
           SHARED_BARRIERS,
           PACKING_MICROS,

@@ -68,8 +68,19 @@ public sealed interface ReplicaRequest {
   /** The dispatcher has memory for the response of the attempt's Offer. */
   record Accept(long attemptId) implements ReplicaRequest {}
 
-  /** The return value of the attempt's pending lock function. */
-  record LockResult(long attemptId, boolean result) implements ReplicaRequest {}
+  /**
+   * The return value of the attempt's pending lock function, once {@code requiredVersion} is
+   * applied.
+   */
+  record LockResult(long attemptId, boolean result, long requiredVersion)
+      implements ReplicaRequest {
+    public LockResult(long attemptId, boolean result) {
+      this(attemptId, result, 0);
+    }
+  }
+
+  /** From its next Run on, an open attempt behaves as if it had started at home. No reply. */
+  record KeepLocks(long attemptId) implements ReplicaRequest {}
 
   /** Discards the state of a pinned session. */
   record CloseSession(SessionId session) implements ReplicaRequest {}

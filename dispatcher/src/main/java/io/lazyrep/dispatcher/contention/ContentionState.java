@@ -2,7 +2,7 @@ package io.lazyrep.dispatcher.contention;
 
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -14,23 +14,16 @@ public final class ContentionState {
   /** The key of its {@link Contention}. */
   @Nullable String firstShape;
 
-  /** Present until its end, if it is interactive and its shape has lost a conflict before. */
-  @Nullable RowPredictor predictor;
+  /** The batch with the statement of {@link #firstShape}. */
+  @Nullable Batch firstBatch;
 
-  /** Valid while {@link #predictor} is present. */
-  long firstStatementHash;
+  /** Present if its shape has lost a conflict. */
+  @Nullable Contention history;
 
-  /** Held from before its snapshot until its end, if its shape is contended. */
+  boolean isContended;
+
+  /** That of a row whose conflict it has lost. It is held until the end of the transaction. */
   @Nullable Permit permit;
-
-  /** Whether {@link #permit} is one of those whose number adapts to the losses of its shape. */
-  boolean isLimitedByShape;
-
-  /** Whether it runs on the replica of {@link #permit}. */
-  boolean followsPermit;
-
-  /** Whether its row's queue was full, so that it may only read. */
-  boolean isShed;
 
   /** Present while it waits for a group or runs in one. */
   @Nullable StatementQueue queue;
@@ -49,19 +42,26 @@ public final class ContentionState {
     return permit != null;
   }
 
-  /** Whether it runs on the replica of its permit, after the commits of the previous holders. */
-  public boolean followsPermit() {
-    return followsPermit && permit != null;
+  /** Whether the transactions that begin like it keep losing conflicts. */
+  public boolean isContended() {
+    return isContended;
+  }
+
+  /** Whether its replay after a conflict is likely to have other results. */
+  public boolean expectsFailedMove() {
+    return history != null && history.hasFutileMoves();
+  }
+
+  /** Records the result of a replay after a conflict. */
+  public void recordMove(boolean hasFailed) {
+    if (history != null) {
+      history.recordMove(hasFailed);
+    }
   }
 
   /** The highest version that the holders of its permit have committed, or 0. */
   public long getPermitVersion() {
     return permit == null ? 0 : permit.getVersion();
-  }
-
-  /** Returns the healthy replica on which the holders of the permit that it follows meet. */
-  public @Nullable ReplicaConnection findPermitReplica(long nowNanos) {
-    return followsPermit && permit != null ? permit.findReplica(nowNanos) : null;
   }
 
   /**
@@ -97,16 +97,9 @@ public final class ContentionState {
     }
   }
 
-  /** Tells the row predictor how a transaction that the client has ended itself turned out. */
-  public void recordEnd(boolean isReadOnly) {
-    if (predictor != null) {
-      predictor.recordEnd(isReadOnly);
-    }
-  }
-
   /** Releases its permit. Idempotent. */
   public void release() {
-    predictor = null;
+
     if (permit != null) {
       permit.cancel();
       permit = null;

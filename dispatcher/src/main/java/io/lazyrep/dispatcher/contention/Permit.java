@@ -9,64 +9,40 @@ import io.lazyrep.dispatcher.transaction.Watchdog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A permit of a semaphore that all dispatchers find on the same replica, by rendezvous hashing. It
- * only avoids conflicts, so its holder proceeds without it if no replica grants it in time.
+ * The only permit of a semaphore that all dispatchers find on the same replica, by rendezvous
+ * hashing. It only avoids conflicts, so its holder proceeds without it if no replica grants it in
+ * time.
  */
 public final class Permit implements Watchdog.Watched, Cancellable {
   private static final long MAX_WAIT_NANOS = 2_000_000_000L;
 
   private final ClusterAccess cluster;
   private final long key;
-  private final int capacity;
-  private final int maxWaiterCount;
+
   private final long deadlineNanos;
   private @Nullable Runnable callback;
   private @Nullable ReplicaConnection replica;
   private Cancellable request = () -> {};
   private long requestId;
   private long version;
-  private boolean hasWaited;
-  private boolean isRefused;
 
-  private Permit(
-      ClusterAccess cluster, long key, int capacity, int maxWaiterCount, Runnable callback) {
+  private Permit(ClusterAccess cluster, long key, Runnable callback) {
     this.cluster = cluster;
     this.key = key;
-    this.capacity = capacity;
-    this.maxWaiterCount = maxWaiterCount;
     this.callback = callback;
     deadlineNanos = cluster.getNanoTime() + MAX_WAIT_NANOS;
   }
 
-  /**
-   * Runs {@code callback} after this call, once fewer than {@code capacity} permits of {@code key}
-   * are held.
-   */
-  public static Permit acquire(ClusterAccess cluster, long key, int capacity, Runnable callback) {
-    return acquire(cluster, key, capacity, Integer.MAX_VALUE, callback);
-  }
-
-  /** Also runs {@code callback}, with a refusal, if {@code maxWaiterCount} others already wait. */
-  public static Permit acquire(
-      ClusterAccess cluster, long key, int capacity, int maxWaiterCount, Runnable callback) {
-    Permit permit = new Permit(cluster, key, capacity, maxWaiterCount, callback);
+  /** Runs {@code callback} after this call, once no other permit of {@code key} is held. */
+  public static Permit acquire(ClusterAccess cluster, long key, Runnable callback) {
+    Permit permit = new Permit(cluster, key, callback);
     permit.sendRequest(cluster.getNanoTime());
     cluster.watchdog().add(permit);
     return permit;
   }
 
-  /** Returns the replica of the semaphore, unless it has failed or fallen behind. */
-  public @Nullable ReplicaConnection findReplica(long nowNanos) {
-    return replica != null && replica.isHealthy(nowNanos) ? replica : null;
-  }
-
-  /** Whether it was granted only after another holder had released it. */
-  public boolean hasWaited() {
-    return hasWaited;
-  }
-
-  public boolean isRefused() {
-    return isRefused;
+  long getKey() {
+    return key;
   }
 
   /** The highest committed version that holders have recorded, or 0. */
@@ -84,7 +60,7 @@ public final class Permit implements Watchdog.Watched, Cancellable {
     if (callback == null) {
       return;
     }
-    if (findReplica(nowNanos) == null) {
+    if (replica == null || !replica.isHealthy(nowNanos)) {
       sendRelease();
       sendRequest(nowNanos);
     }
@@ -113,7 +89,7 @@ public final class Permit implements Watchdog.Watched, Cancellable {
           replica.lookUp(
               id -> {
                 requestId = id;
-                return new ReplicaRequest.AcquirePermit(id, key, capacity, maxWaiterCount);
+                return new ReplicaRequest.AcquirePermit(id, key, 1, Integer.MAX_VALUE);
               },
               this::onReply);
     }
@@ -121,10 +97,10 @@ public final class Permit implements Watchdog.Watched, Cancellable {
 
   private void onReply(ReplicaResponse reply) {
     if (reply instanceof ReplicaResponse.PermitGranted granted) {
-      hasWaited = granted.hasWaited();
+
       recordVersion(granted.version());
     } else {
-      isRefused = true;
+
       replica = null;
     }
     endWait();

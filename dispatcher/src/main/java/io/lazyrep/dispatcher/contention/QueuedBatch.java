@@ -9,7 +9,6 @@ import io.lazyrep.dispatcher.transaction.Transaction;
  * The first batch of a transaction, while {@link ContentionControl} delays it.
  *
  * @param runAlone continues the batch's own execution
- * @param shed fails it, because the queue of its row is full
  * @param endExecution ends that execution, before {@code listener} gets the result of a group
  */
 public record QueuedBatch(
@@ -19,5 +18,4 @@ public record QueuedBatch(
     boolean finish,
     ResultListener listener,
     Runnable runAlone,
-    Runnable shed,
     Runnable endExecution) {}

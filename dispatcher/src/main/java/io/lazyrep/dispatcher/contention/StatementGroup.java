@@ -102,6 +102,13 @@ public final class StatementGroup implements ResultListener {
                     && !finished.writeset().notifications().isEmpty())));
   }
 
+  /** Whether a result writes or changes its session, as a schema change can make a read do. */
+  public static boolean hasEffects(Completion completion) {
+    return hasSessionEffects(completion)
+        || (completion.outcome() instanceof Outcome.Finished finished
+            && finished.writeset() != null);
+  }
+
   static void reportCancellation(QueuedBatch member) {
     SqlError error = ClusterErrors.CANCELED;
     reportFailure(

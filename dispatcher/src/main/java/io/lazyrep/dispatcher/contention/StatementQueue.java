@@ -83,7 +83,7 @@ public final class StatementQueue implements StatementGroup.Listener {
       permit = null;
       idleListener.run();
     } else {
-      permit = Permit.acquire(cluster, semaphoreKey, 1, this::startGroup);
+      permit = Permit.acquire(cluster, semaphoreKey, this::startGroup);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.freshness;
 
 import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.runtime.Scheduler;
@@ -60,6 +61,8 @@ public final class BarrierBatcher {
   private final MedianLatency roundTrip = new MedianLatency();
   private final Deque<Round> openRounds = new ArrayDeque<>();
   private long lastAnswerNanos;
+  private Homing homing = Homing.NONE;
+  private long homingRound;
 
   public BarrierBatcher(
       Scheduler scheduler, BarrierFeed feed, VersionVector versions, CommitHistory history) {
@@ -95,6 +98,16 @@ public final class BarrierBatcher {
     return roundTrip.getNanos();
   }
 
+  /** The home replica and its tables, as of the latest round. */
+  public Homing getHoming() {
+    return homing;
+  }
+
+  /** The time since the last answer. */
+  public long getAgeNanos() {
+    return scheduler.getNanoTime() - lastAnswerNanos;
+  }
+
   private Round joinNextRound() {
     if (openRounds.isEmpty() || openRounds.getLast().number != feed.getNextRound()) {
       openRounds.add(new Round(feed.requestRound()));
@@ -117,6 +130,10 @@ public final class BarrierBatcher {
     lastAnswerNanos = scheduler.getNanoTime();
     roundTrip.addSample(lastAnswerNanos - sendNanos);
     versions.merge(barrier);
+    if (roundNumber > homingRound) {
+      homingRound = roundNumber;
+      homing = barrier.homing();
+    }
     history.addSample(barrier.committedVersion(), lastAnswerNanos);
     while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {
       releaseWaiters(openRounds.removeFirst());

@@ -9,6 +9,8 @@ import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.RowLocking;
+import io.lazyrep.dispatcher.statement.ScopeFilter;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -339,6 +341,36 @@ public final class Freshness {
       profile.recordEnd();
       profile = null;
     }
+  }
+
+  /**
+   * Returns a hash that stands for the row which {@code batch} writes or locks: that of its scope,
+   * or else of its first statement with the values. It is 0 if the batch takes any free row.
+   */
+  public long hashTargetRow(Batch batch) {
+    ParsedStatement statement = batch.findFirstAnalyzed();
+    if (statement == null || statement.rowLocking() == RowLocking.SKIPS) {
+      return 0;
+    }
+    Analysis analysis = batch.findOnlyExecution() == null ? null : findAnalysis(statement);
+    ScopeFilter.Scope scope =
+        analysis == null
+            ? null
+            : statement.scopeFilter().findScope(analysis.scopeKeys(), batch.getArguments());
+    return scope == null ? batch.hashFirstStatement() : scope.hash();
+  }
+
+  /**
+   * Whether the analyses name every table of {@code batch}, which then changes no name's meaning.
+   */
+  public boolean hasKnownTables(Batch batch) {
+    for (ParsedStatement statement : batch.getStatements()) {
+      Analysis analysis = findAnalysis(statement);
+      if (analysis == null || analysis.tables() == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isRepeatable(Batch batch) {

@@ -11,12 +11,19 @@ public final class ShapeProfile {
   /** The schema version of a profile without an analysis. */
   private static final long NO_VERSION = -1;
 
+  private static final int INITIAL_HOME_START_COUNT = 8;
+  private static final int MAX_HOME_START_COUNT = 1000;
+
   private final DurationHistory transactionDurations = new DurationHistory();
   private final SpeculationBudget wholeTransactionBudget = new SpeculationBudget();
   private final SpeculationBudget interactiveBudget = new SpeculationBudget();
   private Analysis analysis = Analysis.UNKNOWN;
   private long schemaVersion = NO_VERSION;
   private long usualLatencyNanos;
+
+  /** How many more interactive transactions with this first statement start at home. */
+  private int homeStartCount = INITIAL_HOME_START_COUNT;
+
   private @Nullable TransactionProfile transactionProfile;
   boolean isAnalysisPending;
 
@@ -55,5 +62,14 @@ public final class ShapeProfile {
   /** The durations of the transactions that start with this shape. */
   public DurationHistory getTransactionDurations() {
     return transactionDurations;
+  }
+
+  /** Whether few transactions with this first statement have ended since one needed the home. */
+  public boolean mayNeedHome() {
+    return homeStartCount > 0;
+  }
+
+  public void recordHomeNeed(boolean neededHome) {
+    homeStartCount = neededHome ? MAX_HOME_START_COUNT : Math.max(0, homeStartCount - 1);
   }
 }

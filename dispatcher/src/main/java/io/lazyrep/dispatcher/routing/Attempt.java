@@ -41,6 +41,9 @@ public final class Attempt {
   private long startVersion;
   private long requiredVersion;
   private boolean isFinishing;
+  private boolean isAtHome;
+  private boolean isReadCommitted;
+  private boolean isSubmitted;
   private boolean hasEnded;
 
   Attempt(ReplicaConnection replica, long id) {
@@ -57,7 +60,7 @@ public final class Attempt {
     return sentNanos;
   }
 
-  /** The version that the replica had applied before the attempt began. */
+  /** The version that the replica had applied before the attempt took its latest snapshot. */
   public long getStartVersion() {
     return startVersion;
   }
@@ -99,7 +102,13 @@ public final class Attempt {
       boolean finish,
       Listener runListener) {
     requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
-    startVersion = start == null ? startVersion : requiredVersion;
+    if (start != null) {
+      isAtHome = start.isAtHome();
+      isReadCommitted = start.isReadCommitted();
+    }
+    if (start != null || isReadCommitted) {
+      startVersion = Math.max(startVersion, requiredVersion);
+    }
     isFinishing = finish;
     Completion finished = preview;
     preview = null;
@@ -115,9 +124,13 @@ public final class Attempt {
         new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish), runListener);
   }
 
-  /** The replica rolls back while the writeset is certified. */
+  /** Unless the attempt is at home, the replica rolls back while the writeset is certified. */
   private void finishWithPreview(Completion finished, Listener runListener) {
-    sendRequest(new ReplicaRequest.Abort(id), runListener);
+    sendRequest(
+        continuesAfter(finished.outcome())
+            ? new ReplicaRequest.SubmitPreview(id)
+            : new ReplicaRequest.Abort(id),
+        runListener);
     replica
         .getScheduler()
         .execute(
@@ -142,6 +155,11 @@ public final class Attempt {
     sendIfOpen(new ReplicaRequest.LockResult(id, result));
   }
 
+  /** Grants the pending lock once the replica has applied {@code holderVersion}. */
+  public void grantLock(long holderVersion) {
+    sendIfOpen(new ReplicaRequest.LockResult(id, true, holderVersion));
+  }
+
   public void cancel() {
     sendIfOpen(new ReplicaRequest.Cancel(id));
   }
@@ -150,8 +168,43 @@ public final class Attempt {
     sendIfOpen(new ReplicaRequest.AbortBlockers(id));
   }
 
+  /** Whether it keeps its locks until it is settled or aborted. */
+  public boolean isAtHome() {
+    return isAtHome;
+  }
+
+  /** Makes an open attempt one at home. */
+  public void enterHome() {
+    if (!isAtHome) {
+      isAtHome = true;
+      preview = null;
+      sendIfOpen(new ReplicaRequest.KeepLocks(id));
+    }
+  }
+
+  public boolean isReadCommitted() {
+    return isReadCommitted;
+  }
+
+  /**
+   * While {@code submitted}, {@link #abort} has no effect. The next waiter for the attempt's locks
+   * would otherwise overtake a writeset that may commit.
+   */
+  public void setSubmitted(boolean submitted) {
+    isSubmitted = submitted;
+  }
+
+  /** Ends an attempt at home whose writeset has committed as {@code version}. */
+  public void settle(long version) {
+    sendIfOpen(new ReplicaRequest.Settle(id, version));
+    end();
+  }
+
   /** Idempotent. The listener gets no further call. */
   public void abort() {
+    if (isSubmitted) {
+      return;
+    }
     sendIfOpen(new ReplicaRequest.Abort(id));
     takeListener();
     end();
@@ -220,7 +273,7 @@ public final class Attempt {
 
   private boolean continuesAfter(Outcome outcome) {
     if (outcome instanceof Outcome.Finished finished) {
-      return finished.awaitsVerdict();
+      return finished.awaitsVerdict() || (isAtHome && finished.writeset() != null);
     }
     if (outcome instanceof Outcome.Failed) {
       return !isFinishing;

@@ -52,6 +52,7 @@ public final class HedgedExecution implements Attempt.Listener {
   private long requiredVersion = Long.MAX_VALUE;
   private @Nullable Attempt newer;
   private @Nullable Attempt older;
+  private @Nullable ReplicaConnection home;
   private int resendCount;
   private boolean isDecided;
   private boolean hasEndedLongRace;
@@ -86,10 +87,9 @@ public final class HedgedExecution implements Attempt.Listener {
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
   public void start(@Nullable ReplicaConnection avoided) {
     updateRequiredVersion();
-    ReplicaConnection permitReplica =
-        transaction.contention.findPermitReplica(cluster.getNanoTime());
-    if (permitReplica != null) {
-      launch(permitReplica);
+    home = transaction.home.findReplica(cluster, session);
+    if (home != null) {
+      launch(home.isServing() ? home : null);
       return;
     }
     ReplicaConnection preferred = session.getPreferredReplica();
@@ -118,7 +118,10 @@ public final class HedgedExecution implements Attempt.Listener {
       return;
     }
     ReplicaConnection replica = current.getReplica();
-    if (replica == transaction.contention.findPermitReplica(nowNanos)) {
+    // A second attempt would evade the lock that the first one waits for.
+    if (replica == home
+        && !hasLostHome()
+        && (cluster.homes().findHome() == home || home.isHealthy(nowNanos))) {
       return;
     }
     endLongRace(current, nowNanos);
@@ -187,6 +190,12 @@ public final class HedgedExecution implements Attempt.Listener {
   /** The version that the replica of the latest attempt must have applied. */
   public long getRequiredVersion() {
     return requiredVersion;
+  }
+
+  /** Whether its attempt was sent to a home replica that has since failed or been replaced. */
+  public boolean hasLostHome() {
+    HomeTracker homes = cluster.homes();
+    return home != null && home != homes.findHome() && !homes.getHoming().replicaId().isEmpty();
   }
 
   public void abortBlockers() {
@@ -350,22 +359,17 @@ public final class HedgedExecution implements Attempt.Listener {
             first == null ? session.getState() : first.state(),
             requiredVersion,
             transaction.isExplicit(),
-            first == null ? isReadOnly() : first.isReadOnly(),
+            first == null ? transaction.isReadOnly(session) : first.isReadOnly(),
             session.getPinnedReplica() != null,
-            transaction.contention.getMode());
+            transaction.contention.getMode(),
+            transaction.runsAtReadCommitted(),
+            transaction.home.isAtHome());
     if (!finish && transaction.firstStart == null) {
       cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
     }
     transaction.firstStart = start;
     newer = replica.createAttempt();
     newer.run(start, 0, batch.getOperations(), finish, this);
-  }
-
-  private boolean isReadOnly() {
-    Boolean chosenMode = transaction.getReadOnly();
-    return chosenMode == null
-        ? session.getParameters().get("default_transaction_read_only").equals("on")
-        : chosenMode;
   }
 
   private void declareWinner(Attempt winner) {

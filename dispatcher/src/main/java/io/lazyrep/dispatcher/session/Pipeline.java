@@ -17,6 +17,7 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.ClusterErrors;
 import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
 import io.lazyrep.dispatcher.transaction.MaintenanceBroadcast;
+import io.lazyrep.dispatcher.transaction.ReadCommitted;
 import io.lazyrep.dispatcher.transaction.ResultListener;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -154,6 +155,8 @@ final class Pipeline implements ResultListener {
   void runBatch(Runnable next) {
     if (batch.isEmpty()) {
       runGuarded(next);
+    } else if (ReadCommitted.isDetachedRead(cluster, context, transaction, batch)) {
+      execute(Purpose.READ_DETACHED, next, null);
     } else if (batch.needsSnapshot() || transaction.hasStarted()) {
       execute(batch.needsSnapshot() ? Purpose.RUN : Purpose.PREPARE, next, null);
     } else {
@@ -319,7 +322,9 @@ final class Pipeline implements ResultListener {
     } else if (state instanceof Executing executing && executing.deferredAbort() != null) {
       reportFailure(SqlError.SERIALIZATION_FAILURE, executing.deferredAbort(), false);
     } else {
-      reportFailure(sqlState, errorResponse, isCommitFailure);
+      boolean isDetachedRead =
+          state instanceof Executing executing && executing.purpose() == Purpose.READ_DETACHED;
+      reportFailure(sqlState, errorResponse, isCommitFailure && !isDetachedRead);
     }
   }
 
@@ -353,12 +358,14 @@ final class Pipeline implements ResultListener {
   }
 
   private void execute(Purpose purpose, Runnable next, byte @Nullable [] deferredAbort) {
-    boolean isDetached = purpose == Purpose.PREPARE_DETACHED;
+    boolean isDetached = purpose == Purpose.PREPARE_DETACHED || purpose == Purpose.READ_DETACHED;
     BatchExecution execution =
         new BatchExecution(
             cluster,
             context,
-            isDetached ? new Transaction() : transaction,
+            purpose == Purpose.READ_DETACHED
+                ? transaction.createDetachedRead()
+                : isDetached ? new Transaction() : transaction,
             batch,
             isDetached || purpose == Purpose.COMMIT,
             this);
@@ -396,7 +403,10 @@ final class Pipeline implements ResultListener {
             : () -> broadcastMaintenance(maintenance, afterEnd);
     DispatcherMetrics.TransactionOutcome recorded =
         Objects.requireNonNullElse(transaction.getFailure(), outcome);
-    if (transaction.hasStarted() || transaction.meter.isCachedRead() || !recorded.isCommitted()) {
+    if (transaction.hasStarted()
+        || transaction.hasQueried()
+        || transaction.meter.isCachedRead()
+        || !recorded.isCommitted()) {
       cluster.metrics().recordTransaction(recorded, transaction.meter.getWaitNanos());
     }
     transaction.abortAttempt();

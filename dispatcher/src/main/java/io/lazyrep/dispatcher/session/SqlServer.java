@@ -43,11 +43,7 @@ public final class SqlServer {
     this.config = config;
     this.cluster = cluster;
     this.registry = registry;
-    contention =
-        new ContentionControl(
-            cluster,
-            config.get(DispatcherSettings.CONTENTION_CONTROL),
-            config.get(DispatcherSettings.MAX_ROW_QUEUE_LENGTH));
+    contention = new ContentionControl(cluster, config.get(DispatcherSettings.CONTENTION_CONTROL));
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
     authenticationTimeout = config.get(DispatcherSettings.AUTHENTICATION_TIMEOUT);
     maxUnauthenticated = config.get(DispatcherSettings.MAX_UNAUTHENTICATED_CONNECTIONS);

@@ -67,7 +67,8 @@ record StartupParameters(
           TrackedSetting setting = TrackedSetting.find(name);
           if (setting != null && !setting.isKnownToEngine()) {
             dispatcherSettings.put(setting, value);
-          } else if (!CommandParser.checkIsolationSetting(name, value)) {
+          } else if (!CommandParser.checkIsolationSetting(name, value)
+              || name.equals(CommandParser.DEFAULT_ISOLATION)) {
             engineSettings.put(name, value);
           }
         });

@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.statement.BlockRule;
 import io.lazyrep.dispatcher.statement.Command;
+import io.lazyrep.dispatcher.statement.CommandParser;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -35,17 +36,30 @@ final class TransactionControl {
       warn("25001", "there is already a transaction in progress");
     }
     transaction.makeExplicit();
-    setAccessMode(command.isReadOnly(), command.tag());
+    setIsolation(command.modes().isReadCommitted());
+    setAccessMode(command.modes().isReadOnly(), command.tag());
   }
 
   void setModes(Command.SetModes command) {
+    Boolean isReadCommitted = command.modes().isReadCommitted();
+    Boolean isReadOnly = command.modes().isReadOnly();
     if (!command.isSessionDefault()) {
-
-      setAccessMode(command.isReadOnly(), "SET");
-    } else if (command.isReadOnly() == null) {
-      pipeline.reply(StatementRunner.encodeTag("SET"));
+      setIsolation(isReadCommitted);
+      setAccessMode(isReadOnly, "SET");
+      return;
+    }
+    Runnable reply = () -> pipeline.reply(StatementRunner.encodeTag("SET"));
+    Runnable next =
+        isReadOnly == null
+            ? reply
+            : () -> setAtEngine("default_transaction_read_only", isReadOnly ? "on" : "off", reply);
+    if (isReadCommitted == null) {
+      next.run();
     } else {
-      setAtEngine("default_transaction_read_only", command.isReadOnly(), "SET");
+      setAtEngine(
+          CommandParser.DEFAULT_ISOLATION,
+          isReadCommitted ? "'read committed'" : "'repeatable read'",
+          next);
     }
   }
 
@@ -119,6 +133,7 @@ final class TransactionControl {
   private Runnable prepareEnd(String commandName, boolean chains, byte[] commandComplete) {
     Transaction ending =
         chains ? requireBlock(commandName + " AND CHAIN") : pipeline.getTransaction();
+    boolean wasReadCommitted = chains && ending.isReadCommitted(context);
     return () -> {
       if (!ending.isExplicit()) {
         warn(NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
@@ -126,6 +141,7 @@ final class TransactionControl {
       if (chains) {
         pipeline.getTransaction().makeExplicit();
         pipeline.getTransaction().setReadOnly(ending.getReadOnly());
+        pipeline.getTransaction().setReadCommitted(wasReadCommitted);
       }
       pipeline.reply(commandComplete);
     };
@@ -137,16 +153,31 @@ final class TransactionControl {
       transaction.setReadOnly(isReadOnly);
     }
     if (isReadOnly != null && transaction.hasStarted()) {
-      setAtEngine("transaction_read_only", isReadOnly, tag);
+      setAtEngine(
+          "transaction_read_only",
+          isReadOnly ? "on" : "off",
+          () -> pipeline.reply(StatementRunner.encodeTag(tag)));
     } else {
       pipeline.reply(StatementRunner.encodeTag(tag));
     }
   }
 
-  private void setAtEngine(String setting, boolean value, String tag) {
-    pipeline.runHidden(
-        ParsedStatement.parse(Statement.of("SET " + setting + " = " + (value ? "on" : "off"))),
-        () -> pipeline.reply(StatementRunner.encodeTag(tag)));
+  /** After a query, a request for READ COMMITTED leaves the stronger level in place. */
+  private void setIsolation(@Nullable Boolean isReadCommitted) {
+    Transaction transaction = pipeline.getTransaction();
+    if (isReadCommitted == null) {
+      return;
+    }
+    if (!transaction.hasQueried()) {
+      transaction.setReadCommitted(isReadCommitted);
+    } else if (!isReadCommitted && transaction.isReadCommitted(context)) {
+      throw new SqlErrorException(
+          "25001", "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+  }
+
+  private void setAtEngine(String setting, String value, Runnable next) {
+    pipeline.runHidden(ParsedStatement.parse(Statement.of("SET " + setting + " = " + value)), next);
   }
 
   private Transaction requireBlock(String commandName) {

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
   record Empty() implements Command {}
 
-  /** A null {@code isReadOnly} keeps the default. */
-  record Begin(String tag, @Nullable Boolean isReadOnly) implements Command {}
+  /** The modes that a statement names. Null keeps the current value. */
+  record Modes(@Nullable Boolean isReadOnly, @Nullable Boolean isReadCommitted) {}
+
+  record Begin(String tag, Modes modes) implements Command {}
 
   record Commit(boolean chains) implements Command {}
 
@@ -22,11 +24,8 @@ public sealed interface Command {
 
   record RollbackTo(String name) implements Command {}
 
-  /**
-   * Sets the modes of this transaction or the session's defaults. Every accepted isolation level
-   * means snapshot isolation, so only the access mode has an effect.
-   */
-  record SetModes(boolean isSessionDefault, @Nullable Boolean isReadOnly) implements Command {}
+  /** Sets the modes of this transaction or the session's defaults. */
+  record SetModes(boolean isSessionDefault, Modes modes) implements Command {}
 
   /** A null {@code value} restores the default. */
   record SetValue(TrackedSetting setting, @Nullable String value, boolean isLocal, String tag)

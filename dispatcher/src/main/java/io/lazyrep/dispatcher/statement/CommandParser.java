@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes the statements that are a {@link Command}. */
 public final class CommandParser {
+  public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
   private static final Set<String> ISOLATION_SETTINGS =
-      Set.of("transaction_isolation", "default_transaction_isolation");
+      Set.of("transaction_isolation", DEFAULT_ISOLATION);
   private static final Set<String> ACCEPTED_ISOLATION_LEVELS =
       Set.of("repeatable read", "read committed", "read uncommitted");
 
@@ -47,6 +48,13 @@ public final class CommandParser {
           "22023", "invalid value for parameter \"" + key + "\": " + Identifiers.quote(value));
     }
     return true;
+  }
+
+  /**
+   * Whether {@code level} is READ COMMITTED, or READ UNCOMMITTED, which PostgreSQL treats alike.
+   */
+  public static boolean isReadCommitted(@Nullable String level) {
+    return "read committed".equalsIgnoreCase(level) || "read uncommitted".equalsIgnoreCase(level);
   }
 
   private @Nullable Command parseCommand(StatementKind kind) {
@@ -113,16 +121,18 @@ public final class CommandParser {
     return !cursor.accept("and", "no", "chain") && cursor.accept("and", "chain");
   }
 
-  /** Returns whether the modes say read-only, or null if they do not name an access mode. */
-  private @Nullable Boolean parseModes() {
+  private Command.Modes parseModes() {
     Boolean isReadOnly = null;
+    Boolean isReadCommitted = null;
     while (!cursor.isAtEnd()) {
       if (cursor.accept("isolation", "level")) {
         if (cursor.accept("serializable")) {
           throw createSerializableError();
         }
+        isReadCommitted = !cursor.accept("repeatable", "read");
         cursor.require(
-            ACCEPTED_ISOLATION_LEVELS.stream().anyMatch(level -> cursor.accept(level.split(" "))));
+            !isReadCommitted
+                || (cursor.accept("read") && cursor.acceptAny("committed", "uncommitted")));
       } else if (cursor.accept("read")) {
         isReadOnly = cursor.accept("only");
         cursor.require(isReadOnly || cursor.accept("write"));
@@ -131,7 +141,7 @@ public final class CommandParser {
       }
       cursor.accept(",");
     }
-    return isReadOnly;
+    return new Command.Modes(isReadOnly, isReadCommitted);
   }
 
   private @Nullable Command parseSet() {
@@ -161,7 +171,11 @@ public final class CommandParser {
     String value = cursor.accept("default") ? null : parseValue();
     if (setting == null) {
       checkIsolationSetting(key, value);
-      return new Command.SetModes(true, null);
+      // The engine keeps the session's default, like any other setting.
+      return key.equals(DEFAULT_ISOLATION)
+          ? null
+          : new Command.SetModes(
+              false, new Command.Modes(null, value == null || isReadCommitted(value)));
     }
     return new Command.SetValue(setting, value, isLocal, "SET");
   }

@@ -38,7 +38,8 @@ public record ParsedStatement(
     BlockRule blockRule,
     ScopeFilter scopeFilter,
     boolean hasRelativeTime,
-    RowAddressUse rowAddressUse) {
+    RowAddressUse rowAddressUse,
+    RowLocking rowLocking) {
 
   /** A longer statement is not analyzed, and so waits for all tables. */
   private static final int MAX_TOKENS = 10_000;
@@ -97,7 +98,8 @@ public record ParsedStatement(
         BlockRule.find(kind, tokens),
         isAnalyzed ? ScopeFilter.parse(statement, tokens) : ScopeFilter.NONE,
         syntax.hasRelativeTime(),
-        RowAddressUse.find(statement, syntax));
+        RowAddressUse.find(statement, syntax),
+        RowLocking.find(kind, tokens));
   }
 
   /** Throws 42P02 for a parameter symbol, which a Query message cannot bind. */
@@ -110,6 +112,10 @@ public record ParsedStatement(
         }
       }
     }
+  }
+
+  public boolean locksRows() {
+    return rowLocking != RowLocking.NONE;
   }
 
   public boolean isUpdate() {

@@ -29,6 +29,9 @@ public final class Batch {
   private byte @Nullable [] arguments;
   private boolean needsSnapshot;
   private boolean isUpdate;
+  private boolean locksRows;
+  private boolean resumesPortal;
+  private @Nullable String boundPortal;
 
   /** Adds an operation. {@code statement} is the one that it starts to execute, if any. */
   public void add(Operation operation, @Nullable ParsedStatement statement) {
@@ -37,6 +40,9 @@ public final class Batch {
     if (operation instanceof Operation.Bind bind) {
       executionCount++;
       arguments = bind.arguments();
+      boundPortal = bind.portal();
+    } else if (operation instanceof Operation.Execute execute) {
+      resumesPortal |= !execute.portal().equals(boundPortal);
     } else if (operation instanceof Operation.Query) {
       executionCount++;
     }
@@ -50,6 +56,7 @@ public final class Batch {
       statements.add(statement);
       fences = fences.merge(statement.fences());
       isUpdate |= statement.isUpdate();
+      locksRows |= statement.locksRows();
     }
   }
 
@@ -156,6 +163,24 @@ public final class Batch {
   /** Whether a statement writes by its keyword. Others may write too. */
   public boolean isUpdate() {
     return isUpdate;
+  }
+
+  /** Whether a statement has a locking clause. */
+  boolean locksRows() {
+    return locksRows;
+  }
+
+  /** Whether it may execute a statement that {@link #getStatements} does not list. */
+  boolean resumesPortal() {
+    return resumesPortal;
+  }
+
+  /** Whether it only continues a {@code COPY FROM STDIN}. */
+  boolean continuesCopy() {
+    return !operations.isEmpty()
+        && (operations.get(0) instanceof Operation.CopyData
+            || operations.get(0) instanceof Operation.CopyDone
+            || operations.get(0) instanceof Operation.CopyFail);
   }
 
   private static long estimateBytes(Operation operation) {

@@ -10,8 +10,9 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.dispatcher.contention.Contention;
+import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.contention.QueuedBatch;
+import io.lazyrep.dispatcher.contention.StatementGroup;
 import io.lazyrep.dispatcher.freshness.CacheableRead;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.routing.Attempt;
@@ -30,6 +31,7 @@ import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,17 @@ public final class BatchExecution
   private static final int HELD_UPDATE_BYTES = 1 << 20;
 
   private static final long BLOCKER_REQUEST_INTERVAL_NANOS = 250_000_000;
+
+  /** After this time, a statement without an analysis counts for all tables. */
+  private static final long MAX_ANALYSIS_WAIT_NANOS = 200_000_000;
+
+  /**
+   * A lost conflict.
+   *
+   * @param rowKey stands for the row, or is 0
+   * @param error what the client gets if the transaction cannot run again
+   */
+  private record Loss(String table, long rowKey, SqlError error) {}
 
   private final ClusterAccess cluster;
   private final SessionContext session;
@@ -60,6 +73,13 @@ public final class BatchExecution
   private long lastBlockerRequestNanos;
   private boolean isRetryAllowed;
   private boolean hasRetried;
+  private boolean hasIrreversibleCall;
+  private boolean hasClaimed;
+  private boolean hasRouted;
+
+  /** The last conflict that the batch has lost. */
+  private @Nullable Loss loss;
+
   private @Nullable CacheableRead cacheableRead;
   private @Nullable ReplicaConnection avoidedReplica;
   private @Nullable LockCallHandler lockCalls;
@@ -81,6 +101,12 @@ public final class BatchExecution
     this.listener = listener;
     isFirstBatch = !transaction.hasStarted();
     isRetryAllowed = isFirstBatch && !session.hasUnrepeatableState();
+    transaction.runsAtReadCommitted =
+        transaction.isReadCommitted(session)
+            && !(isFirstBatch
+                && finish
+                && !transaction.isExplicit()
+                && ReadCommitted.canRunOptimistically(cluster, session, batch));
     arrivalNanos = cluster.getNanoTime();
     lastBlockerRequestNanos = arrivalNanos;
     machine = new ExecutionStateMachine(cluster.scheduler(), cluster.metrics());
@@ -96,7 +122,7 @@ public final class BatchExecution
             isFirstBatch && (finish ? cluster.speculates() : cluster.speculatesInteractively())
                 ? this::startSpeculation
                 : null,
-            isFirstBatch ? this::startTransaction : this::renewSnapshot,
+            this::route,
             this::fail);
     output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);
     retryPolicy = new RetryPolicy(cluster, arrivalNanos);
@@ -106,11 +132,11 @@ public final class BatchExecution
   public void start() {
     cluster.watchdog().add(this);
     session.getLocks().stopFenceTimer();
-    if (isFirstBatch && batch.isUpdate()) {
+    session.getContention().classify(transaction, batch);
+    if (isFirstBatch && (batch.isUpdate() || batch.locksRows())) {
       machine.transitionTo(Phase.AWAITING_ADMISSION);
       preconditions.awaitAdmission(preconditions::await);
-    } else if (batch.isUpdate() && session.getContention().shedsWrite(session, transaction)) {
-      shedTransaction();
+
     } else {
       preconditions.await();
     }
@@ -156,6 +182,10 @@ public final class BatchExecution
       fail(timeout);
     } else if (state instanceof Certifying certifying) {
       certifying.certification().check(nowNanos);
+    } else if (hasLostHome(state) && !isLate) {
+      hasClaimed = false;
+      transaction.needsReplay = !isFirstBatch;
+      retry(Duration.ZERO);
     } else if (state instanceof Renewing renewing) {
       renewing.renewal().check(nowNanos);
     } else if (state instanceof Speculating speculating) {
@@ -206,32 +236,59 @@ public final class BatchExecution
     }
   }
 
-  private boolean tryQueue() {
-    Contention contention = session.getContention().findContention(transaction, batch, finish);
-    return contention != null
-        && session
-            .getContention()
-            .tryQueue(
-                contention,
-                new QueuedBatch(
-                    session,
-                    transaction,
-                    batch,
-                    finish,
-                    listener,
-                    preconditions::resumeAfterQueue,
-                    this::shedTransaction,
-                    this::end));
+  private static boolean hasLostHome(ExecutionState state) {
+    HedgedExecution race =
+        state instanceof Starting starting
+            ? starting.race()
+            : state instanceof Renewing renewing ? renewing.renewal().getRace() : null;
+    return race != null && race.hasLostHome();
   }
 
-  private void shedTransaction() {
-    cluster.metrics().recordShedTransaction();
-    abortTransaction(ClusterErrors.ROW_QUEUE_FULL);
+  private boolean tryQueue() {
+    ContentionControl control = session.getContention();
+    return control.mayQueue(session, transaction)
+        && control.tryQueue(
+            new QueuedBatch(
+                session,
+                transaction,
+                batch,
+                finish,
+                listener,
+                preconditions::resumeAfterQueue,
+                this::end));
+  }
+
+  /** Continues once the preconditions hold, and sends the batch home if it must run there. */
+  private void route() {
+    hasRouted = true;
+    HomeRouting.Requirement requirement =
+        transaction.home.plan(
+            cluster,
+            session,
+            transaction,
+            batch,
+            finish,
+            cluster.getNanoTime() - arrivalNanos < MAX_ANALYSIS_WAIT_NANOS);
+    if (machine.getState() instanceof Speculating speculating
+        && (requirement != HomeRouting.Requirement.NONE || transaction.home.isAtHome())) {
+      speculating.speculation().cancel();
+      machine.transitionTo(Phase.AWAITING_BARRIER);
+    }
+    if (requirement == HomeRouting.Requirement.ANALYSIS) {
+      preconditions.awaitAnalysis();
+    } else if (requirement == HomeRouting.Requirement.CLAIM && !hasClaimed) {
+      hasClaimed = true;
+      preconditions.awaitClaim();
+    } else if (isFirstBatch) {
+      startTransaction();
+    } else {
+      renewSnapshot();
+    }
   }
 
   private void startSpeculation() {
     Speculation speculation =
-        hasRetried
+        hasRetried || hasRouted
             ? null
             : Speculation.tryCreate(
                 cluster, session, transaction, batch, finish, this, this::onSpeculationRejected);
@@ -259,13 +316,17 @@ public final class BatchExecution
       loseSession(pinned.getId() + ", which holds its temporary tables or cursors, has failed");
       return;
     }
-    Freshness freshness = new Freshness(cluster, session, finish);
+    Freshness freshness =
+        new Freshness(cluster, session, finish || transaction.runsAtReadCommitted());
+    recordTables(freshness);
     // Contended transactions would often have to move, and their moves would fail.
     freshness.planSnapshot(
         batch,
         isRetryAllowed
             && !hasRetried
             && !transaction.contention.hasPermit()
+            && !transaction.home.isAtHome()
+            && !transaction.runsAtReadCommitted()
             && transaction.getRevealedId() == null);
     transaction.freshness = freshness;
     cacheableRead =
@@ -307,23 +368,69 @@ public final class BatchExecution
     race.start(avoidedReplica);
   }
 
+  private void recordTables(Freshness freshness) {
+    if (transaction.runsAtReadCommitted()) {
+      transaction.hasUnknownTables |= batch.resumesPortal() || !freshness.hasKnownTables(batch);
+    }
+  }
+
   private void renewSnapshot() {
-    if (SnapshotRenewal.isApplicable(transaction, batch)) {
+    Attempt open = Objects.requireNonNull(transaction.attempt);
+    boolean isUsable = !open.hasEnded() && !batch.isEmpty() && !batch.continuesCopy();
+    boolean isAway = isUsable && transaction.home.isAwayFromHome(cluster, session, open);
+    boolean hasOtherMode =
+        isUsable
+            && (open.isReadCommitted() != transaction.runsAtReadCommitted()
+                || (transaction.home.isAtHome()
+                    && !open.isAtHome()
+                    && transaction.history.isBeforeSnapshot()));
+    if (transaction.needsReplay
+        || hasOtherMode
+        || (isAway
+            && canReplay()
+            && (batch.locksRows() || !transaction.history.hasVolatileResult()))) {
+      transaction.needsReplay = true;
+      createRenewal(this::failReplay)
+          .startReplacement(
+              loss == null ? createFailedMoveError() : loss.error(), () -> retryOrFail(null));
+    } else if (isAway && batch.locksRows()) {
+      failReplay(createFailedMoveError());
+    } else if (SnapshotRenewal.isApplicable(transaction, batch)) {
       createRenewal().start(batch);
     } else {
       continueAttempt();
     }
   }
 
+  private SqlError createFailedMoveError() {
+    return ClusterErrors.createFailedMoveHome(
+        String.join(", ", new Freshness(cluster, session, true).findKnownTables(batch)));
+  }
+
+  /** Ends a transaction that could not move, and prepares for the client's retry. */
+  private void failReplay(SqlError error) {
+    if (loss != null) {
+      recordFailure(loss);
+    }
+    if (transaction.home.isAtHome()) {
+      session.setHomePreference();
+    }
+    abortTransaction(error);
+  }
+
+  private void recordFailure(Loss finalLoss) {
+    session.getContention().recordFailure(session, transaction, finalLoss.rowKey());
+    transaction.meter.setReportedTable(finalLoss.table());
+  }
+
   private SnapshotRenewal createRenewal() {
+    return createRenewal(this::abortTransaction);
+  }
+
+  private SnapshotRenewal createRenewal(Consumer<SqlError> abortCallback) {
     SnapshotRenewal renewal =
         new SnapshotRenewal(
-            cluster,
-            session,
-            transaction,
-            preconditions,
-            this::continueAttempt,
-            this::abortTransaction);
+            cluster, session, transaction, preconditions, this::continueAttempt, abortCallback);
     machine.transitionTo(new Renewing(renewal));
     return renewal;
   }
@@ -355,6 +462,13 @@ public final class BatchExecution
               : transaction.abortError);
       return;
     }
+    if (transaction.home.isAtHome()) {
+      open.enterHome();
+    }
+    if (open.isReadCommitted()) {
+      runStatement(open);
+      return;
+    }
     Freshness freshness = getFreshness();
     Freshness.Requirement requirement =
         freshness.checkLaterBatch(batch, transaction.history.hasRows());
@@ -370,9 +484,33 @@ public final class BatchExecution
     }
   }
 
+  /** Runs a later batch at READ COMMITTED, once the replica has what its barrier requires. */
+  private void runStatement(Attempt open) {
+    long version = Math.max(preconditions.getMinimumVersion(), transaction.lockHolderVersion);
+    Freshness freshness = new Freshness(cluster, session, true);
+    recordTables(freshness);
+    if (preconditions.needsStatementBarrier()) {
+      transaction.freshness = freshness;
+      version =
+          Math.max(
+              version,
+              transaction.hasUnknownTables
+                  ? cluster.versions().getCommittedVersion()
+                  : freshness.computeRequiredVersion(batch));
+    }
+    machine.transitionTo(new Running(open));
+    open.run(
+        null, version > open.getStartVersion() ? version : 0, batch.getOperations(), finish, this);
+  }
+
   @Override
   public void onOutput(Attempt source, byte[] messages) {
     adoptAttempt(source);
+    if (batch.isUpdate() && canRetry() && leaveOptimisticLevel()) {
+      // A conflict could not be hidden once the result streams.
+      retry(Duration.ZERO);
+      return;
+    }
     if (getFreshness().recordUnrepeatableStep()) {
       repeatAtBarrier();
       return;
@@ -404,6 +542,7 @@ public final class BatchExecution
     } else if (outcome instanceof Outcome.SessionLost lost) {
       loseSession(lost.reason());
     } else if (batch.needsSnapshot()
+        && (isFirstBatch || !source.isReadCommitted() || preconditions.needsStatementBarrier())
         && !getFreshness().checkResult(source, result.snapshotVersion())) {
       if (canMove()) {
         repeatAtBarrier();
@@ -414,8 +553,8 @@ public final class BatchExecution
         && !transaction.history.hasCapacity(batch, messages)
         && getFreshness().recordUnrepeatableStep()) {
       repeatAtBarrier();
-    } else if (transaction.contention.isUngroupable(
-        result, source.getReplica().getSchemaVersion())) {
+    } else if (transaction.contention.isUngroupable(result, source.getReplica().getSchemaVersion())
+        || (transaction.isDetachedRead() && StatementGroup.hasEffects(result))) {
       session.discardAttempt(source);
       abortTransaction(ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Finished) {
@@ -440,11 +579,16 @@ public final class BatchExecution
 
   private void onOperationFailed(Attempt source, Completion result, Outcome.Failed failure) {
     if (RetryPolicy.isConflict(failure)) {
-      session.getContention().recordConflict(transaction, null);
       transaction.meter.setFailedOperation(batch, failure.operationIndex());
-      if (canRetry() && retryAfterLoss(null, failure.errorResponse())) {
+      boolean isDeadlock = !failure.sqlState().equals(SqlError.SERIALIZATION_FAILURE);
+      Loss lost =
+          recordLoss(
+              failure.errorResponse(), isDeadlock ? 0 : getFreshness().hashTargetRow(batch), null);
+      // The client of an open transaction must learn of a deadlock, which its next run may repeat.
+      if ((isFirstBatch || !isDeadlock) && retryAfterLoss(null)) {
         return;
       }
+      recordFailure(lost);
     }
     if (getFreshness().isFailureDoubtful(failure.sqlState())) {
       onReplicaAbort(source, ClusterErrors.REPLAY_DIFFERS);
@@ -467,6 +611,8 @@ public final class BatchExecution
     SqlError waitError = lockCalls == null ? null : lockCalls.getWaitError();
     if (waitError != null && failure.sqlState().equals(SqlError.QUERY_CANCELED)) {
       reportError(waitError, isCommitFailure);
+    } else if (loss != null && !loss.table().isEmpty() && RetryPolicy.isRowConflict(failure)) {
+      reportError(loss.error(), isCommitFailure);
     } else {
       listener.onFailure(failure.sqlState(), failure.errorResponse(), isCommitFailure);
     }
@@ -474,10 +620,13 @@ public final class BatchExecution
 
   private void onReplicaAbort(Attempt source, SqlError error) {
     avoidedReplica = source.getReplica();
-    if (canRetry()
-        && error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
-        && retryAfterLoss(null, encodeError(error))) {
-      return;
+    if (error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
+        && (isFirstBatch || source.getReplica().isHealthy(cluster.getNanoTime()))) {
+      String table = transaction.meter.takeConflictTable(encodeError(error), cluster.versions());
+      loss = new Loss(table, 0, error);
+      if (retryAfterLoss(null)) {
+        return;
+      }
     }
     if (canRetry()
         && error.sqlState().equals(SqlError.CANNOT_CONNECT_NOW)
@@ -500,6 +649,7 @@ public final class BatchExecution
     writesetMemory = source.takeOfferedMemory();
     if (finished.writeset() != null
         && finished.writeset().changes().length > 0
+        && !source.isReadCommitted()
         && transaction.lockHolderVersion > transaction.getSnapshotVersion()) {
       // A deferred trigger may have read under the lock, in a batch that only seemed to lock.
       machine.transitionTo(state);
@@ -512,10 +662,31 @@ public final class BatchExecution
     preconditions.awaitAdmission(
         () -> {
           Certification certification =
-              new Certification(cluster, session, source, revealedId, finished, retryPolicy, this);
+              new Certification(
+                  cluster,
+                  session,
+                  source,
+                  revealedId,
+                  finished,
+                  yieldsToHome(source, finished),
+                  retryPolicy,
+                  this);
           machine.transitionTo(new Certifying(state, certification));
           certification.submit();
         });
+  }
+
+  /** Whether the writeset ran away from home, and a run at home would probably give it again. */
+  private boolean yieldsToHome(Attempt source, Outcome.Finished finished) {
+    return cluster.homes().isEnabled()
+        && (!source.isAtHome() || transaction.home.isAwayFromHome(cluster, session, source))
+        && session.canChangeReplica()
+        && !finished.awaitsVerdict()
+        && transaction.getRevealedId() == null
+        && finished.writeset() != null
+        && !finished.writeset().changesSchema()
+        && !session.getLocks().hasFences()
+        && (isFirstBatch ? canRetry() : canReplay() && !transaction.history.hasVolatileResult());
   }
 
   @Override
@@ -530,10 +701,7 @@ public final class BatchExecution
       session.setLastUpdateNanos(transaction.runNanos);
       session
           .getContention()
-          .recordCommit(
-              transaction,
-              finished.writeset(),
-              Objects.requireNonNull(certification).getCommittedVersion());
+          .recordCommit(transaction, Objects.requireNonNull(certification).getCommittedVersion());
     }
     acceptResult(state.attempt(), state.completion());
     boolean isPinned =
@@ -545,25 +713,35 @@ public final class BatchExecution
   @Override
   public void onAborted(Verdict.Aborted abort) {
     preconditions.raiseMinimumVersion(abort.retryVersion());
+    if (((Certifying) machine.getState()).certification().isRefusal(abort)) {
+      transaction.home.requireHome();
+      transaction.needsReplay = !isFirstBatch;
+      hasClaimed = false;
+      preconditions.renewStartDeadline();
+      retry(Duration.ZERO);
+      return;
+    }
     if (canMove() && transaction.getRevealedId() == null && getFreshness().isAvoidable(abort)) {
       repeatAtBarrier();
       return;
     }
-    if (abort.cause() == Verdict.Cause.CONFLICT) {
-      session.getContention().recordConflict(transaction, getFinished().writeset());
-    }
     SqlError error = ClusterErrors.describeAbort(abort);
     transaction.meter.setReportedTable(abort.table());
-    if (!canRetry()
-        || transaction.getRevealedId() != null
+    boolean isConflict = abort.cause() == Verdict.Cause.CONFLICT;
+    loss =
+        isConflict
+            ? recordLoss(encodeError(error), abort.key(), error)
+            : new Loss(abort.table(), 0, error);
+    if (transaction.getRevealedId() != null
         || abort.cause() == Verdict.Cause.LOCK_LOST
-        || abort.cause() == Verdict.Cause.REFUSED) {
+        || abort.cause() == Verdict.Cause.REFUSED
+        || !(canRetry() || isConflict || transaction.runsAtReadCommitted())) {
       fail(error);
-    } else if (abort.cause() == Verdict.Cause.FENCED) {
+    } else if (abort.cause() == Verdict.Cause.FENCED && canRetry()) {
       preconditions.renewStartDeadline();
       retry(retryPolicy.recordWait());
-    } else if (!retryAfterLoss(getFinished().writeset(), encodeError(error))) {
-      fail(error);
+    } else {
+      retryOrFail(getFinished().writeset());
     }
   }
 
@@ -572,17 +750,36 @@ public final class BatchExecution
     fail(error);
   }
 
-  /** Returns false if the transaction has lost too often. */
-  private boolean retryAfterLoss(@Nullable Writeset lostWriteset, byte[] errorResponse) {
-    Duration delay = retryPolicy.recordLoss();
+  /** Makes a conflict the current {@link #loss}. A null {@code error} stands for the engine's. */
+  private Loss recordLoss(byte[] errorResponse, long rowKey, @Nullable SqlError error) {
+    session.getContention().recordConflict(transaction);
+    String table = transaction.meter.takeConflictTable(errorResponse, cluster.versions());
+    loss = new Loss(table, rowKey, error == null ? ClusterErrors.createRowConflict(table) : error);
+    return loss;
+  }
+
+  private void retryOrFail(@Nullable Writeset lostWriteset) {
+    if (loss == null) {
+      loss = new Loss("", 0, ClusterErrors.createRowConflict(""));
+    }
+    if (!retryAfterLoss(lostWriteset)) {
+      failReplay(loss.error());
+    }
+  }
+
+  /**
+   * Runs the transaction again after the current {@link #loss}. Returns false if it cannot, or has
+   * lost too often.
+   */
+  private boolean retryAfterLoss(@Nullable Writeset lostWriteset) {
+    Loss lost = Objects.requireNonNull(loss);
+    Duration delay = (isFirstBatch ? canRetry() : canReplay()) ? retryPolicy.recordLoss() : null;
     if (delay == null) {
       return false;
     }
-    cluster
-        .metrics()
-        .recordRetriedConflict(
-            transaction.meter.takeConflictTable(errorResponse, cluster.versions()));
-    if (finish && retryPolicy.needsFences(lostWriteset)) {
+    cluster.metrics().recordRetriedConflict(lost.table());
+    leaveOptimisticLevel();
+    if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
       List<String> tables =
           lostWriteset == null
               ? getFreshness().findKnownTables(batch)
@@ -593,8 +790,47 @@ public final class BatchExecution
       preconditions.addFences(tables);
     }
     preconditions.renewStartDeadline();
-    retry(delay);
+    transaction.needsReplay = !isFirstBatch;
+    hasClaimed = false;
+    cluster.metrics().recordRetry();
+    suspend();
+    ContentionControl control = session.getContention();
+    control.classify(transaction, batch);
+    // A replay that will probably differ should fail without a wait. A group needs no permit.
+    boolean awaitsRow =
+        !transaction.runsAtReadCommitted()
+            && (isFirstBatch
+                ? !(finish
+                    && batch.isUpdate()
+                    && transaction.contention.isContended()
+                    && ReadCommitted.canRunOptimistically(cluster, session, batch))
+                : !transaction.contention.expectsFailedMove());
+    if (awaitsRow
+        && control.awaitRow(session, transaction, lost.rowKey(), preconditions::resumeAfterLoss)) {
+      return true;
+    } else if (transaction.contention.hasPermit() && lost.rowKey() != 0) {
+      preconditions.resumeAfterLoss();
+    } else {
+      preconditions.awaitAfter(delay);
+    }
     return true;
+  }
+
+  /** Returns whether the next attempt runs at READ COMMITTED, and the last one did not. */
+  private boolean leaveOptimisticLevel() {
+    boolean wasOptimistic =
+        !transaction.runsAtReadCommitted() && transaction.isReadCommitted(session);
+    transaction.runsAtReadCommitted |= wasOptimistic;
+    return wasOptimistic;
+  }
+
+  /** Whether the earlier batches and this later one can run again in another attempt. */
+  private boolean canReplay() {
+    return !output.isStreaming()
+        && !hasIrreversibleCall
+        && session.canChangeReplica()
+        && SnapshotRenewal.canReplay(session, transaction)
+        && transaction.history.listFencedTables().isEmpty();
   }
 
   private void retry(Duration delay) {
@@ -618,6 +854,7 @@ public final class BatchExecution
 
   @Override
   public void forbidRetry() {
+    hasIrreversibleCall = true;
     isRetryAllowed = false;
   }
 

@@ -2,13 +2,16 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.routing.Attempt;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ public final class Certification implements Attempt.Listener {
   private final @Nullable TransactionId revealedId;
   private final Writeset writeset;
   private final boolean awaitsVerdict;
+  private final boolean yieldsToHome;
   private final RetryPolicy retryPolicy;
   private final Listener listener;
   private TransactionId id;
@@ -47,6 +51,7 @@ public final class Certification implements Attempt.Listener {
   private boolean isCommitted;
   private boolean isCancelled;
   private boolean hasUnpinned;
+  private @Nullable Cancellable abandonTimer;
 
   /**
    * Prepares the submission of what {@code attempt} has finished with. Without a writeset it
@@ -58,6 +63,7 @@ public final class Certification implements Attempt.Listener {
       Attempt attempt,
       @Nullable TransactionId revealedId,
       Outcome.Finished finished,
+      boolean yieldsToHome,
       RetryPolicy retryPolicy,
       Listener listener) {
     this.cluster = cluster;
@@ -65,6 +71,7 @@ public final class Certification implements Attempt.Listener {
     this.attempt = attempt;
     this.revealedId = revealedId;
     this.retryPolicy = retryPolicy;
+    this.yieldsToHome = yieldsToHome;
     this.listener = listener;
     id = revealedId == null ? cluster.ids().createTransactionId() : revealedId;
     awaitsVerdict = finished.awaitsVerdict();
@@ -81,14 +88,14 @@ public final class Certification implements Attempt.Listener {
             + cluster.timeouts().commitNanos()
             + writeset.changes().length * TIMEOUT_NANOS_PER_BYTE;
     session.getLocks().getMonitor().addToCommitCount(1);
+    attempt.setSubmitted(attempt.isAtHome() && !awaitsVerdict);
     submission =
         cluster
             .certifier()
             .certify(
-                id,
-                writeset,
-                session.getId(),
-                session.getLocks().getAdvisoryLocks(),
+                new Command.Certify(
+                    id, writeset, session.getId(), session.getLocks().getAdvisoryLocks()),
+                yieldsToHome,
                 this::onVerdict);
   }
 
@@ -96,6 +103,7 @@ public final class Certification implements Attempt.Listener {
     if (nowNanos - deadlineNanos < 0) {
       return;
     }
+    attempt.setSubmitted(false);
     if (isCommitted) {
       commitWithoutSessionState();
     } else if (submission == null) {
@@ -124,11 +132,28 @@ public final class Certification implements Attempt.Listener {
     isCancelled = true;
   }
 
-  /** Stops waiting, because the client has gone. */
+  /** Follows the loss of the client. An attempt at home still gets its verdict. */
   void abandon() {
-    if (submission != null) {
-      submission.abandon();
+    CertifierClient.Submission pending = submission;
+    if (pending != null && attempt.isAtHome() && !awaitsVerdict) {
+      abandonTimer =
+          cluster
+              .scheduler()
+              .schedule(
+                  Duration.ofNanos(cluster.timeouts().commitNanos()),
+                  () -> {
+                    pending.abandon();
+                    attempt.setSubmitted(false);
+                    attempt.abort();
+                  });
+    } else if (pending != null) {
+      pending.abandon();
     }
+  }
+
+  /** Whether {@code abort} only says that the writeset must come from the home replica. */
+  boolean isRefusal(Verdict.Aborted abort) {
+    return yieldsToHome && abort.cause() == Verdict.Cause.CONFLICT && abort.table().isEmpty();
   }
 
   @Override
@@ -153,7 +178,15 @@ public final class Certification implements Attempt.Listener {
   }
 
   private void onVerdict(Verdict verdict) {
-    if (verdict instanceof Verdict.Committed committed) {
+    attempt.setSubmitted(false);
+    if (verdict instanceof Verdict.Committed committed && attempt.isAtHome() && !awaitsVerdict) {
+      cluster.metrics().recordHomeCommit();
+      attempt.settle(committed.version());
+    }
+    if (abandonTimer != null) {
+      abandonTimer.cancel();
+      attempt.abort();
+    } else if (verdict instanceof Verdict.Committed committed) {
       isCommitted = true;
       session.getLocks().onCommitted();
       committedVersion = committed.version();

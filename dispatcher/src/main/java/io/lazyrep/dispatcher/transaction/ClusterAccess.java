@@ -15,6 +15,7 @@ import io.lazyrep.dispatcher.freshness.FreshnessOptions;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.routing.AdmissionControl;
+import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
 import io.lazyrep.dispatcher.routing.ResendPolicy;
 import io.lazyrep.dispatcher.session.NotificationHub;
@@ -32,6 +33,7 @@ public record ClusterAccess(
     VersionVector versions,
     BarrierBatcher barriers,
     ReplicaPool replicas,
+    HomeTracker homes,
     AnalysisCache analyses,
     VerifierCache verifiers,
     AdmissionControl admission,
@@ -72,6 +74,8 @@ public record ClusterAccess(
             versions,
             barriers,
             replicas,
+            new HomeTracker(
+                reactor, certifier, barriers, replicas, false, Timeouts.of(config).replicaNanos()),
             new AnalysisCache(reactor, replicas, versions),
             new VerifierCache(replicas, versions, barriers),
             new AdmissionControl(

@@ -13,10 +13,7 @@ public final class ClusterErrors {
   public static final SqlError OVERLOADED =
       createUnavailable("updates arrive faster than the replicas can apply them");
   public static final SqlError SCHEMA_CHANGED = createConflict("a concurrent schema change", null);
-  public static final SqlError ROW_QUEUE_FULL =
-      createConflict(
-          "concurrent update",
-          "Too many transactions were already waiting to change the same row.");
+
   public static final SqlError STALE_LOCK_HOLDER =
       createConflict(
           "a commit of the previous holder of an advisory lock",
@@ -40,7 +37,7 @@ public final class ClusterErrors {
     return switch (abort.cause()) {
       case CONFLICT ->
           createConflict(
-              "concurrent update",
+              "concurrent update" + table,
               "Another transaction committed a conflicting change" + table + " first.");
       case SCHEMA_CHANGED -> SCHEMA_CHANGED;
       case SNAPSHOT_TOO_OLD ->
@@ -56,6 +53,19 @@ public final class ClusterErrors {
           createUnavailable(
               "the certifiers refuse updates, for example because a log disk is almost full");
     };
+  }
+
+  /** The error of a transaction that cannot move to the replica which holds the row locks. */
+  static SqlError createFailedMoveHome(String tables) {
+    return createConflict(
+        "concurrent row locks" + (tables.isEmpty() ? "" : " in table " + tables),
+        "The transaction must continue on the home replica, where its earlier statements cannot be repeated with the same results.");
+  }
+
+  /** The error for a conflict that a replica has found. {@code table} may be empty. */
+  static SqlError createRowConflict(String table) {
+    return createConflict(
+        "concurrent update" + (table.isEmpty() ? "" : " of table " + table), null);
   }
 
   public static SqlError createLostTableLock(String table) {

@@ -63,7 +63,7 @@ public final class DispatcherMetrics {
   private final Counter moves;
   private final Counter failedMoves;
   private final Counter queuedTransactions;
-  private final Counter shedTransactions;
+  private final Counter homeCommits;
   private final Counter groups;
   private final Counter groupedStatements;
   private final Counter speculations;
@@ -111,14 +111,17 @@ public final class DispatcherMetrics {
         createCounter(
             "held_back_starts",
             "Interactive transactions whose replica had not reported their required version");
-    moves = createCounter("moves", "Transactions that were replayed because of a stale snapshot");
+    moves =
+        createCounter(
+            "moves", "Transactions that were replayed on a newer snapshot or on the home replica");
     failedMoves = createCounter("failed_moves", "Those replays that had other results");
     retries = createCounter("retries", "Transactions that were run again after an abort");
-    shedTransactions =
+    homeCommits =
         createCounter(
-            "shed_transactions", "Writers that got 40001 because their row's queue was full");
+            "home_commits", "Updates that kept their locks until they committed in place");
     queuedTransactions =
-        createCounter("queued_transactions", "Contended transactions that waited for a permit");
+        createCounter(
+            "queued_transactions", "Losers of a conflict that waited for the permit of its row");
     groups = createCounter("groups", "Committed groups of contended autocommit updates");
     groupedStatements = createCounter("grouped_statements", "The statements of those groups");
     cachedReads = createCounter("cached_reads", "Reads that the result cache answered");
@@ -189,8 +192,8 @@ public final class DispatcherMetrics {
     queuedTransactions.increment();
   }
 
-  public void recordShedTransaction() {
-    shedTransactions.increment();
+  void recordHomeCommit() {
+    homeCommits.increment();
   }
 
   public void recordGroup(int statementCount) {

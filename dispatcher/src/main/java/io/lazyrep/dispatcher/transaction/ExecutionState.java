@@ -15,6 +15,8 @@ sealed interface ExecutionState {
     AWAITING_FENCE(Stage.QUEUE),
     QUEUED(Stage.QUEUE),
     AWAITING_BARRIER(Stage.BARRIER),
+    /** It waits for the analyses that tell its tables, or for their claim. */
+    AWAITING_HOME(Stage.QUEUE),
     SPECULATING(Stage.BARRIER),
     VALIDATING(Stage.REPLICA),
     STARTING(Stage.REPLICA),
@@ -23,7 +25,9 @@ sealed interface ExecutionState {
     RUNNING(Stage.REPLICA),
     FINISHED(Stage.ADMISSION),
     CERTIFYING(Stage.CERTIFICATION),
-    /** It has no attempt, and waits for an advisory lock or for the backoff before a retry. */
+    /**
+     * It has no attempt, and waits for an advisory lock, a permit or the backoff before a retry.
+     */
     SUSPENDED(Stage.QUEUE),
     ENDED(null);
 
@@ -40,17 +44,29 @@ sealed interface ExecutionState {
         case AWAITING_ADMISSION -> previous == CREATED;
         case AWAITING_FENCE, QUEUED -> previous.isPreparing();
         case AWAITING_BARRIER ->
-            previous.isPreparing() || previous == QUEUED || previous == SPECULATING;
+            previous.isPreparing()
+                || previous == QUEUED
+                || previous == SPECULATING
+                || previous == AWAITING_HOME;
+        case AWAITING_HOME ->
+            previous.isPreparing() || previous == QUEUED || previous == AWAITING_BARRIER;
         case SPECULATING -> previous == AWAITING_BARRIER;
         case VALIDATING -> previous == SPECULATING;
         case STARTING ->
-            previous == AWAITING_BARRIER || previous == VALIDATING || previous == QUEUED;
+            previous == AWAITING_BARRIER
+                || previous == VALIDATING
+                || previous == QUEUED
+                || previous == SUSPENDED;
         case RENEWING, AWAITING_ANALYSIS -> previous.precedesLaterRun();
         case RUNNING ->
             previous == STARTING || previous == VALIDATING || previous.precedesLaterRun();
         case FINISHED -> previous == RUNNING;
         case CERTIFYING -> previous == RUNNING || previous == FINISHED;
-        case SUSPENDED -> previous == RUNNING || previous == CERTIFYING;
+        case SUSPENDED ->
+            previous == RUNNING
+                || previous == CERTIFYING
+                || previous == STARTING
+                || previous == RENEWING;
         case ENDED -> previous != ENDED;
       };
     }

@@ -181,11 +181,11 @@ final class LockCallHandler implements Cancellable {
     transaction.lockHolderVersion = Math.max(transaction.lockHolderVersion, holderVersion);
     long snapshotVersion = Math.max(attempt.getStartVersion(), transaction.getSnapshotVersion());
     boolean onlyLocks = batch.getStatementCount() > 0 && !batch.takesSnapshot();
-    if (holderVersion <= snapshotVersion || onlyLocks) {
+    if (holderVersion <= snapshotVersion || onlyLocks || attempt.isReadCommitted()) {
       if (!call.transactionLevel()) {
         caller.forbidRetry();
       }
-      attempt.answerLockCall(true);
+      attempt.grantLock(attempt.isReadCommitted() ? holderVersion : 0);
     } else if (undoSessionLocks() && caller.canRenewSnapshot()) {
       caller.suspend();
       caller.restart();

@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.lock.WaitLimit;
+import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Preconditions {
   private static final int APPLY_TIME_FACTOR = 4;
+  private static final Duration ANALYSIS_POLL_INTERVAL = Duration.ofMillis(1);
 
   private final ClusterAccess cluster;
   private final SessionContext session;
@@ -95,7 +97,9 @@ final class Preconditions {
             : session.getLocks().findMissingFence(fences.tables());
     if (table.isPresent()) {
       acquireFence(table.get());
-    } else if (transaction.hasStarted() && !SnapshotRenewal.isApplicable(transaction, batch)) {
+    } else if (transaction.hasStarted()
+        && !SnapshotRenewal.isApplicable(transaction, batch)
+        && !needsStatementBarrier()) {
       proceed(readyCallback);
     } else if (transaction.hasStarted() || !queueHook.getAsBoolean()) {
       awaitBarrier();
@@ -112,7 +116,7 @@ final class Preconditions {
     renewStartDeadline();
     stopWaiting();
     // The barrier of its arrival makes it fresh, and the permit gives its predecessors' version.
-    if (hasEarlyBarrier && transaction.contention.followsPermit()) {
+    if (hasEarlyBarrier && transaction.contention.hasPermit()) {
       raiseMinimumVersion(transaction.contention.getPermitVersion());
       proceed(readyCallback);
     } else {
@@ -120,7 +124,52 @@ final class Preconditions {
     }
   }
 
+  /** Continues after a lost conflict. The earlier barrier suffices unless fences were added. */
+  void resumeAfterLoss() {
+    renewStartDeadline();
+    raiseMinimumVersion(transaction.contention.getPermitVersion());
+    if (fences.tables().isEmpty()) {
+      proceed(readyCallback);
+    } else {
+      await();
+    }
+  }
+
+  /** Claims the tables of the transaction, and then awaits a barrier that reports its home. */
+  void awaitClaim() {
+    machine.transitionTo(Phase.AWAITING_HOME);
+    Attempt attempt = transaction.attempt;
+    setTimedWait(
+        cluster
+            .homes()
+            .claim(
+                transaction.home.getClaimedTables(),
+                attempt == null ? session.getPinnedReplica() : attempt.getReplica(),
+                this::awaitBarrier),
+        cluster.timeouts().startNanos(),
+        ClusterErrors.NO_QUORUM);
+  }
+
+  /** Reports readiness again after a short delay, in which an analysis can arrive. */
+  void awaitAnalysis() {
+    machine.transitionTo(Phase.AWAITING_HOME);
+    pending = cluster.scheduler().schedule(ANALYSIS_POLL_INTERVAL, this::awaitBarrier);
+  }
+
+  /**
+   * Whether a later batch must see the commits that precede it. A commit runs deferred triggers.
+   */
+  boolean needsStatementBarrier() {
+    if (!transaction.runsAtReadCommitted() || batch.continuesCopy()) {
+      return false;
+    }
+    return batch.isEmpty()
+        ? transaction.hasUnknownTables
+        : batch.takesSnapshot() || batch.getStatementCount() == 0 || batch.resumesPortal();
+  }
+
   private void awaitBarrier() {
+    hasEarlyBarrier = false;
     machine.transitionTo(Phase.AWAITING_BARRIER);
     setTimedWait(
         cluster.barriers().await(barrierSendCallback, this::onBarrier),

@@ -46,6 +46,13 @@ final class RetryPolicy {
     return !"exec_stmt_raise".equals(ErrorFields.read(body).fields().get('R'));
   }
 
+  /**
+   * Whether {@code failure} is the engine's 40001 for a row that another transaction has changed.
+   */
+  static boolean isRowConflict(Outcome.Failed failure) {
+    return failure.sqlState().equals(SqlError.SERIALIZATION_FAILURE) && isConflict(failure);
+  }
+
   /** Counts a lost conflict. Returns the delay before the retry, or null to report the error. */
   @Nullable Duration recordLoss() {
     if (++lossCount >= MIN_ATTEMPTS

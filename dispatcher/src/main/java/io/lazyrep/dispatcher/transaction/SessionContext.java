@@ -13,6 +13,7 @@ import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.DurationHistory;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.statement.CommandParser;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
@@ -46,11 +47,12 @@ public final class SessionContext {
   private @Nullable SqlError fatalError;
   private String lastReplicaId = "";
   private boolean usesObjectIds;
+  private boolean prefersHome;
   private long lastUpdateNanos;
   private long stateBytes;
 
-  /** Its latest write that found a full queue. */
-  public ContentionControl.@Nullable ShedWrite shedWrite;
+  /** Its last transaction, if that got 40001 because of a row. */
+  public ContentionControl.@Nullable Failure lastFailure;
 
   /** {@code startupSettings} are the defaults of the settings that the engine does not know. */
   public SessionContext(
@@ -209,6 +211,34 @@ public final class SessionContext {
 
   public @Nullable ReplicaConnection getPinnedReplica() {
     return pinnedReplica;
+  }
+
+  /** Whether neither temporary objects nor {@code lazyrep.replica} fix its replica. */
+  public boolean canChangeReplica() {
+    return pinnedReplica == null && getSetting(TrackedSetting.REPLICA).isEmpty();
+  }
+
+  /** Makes its next interactive transaction start at home, because this one could not move. */
+  void setHomePreference() {
+    prefersHome = true;
+  }
+
+  boolean takeHomePreference() {
+    boolean preferred = prefersHome;
+    prefersHome = false;
+    return preferred;
+  }
+
+  /** Whether the engine has READ COMMITTED. */
+  boolean supportsReadCommitted() {
+    return cluster.homes().isEnabled();
+  }
+
+  /** Whether the committed settings make READ COMMITTED the level of a new transaction. */
+  boolean isReadCommittedByDefault() {
+    String level = state.settings().get(CommandParser.DEFAULT_ISOLATION);
+    return CommandParser.isReadCommitted(
+        level == null ? state.findResetValue(CommandParser.DEFAULT_ISOLATION) : level);
   }
 
   /** Returns the replica that the session leaves only if it fails or falls far behind. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Gives an open transaction a newer snapshot before its next batch, by a replay of its {@link
  * TransactionHistory} in another attempt. That is needed for its first query, after an advisory
  * lock whose previous holder committed later than the snapshot, for a lock of a table that has
- * changed since the snapshot, and to move it from an early snapshot (see {@link Freshness}).
+ * changed since the snapshot, after a lost conflict, on the way to the home replica, and to move it
+ * from an early snapshot (see {@link Freshness}).
  */
 final class SnapshotRenewal implements Attempt.Listener {
   private final ClusterAccess cluster;
@@ -38,6 +39,11 @@ final class SnapshotRenewal implements Attempt.Listener {
   private @Nullable HedgedExecution race;
   private @Nullable ReplicaConnection avoidedReplica;
   private boolean isMove;
+
+  /** Present for {@link #startReplacement}. */
+  private @Nullable Runnable conflictCallback;
+
+  private SqlError mismatchError = ClusterErrors.REPLAY_DIFFERS;
 
   /** Create it once the batch's barrier has returned, or for {@link #startMove}. */
   SnapshotRenewal(
@@ -59,6 +65,10 @@ final class SnapshotRenewal implements Attempt.Listener {
 
   /** Whether {@code batch} of an open transaction needs a barrier, and then {@link #start}. */
   static boolean isApplicable(Transaction transaction, Batch batch) {
+    if (transaction.runsAtReadCommitted() || transaction.needsReplay) {
+      // The next statement takes a new snapshot anyway.
+      return transaction.needsReplay;
+    }
     return (transaction.history.isBeforeSnapshot() && !batch.isEmpty())
         || !batch.getFences().tables().isEmpty()
         || missesLockHolder(transaction, batch);
@@ -127,6 +137,22 @@ final class SnapshotRenewal implements Attempt.Listener {
     startReplay();
   }
 
+  /**
+   * Aborts the transaction's attempt, and replays the history at the latest known version.
+   *
+   * @param error ends the transaction if a result differs
+   * @param onConflict runs instead of the other callbacks if the replay loses a conflict
+   */
+  void startReplacement(SqlError error, Runnable onConflict) {
+    cluster.metrics().recordMove();
+    mismatchError = error;
+    conflictCallback = onConflict;
+    Objects.requireNonNull(transaction.attempt).abort();
+    preconditions.raiseMinimumVersion(transaction.lockHolderVersion);
+    preconditions.renewStartDeadline();
+    startReplay();
+  }
+
   private boolean isOutdatedFor(Batch batch) {
     long requiredVersion =
         batch.takesSnapshot()
@@ -150,7 +176,10 @@ final class SnapshotRenewal implements Attempt.Listener {
             preconditions.getMinimumVersion(),
             this);
     ReplicaConnection previous = Objects.requireNonNull(transaction.attempt).getReplica();
-    if (isMove && avoidedReplica == null && previous.isServing()) {
+    if ((isMove || conflictCallback != null)
+        && avoidedReplica == null
+        && previous.isServing()
+        && transaction.home.findReplica(cluster, session) == null) {
       // Another replica may return the same rows in another order.
       race.startOn(previous);
     } else {
@@ -205,7 +234,12 @@ final class SnapshotRenewal implements Attempt.Listener {
 
   @Override
   public void onDone(Attempt source, byte[] messages, Completion completion) {
-    if (completion.outcome() instanceof Outcome.Aborted aborted) {
+    if (conflictCallback != null
+        && completion.outcome() instanceof Outcome.Failed failure
+        && RetryPolicy.isConflict(failure)) {
+      cancel();
+      conflictCallback.run();
+    } else if (completion.outcome() instanceof Outcome.Aborted aborted) {
       // The next check tries again.
       race = null;
       avoidedReplica = source.getReplica();
@@ -219,6 +253,10 @@ final class SnapshotRenewal implements Attempt.Listener {
       race = null;
       Objects.requireNonNull(transaction.attempt).abort();
       transaction.attempt = source;
+      transaction.needsReplay = false;
+      if (conflictCallback != null) {
+        transaction.contention.recordMove(false);
+      }
       transaction.freshness = freshness;
       transaction.hasEffects = open.hasEffects();
       session.applyCompletion(source.getReplica(), completion);
@@ -230,12 +268,15 @@ final class SnapshotRenewal implements Attempt.Listener {
 
   private void rejectReplay() {
     cancel();
-    if (isMove) {
+    if (conflictCallback != null) {
+      cluster.metrics().recordFailedMove();
+      transaction.contention.recordMove(true);
+    } else if (isMove) {
       cluster.metrics().recordFailedMove();
       freshness.recordFailedMove();
     }
     if (transaction.hasLostAttempt()) {
-      abortCallback.accept(ClusterErrors.REPLAY_DIFFERS);
+      abortCallback.accept(mismatchError);
     } else {
       proceed();
     }

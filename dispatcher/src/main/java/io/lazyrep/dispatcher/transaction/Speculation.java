@@ -74,6 +74,9 @@ final class Speculation implements Attempt.Listener {
     ParsedStatement statement = batch.findOnlyExecution();
     if (statement == null
         || transaction.contention.hasPermit()
+        || transaction.contention.isContended()
+        || transaction.runsAtReadCommitted()
+        || batch.locksRows()
         || transaction.contention.getMode() != TransactionStart.Mode.NORMAL
         || !batch.getFences().tables().isEmpty()) {
       return null;
@@ -83,6 +86,12 @@ final class Speculation implements Attempt.Listener {
     Analysis analysis = freshness.findAnalysis(statement);
     if (profile == null || analysis == null || !analysis.isDiscardable()) {
       return null;
+    }
+    if (!cluster.homes().getHoming().tables().isEmpty()) {
+      transaction.home.plan(cluster, session, transaction, batch, finish, false);
+      if (transaction.home.isAtHome()) {
+        return null;
+      }
     }
     freshness.planSnapshot(batch, transaction.getRevealedId() == null);
     CacheableRead read =

@@ -22,6 +22,9 @@ public final class Transaction {
   private boolean isExplicit;
   private boolean hasReadRowAddress;
   private @Nullable Boolean isReadOnly;
+  private @Nullable Boolean isReadCommitted;
+  private boolean hasDetachedRead;
+  private boolean isDetachedRead;
   private DispatcherMetrics.@Nullable TransactionOutcome failure;
   private @Nullable TransactionId revealedId;
 
@@ -42,12 +45,22 @@ public final class Transaction {
   /** The last commit of a previous holder of its advisory locks, which its queries must see. */
   long lockHolderVersion;
 
+  /** The level of its next attempt. See {@link ReadCommitted} for why it can be stronger. */
+  boolean runsAtReadCommitted;
+
+  /** Whether a statement may have changed the meaning of names, so that no analysis applies. */
+  boolean hasUnknownTables;
+
+  /** Whether it has lost a conflict or must move home, and its attempt has ended. */
+  boolean needsReplay;
+
   boolean hasEffects;
   public boolean isAdmitted;
 
   /** The time that its completed Runs took. */
   public long runNanos;
 
+  public final HomeRouting home = new HomeRouting();
   public final ContentionState contention = new ContentionState();
   public final TransactionMeter meter = new TransactionMeter();
 
@@ -72,6 +85,49 @@ public final class Transaction {
 
   public void setReadOnly(@Nullable Boolean readOnly) {
     isReadOnly = readOnly;
+  }
+
+  public boolean isReadOnly(SessionContext session) {
+    return isReadOnly == null
+        ? session.getParameters().get("default_transaction_read_only").equals("on")
+        : isReadOnly;
+  }
+
+  /** The isolation level that the client chose, or null for the session's default. */
+  public @Nullable Boolean getReadCommitted() {
+    return isReadCommitted;
+  }
+
+  public void setReadCommitted(boolean readCommitted) {
+    isReadCommitted = readCommitted;
+  }
+
+  /** Whether the client gets READ COMMITTED. */
+  public boolean isReadCommitted(SessionContext session) {
+    return session.supportsReadCommitted()
+        && (isReadCommitted == null ? session.isReadCommittedByDefault() : isReadCommitted);
+  }
+
+  public boolean runsAtReadCommitted() {
+    return runsAtReadCommitted;
+  }
+
+  /** Whether a result has depended on a snapshot, which fixes the isolation level. */
+  public boolean hasQueried() {
+    return hasDetachedRead || !history.isBeforeSnapshot();
+  }
+
+  /** Returns the transaction for a batch that passes {@link ReadCommitted#isDetachedRead}. */
+  public Transaction createDetachedRead() {
+    hasDetachedRead = true;
+    Transaction read = new Transaction();
+    read.isReadCommitted = false;
+    read.isDetachedRead = true;
+    return read;
+  }
+
+  boolean isDetachedRead() {
+    return isDetachedRead;
   }
 
   /** Whether it refuses all statements until a rollback. */
@@ -120,9 +176,7 @@ public final class Transaction {
     if (attempt != null) {
       attempt.abort();
     }
-    if (attempt != null && abortError == null) {
-      contention.recordEnd(!hasEffects);
-    }
+    home.release();
     if (freshness != null) {
       freshness.recordEnd();
     }

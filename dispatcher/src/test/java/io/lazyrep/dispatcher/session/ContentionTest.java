@@ -3,7 +3,6 @@ package io.lazyrep.dispatcher.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.ReplicaRequest;
-import io.lazyrep.core.execution.TransactionStart;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,88 +98,43 @@ class ContentionTest {
   }
 
   @Test
-  void skipLockedTransactionsMeetOnOneReplicaAndKeepTheirLocks() {
-    clients.forEach(client -> client.query("BEGIN; SELECT seats SKIP LOCKED; UPDATE seats"));
-    clients.forEach(client -> client.query("COMMIT"));
-    cluster.runForMillis(10);
-    clients.forEach(client -> client.query("BEGIN; SELECT seats SKIP LOCKED"));
-    cluster.runForMillis(10);
-    clients.forEach(client -> client.query("ROLLBACK; BEGIN; SELECT seats SKIP LOCKED"));
-    assertThat(cluster.replicas)
-        .map(replica -> replica.attempts.size())
-        .containsExactlyInAnyOrder(0, 0, clients.size());
-    assertThat(cluster.getLastReplica(clients.get(0)).requests)
-        .anyMatch(
-            request ->
-                request instanceof ReplicaRequest.Run run
-                    && run.start() != null
-                    && run.start().mode() == TransactionStart.Mode.RETAIN_LOCKS);
-  }
-
-  @Test
-  void theHolderOfARowPermitPassesItsVersionOn() {
-    causeRowContention("SELECT seats");
-    cluster.replicas.forEach(replica -> replica.requests.clear());
-    clients.get(0).query("BEGIN; SELECT seats");
-    assertThat(clients.get(0).query("UPDATE seats; COMMIT")).isEqualTo("C:UPDATE C:COMMIT Z:I");
-    cluster.runForMillis(10);
-    assertThat(cluster.replicas.stream().flatMap(replica -> replica.requests.stream()))
-        .anyMatch(
-            request ->
-                request instanceof ReplicaRequest.AcquirePermit acquire && acquire.capacity() == 1)
-        .anyMatch(
-            request ->
-                request instanceof ReplicaRequest.ReleasePermit release
-                    && release.version() == cluster.certifier.committedVersion);
-  }
-
-  @Test
-  void aFullRowQueueFailsWritersButNoReader() {
-    causeRowContention("SELECT seats");
-    cluster.replicas.forEach(replica -> replica.hasFullQueues = true);
+  void aTransactionThatLosesCertificationMovesIfItsResultsStayTheSame() {
     TestClient client = clients.get(0);
-    client.query("BEGIN; SELECT seats");
-    assertThat(client.query("SELECT fans; COMMIT")).endsWith("C:COMMIT Z:I");
-    client.query("BEGIN; SELECT seats");
-    assertThat(client.query("UPDATE seats")).isEqualTo("E:40001 Z:E");
+    client.query("BEGIN; UPDATE seats");
+    clients.get(1).query("UPDATE seats");
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+    assertThat(cluster.getCount("moves")).isEqualTo(1);
     cluster.runForMillis(10);
-    assertThat(cluster.getCount("shed_transactions")).isEqualTo(1);
     assertThat(cluster.countOpenAttempts()).isZero();
   }
 
   @Test
-  void onlyAPromptRetryOfAShedWriteFailsBeforeItReads() {
-    causeRowContention("SELECT seats");
-    cluster.replicas.forEach(replica -> replica.hasFullQueues = true);
+  void aTransactionWhoseResultsDifferFailsWithTheTableInItsMessage() {
     TestClient client = clients.get(0);
-    client.query("BEGIN; SELECT seats");
-    client.query("UPDATE seats");
-    client.query("ROLLBACK");
-    assertThat(client.query("BEGIN; SELECT seats")).isEqualTo("C:BEGIN E:40001 Z:E");
-    client.query("ROLLBACK");
-    assertThat(client.query("BEGIN READ ONLY; SELECT seats")).endsWith("Z:T");
-    client.query("ROLLBACK");
-    assertThat(clients.get(1).query("BEGIN; SELECT seats")).endsWith("Z:T");
-    cluster.runForMillis(100);
-    assertThat(client.query("BEGIN; SELECT seats")).endsWith("Z:T");
+    client.query("BEGIN; SELECT seats; UPDATE seats");
+    clients.get(1).query("UPDATE seats");
+    assertThat(client.query("COMMIT")).isEqualTo("E:40001 Z:I");
+    assertThat(client.lastError.message()).contains("public.seats");
+    assertThat(cluster.getCount("failed_moves")).isEqualTo(1);
   }
 
   @Test
-  void aFirstStatementThatLocksItsRowIsNeverShed() {
-    causeRowContention("SELECT seats FOR UPDATE");
-    cluster.replicas.forEach(replica -> replica.hasFullQueues = true);
-    clients.get(0).query("BEGIN; SELECT seats FOR UPDATE");
-    assertThat(clients.get(0).query("UPDATE seats; COMMIT")).isEqualTo("C:UPDATE C:COMMIT Z:I");
-  }
-
-  private void causeRowContention(String firstStatement) {
-    clients.forEach(client -> client.query("BEGIN; " + firstStatement + "; UPDATE seats"));
-    clients.forEach(client -> client.query("COMMIT"));
-    // The predictor samples only transactions that start after their shape's first conflict.
-    for (TestClient client : clients) {
-      client.query("BEGIN; " + firstStatement);
-      client.query("UPDATE seats; COMMIT");
-    }
+  void theRetryOfAClientWaitsForThePermitOfItsRowAndPassesItsVersionOn() {
+    TestClient client = clients.get(0);
+    client.query("BEGIN; SELECT seats; UPDATE seats");
+    clients.get(1).query("UPDATE seats");
+    client.query("COMMIT");
+    long permitCount = cluster.countRequests(ReplicaRequest.AcquirePermit.class);
+    client.query("BEGIN; SELECT seats; UPDATE seats");
+    assertThat(cluster.countRequests(ReplicaRequest.AcquirePermit.class))
+        .isEqualTo(permitCount + 1);
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+    cluster.runForMillis(10);
+    assertThat(cluster.replicas.stream().flatMap(replica -> replica.requests.stream()))
+        .anyMatch(
+            request ->
+                request instanceof ReplicaRequest.ReleasePermit release
+                    && release.version() == cluster.certifier.committedVersion);
   }
 
   private void causeContention() {

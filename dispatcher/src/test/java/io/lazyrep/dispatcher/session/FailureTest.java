@@ -28,7 +28,7 @@ class FailureTest {
 
   @Test
   void reportsAConflictOnceTheClientHasSeenAResult() {
-    client.query("BEGIN; UPDATE seats");
+    client.query("BEGIN; SELECT seats; UPDATE seats");
     cluster.certifier.commitForeignWrite("seats");
     assertThat(client.query("COMMIT")).isEqualTo("E:40001 Z:I");
     assertThat(cluster.certifier.submittedIds).hasSize(1);

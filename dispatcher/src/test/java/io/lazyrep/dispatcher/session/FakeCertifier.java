@@ -244,7 +244,7 @@ final class FakeCertifier implements CertifierClient {
   }
 
   private Verdict createAbort(Verdict.Cause cause, String table) {
-    return new Verdict.Aborted(cause, committedVersion, table, 0);
+    return new Verdict.Aborted(cause, committedVersion, table, table.hashCode());
   }
 
   /** The state is read first and the reply travels afterwards, so a reply can be out of date. */

@@ -35,7 +35,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   final List<ReplicaRequest> requests = new ArrayList<>();
   final List<String> executedStatements = new ArrayList<>();
   boolean isEngineStalled;
-  boolean hasFullQueues;
+
   boolean isFull;
   long idleDelayNanos;
   boolean isDiskBound;
@@ -113,10 +113,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                       null),
               0));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
-      source.send(
-          hasFullQueues && acquire.maxWaiterCount() < Integer.MAX_VALUE
-              ? new ReplicaResponse.Unavailable(acquire.requestId())
-              : new ReplicaResponse.PermitGranted(acquire.requestId(), false, 0));
+      source.send(new ReplicaResponse.PermitGranted(acquire.requestId(), false, 0));
     } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {
       source.send(
           new ReplicaResponse.Verifier(

@@ -134,7 +134,7 @@ class LockTest {
     Map.of("ROLLBACK", "C:COMMIT Z:I", "COMMIT", "E:40001 Z:I")
         .forEach(
             (ending, expected) -> {
-              other.query("BEGIN; UPDATE seats");
+              other.query("BEGIN; SELECT seats; UPDATE seats");
               owner.query("BEGIN; TRUNCATE seats");
               other.startQuery("COMMIT");
               assertThat(other.receiveForMillis(1000)).isEmpty();

@@ -1,0 +1,178 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.certification.message.Homing;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.ShapeProfile;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.HomeTracker;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
+import io.lazyrep.sql.StatementKind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether one transaction runs on the home replica, and which tables it homes.
+ *
+ * <p>A statement <em>claims</em> its tables if it has a locking clause, or if it writes at READ
+ * COMMITTED or in a contended transaction. Any other write <em>follows</em> the claims of others. A
+ * wrong decision costs a wait or an abort, because certification checks every writeset.
+ */
+public final class HomeRouting {
+  /** What a batch needs before it can be sent. */
+  enum Requirement {
+    NONE,
+    ANALYSIS,
+    CLAIM
+  }
+
+  private static final List<String> ALL_TABLES = List.of(Homing.ALL_TABLES);
+
+  private @Nullable HomeTracker tracker;
+
+  /** Present once it has claimed the home, even for no table. */
+  private @Nullable Set<String> claimedTables;
+
+  /** That of the first statement of an interactive transaction, which learns from its end. */
+  private @Nullable ShapeProfile firstProfile;
+
+  private boolean needsHome;
+  private boolean isPredicted;
+
+  /** Whether its next attempt keeps its locks until it commits in place. */
+  public boolean isAtHome() {
+    return needsHome || isPredicted;
+  }
+
+  /** Returns the replica for its next attempt, or null if any will do. */
+  public @Nullable ReplicaConnection findReplica(ClusterAccess cluster, SessionContext session) {
+    return isAtHome() && session.canChangeReplica() ? cluster.homes().findHome() : null;
+  }
+
+  /** Whether it needs the home, and {@code attempt} runs on another replica. */
+  boolean isAwayFromHome(ClusterAccess cluster, SessionContext session, Attempt attempt) {
+    ReplicaConnection home = findReplica(cluster, session);
+    return home != null && home != attempt.getReplica();
+  }
+
+  /** Follows the certifier's refusal of a writeset that ran elsewhere. */
+  void requireHome() {
+    needsHome = true;
+  }
+
+  /** Whether {@link #plan} could send {@code batch} home. */
+  boolean isRelevant(ClusterAccess cluster, Transaction transaction, Batch batch) {
+    return cluster.homes().isEnabled()
+        && (isAtHome()
+            || batch.locksRows()
+            || transaction.runsAtReadCommitted()
+            || transaction.contention.isContended()
+            || !cluster.homes().getHoming().tables().isEmpty());
+  }
+
+  /**
+   * Adds the needs of {@code batch} to those of the transaction. It may be called repeatedly.
+   *
+   * @param canAwaitAnalysis false if a statement without an analysis counts for all tables
+   */
+  Requirement plan(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      boolean finish,
+      boolean canAwaitAnalysis) {
+    if (!isRelevant(cluster, transaction, batch) || transaction.isReadOnly(session)) {
+      return Requirement.NONE;
+    }
+    HomeTracker homes = cluster.homes();
+    boolean isReadCommitted = transaction.runsAtReadCommitted();
+    if (!session.getSetting(TrackedSetting.REPLICA).isEmpty()) {
+      needsHome = isReadCommitted;
+      return Requirement.NONE;
+    }
+    Freshness freshness = new Freshness(cluster, session, true);
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (!mayWriteRows(statement)) {
+        continue;
+      }
+      Analysis analysis = freshness.findAnalysis(statement);
+      if (analysis == null && canAwaitAnalysis) {
+        return Requirement.ANALYSIS;
+      } else if (analysis != null && analysis.isPlainRead()) {
+        continue;
+      }
+      List<String> knownTables = analysis == null ? null : analysis.tables();
+      List<String> tables = Objects.requireNonNullElse(knownTables, ALL_TABLES);
+      if (statement.locksRows() || isReadCommitted || transaction.contention.isContended()) {
+        addClaim(homes, tables);
+      } else if (knownTables != null || statement.kind() != StatementKind.QUERY) {
+        // Most queries with unknown tables only read. The certifier sends the others home.
+        needsHome |= homes.getHoming().includesAny(tables);
+      }
+    }
+    if (!finish && isReadCommitted) {
+      // After this batch it has state that a move could not keep, such as its start time.
+      addClaim(homes, List.of());
+    } else if (!finish && firstProfile == null && transaction.history.isBeforeSnapshot()) {
+      predict(homes, session, freshness, batch);
+    }
+    if (needsHome && !batch.isEmpty() && !homes.isClaimed(getClaimedTables())) {
+      return Requirement.CLAIM;
+    }
+    if (claimedTables != null) {
+      homes.retain(claimedTables);
+    }
+    return Requirement.NONE;
+  }
+
+  /** The tables to claim after {@link Requirement#CLAIM}. */
+  Set<String> getClaimedTables() {
+    return claimedTables == null ? Set.of() : claimedTables;
+  }
+
+  /** Follows the end of the transaction. Idempotent. */
+  void release() {
+    if (tracker != null && claimedTables != null) {
+      tracker.release(claimedTables);
+    }
+    if (firstProfile != null) {
+      firstProfile.recordHomeNeed(needsHome);
+    }
+    tracker = null;
+    firstProfile = null;
+  }
+
+  private void addClaim(HomeTracker homes, List<String> tables) {
+    tracker = homes;
+    claimedTables = claimedTables == null ? new HashSet<>() : claimedTables;
+    claimedTables.addAll(tables);
+    needsHome = true;
+  }
+
+  /** A later move can fail, so a transaction starts at home unless its kind never needs that. */
+  private void predict(
+      HomeTracker homes, SessionContext session, Freshness freshness, Batch batch) {
+    ParsedStatement first = batch.findFirstAnalyzed();
+    firstProfile = first == null ? null : freshness.findProfile(first);
+    isPredicted |=
+        homes.findHome() != null
+            && (session.takeHomePreference()
+                || (firstProfile != null && firstProfile.mayNeedHome()));
+  }
+
+  private static boolean mayWriteRows(ParsedStatement statement) {
+    return switch (statement.kind()) {
+      case DML, COPY_IN, PROCEDURAL, EXECUTE -> true;
+      // A query of the catalog stays on the replica whose object ids the client knows.
+      case QUERY ->
+          statement.locksRows() || (statement.takesSnapshot() && !statement.usesObjectIds());
+      default -> statement.locksRows();
+    };
+  }
+}
