@@ -5,8 +5,8 @@ import java.nio.file.Path;
 
 /** The version of what nodes store. Data directories, checkpoints and backups carry it. */
 public final class FormatVersion {
-  /** Version 2 adds members to stored sealed interfaces, so it reads version 1 unchanged. */
-  public static final int CURRENT = 2;
+  /** Versions 2 and 3 only add kinds of stored records, so they read the earlier ones unchanged. */
+  public static final int CURRENT = 3;
 
   private static final int OLDEST_READABLE = 1;
 

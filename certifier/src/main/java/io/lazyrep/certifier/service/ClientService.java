@@ -11,6 +11,7 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Reactor;
@@ -152,7 +153,9 @@ final class ClientService {
       return CLAIM_MARKER;
     } else if (command instanceof Command.CertifyUnlessHomed conditional) {
       Command.Certify certify = conditional.certify();
+      // A large transaction has locked its keys, so the writers at the home wait for it.
       return homes.accessesHomedTable(certify.writeset())
+              && !LargeRecord.isLargeRecord(certify.writeset().changes())
           ? new Command.Abort(certify.id(), Verdict.Cause.CONFLICT)
           : certify;
     }

@@ -17,6 +17,9 @@ record LogEntry(List<Request> requests) {
       if (command instanceof Command.Certify certify) {
         return 64 + certify.writeset().estimateBytes();
       }
+      if (command instanceof Command.AddPart part) {
+        return 64 + part.writeset().estimateBytes();
+      }
       return 64L + (command instanceof Command.Fragment fragment ? fragment.bytes().length : 0);
     }
   }

@@ -11,6 +11,7 @@ import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;
@@ -51,6 +52,8 @@ public final class CertifierState {
   private final LockCommitVersions lockCommits;
   private final UploadTable uploads;
   private final CounterTable counters;
+  private final LargeTransactions largeTransactions;
+  private final LargeCertification large;
   private List<CommittedWriteset> newCommits = new ArrayList<>();
   private LogPosition position;
   private long logBytes;
@@ -68,10 +71,11 @@ public final class CertifierState {
             Map.of(),
             Map.of(),
             StorageState.INITIAL),
+        LargeTransactions.Image.EMPTY,
         List.of());
   }
 
-  CertifierState(Image image, List<Generation> generations) {
+  CertifierState(Image image, LargeTransactions.Image largeImage, List<Generation> generations) {
     position = image.position();
     logBytes = image.logBytes();
     window = new ConflictWindow(image.window(), generations);
@@ -82,6 +86,8 @@ public final class CertifierState {
     uploads = new UploadTable(image.uploads());
     counters = new CounterTable(image.counters());
     storage = image.storage();
+    largeTransactions = new LargeTransactions(largeImage);
+    large = new LargeCertification(largeTransactions, conflicts, window, new LargeLog());
   }
 
   /** Applies the command that client {@code clientId} sent as {@code requestId}. */
@@ -92,6 +98,14 @@ public final class CertifierState {
       return createResult(abortTransaction(abort));
     } else if (command instanceof Command.Fragment fragment) {
       return addFragment(clientId, fragment);
+    } else if (command instanceof Command.AddPart part) {
+      return large.addPart(clientId, part);
+    } else if (command instanceof Command.ReadApplyReports read) {
+      return large.readReports(read.largeId());
+    } else if (command instanceof Command.ReportApply report) {
+      largeTransactions.recordReport(report);
+    } else if (command instanceof Command.DiscardParts discard) {
+      large.discardTransaction(discard.largeId());
     } else if (command instanceof Command.Lock lock) {
       var grant = new LockTable.Grant(lock.name(), lock.session(), lock.shared());
       return new CommandResult.Value(
@@ -132,6 +146,7 @@ public final class CertifierState {
     } else if (command instanceof Command.RevokeClient revoke) {
       locks.revokeClient(revoke.clientId());
       uploads.revokeClient(revoke.clientId());
+      large.revokeClient(revoke.clientId());
     } else if (command instanceof Command.BeginTerm term) {
       window.resize(term.generationKeys(), term.generationCount());
       storage = storage.withCertifierCount(term.certifierCount());
@@ -177,9 +192,16 @@ public final class CertifierState {
     if (known != null) {
       return known;
     }
-    Aborted abort = findAbort(command);
+    Long largeId =
+        LargeRecord.decode(command.writeset().changes()) instanceof LargeRecord.Commit commit
+            ? commit.largeId()
+            : null;
+    Aborted abort = findAbort(command, largeId);
     if (abort != null) {
       recordOutcome(command.id(), encodeCause(abort.cause()));
+      if (largeId != null) {
+        large.discardTransaction(largeId);
+      }
       return abort;
     }
     long version = commitWriteset(command.writeset());
@@ -188,10 +210,13 @@ public final class CertifierState {
       lockCommits.recordCommit(name, !isExclusive, version);
     }
     recordOutcome(command.id(), version);
+    if (largeId != null) {
+      large.recordCommit(largeId, version);
+    }
     return new Verdict.Committed(version);
   }
 
-  private @Nullable Aborted findAbort(Command.Certify command) {
+  private @Nullable Aborted findAbort(Command.Certify command, @Nullable Long largeId) {
     if (storage.isRefusingUpdates()) {
       return createAbort(Cause.REFUSED, "");
     }
@@ -201,11 +226,13 @@ public final class CertifierState {
       }
     }
     for (TableAccess access : command.writeset().tables()) {
-      if (locks.isFenced(access.table(), command.session())) {
+      // The owner of such a fence waits for the locks of a large transaction.
+      if (largeId == null && locks.isFenced(access.table(), command.session())) {
         return createAbort(Cause.FENCED, access.table());
       }
     }
-    return conflicts.findConflict(command.writeset(), position.version());
+    Aborted conflict = conflicts.findConflict(command.writeset(), position.version());
+    return conflict != null ? conflict : large.findAbort(command.writeset(), largeId);
   }
 
   private Verdict abortTransaction(Command.Abort command) {
@@ -322,6 +349,7 @@ public final class CertifierState {
   public Set<Long> getLeaseHolders() {
     Set<Long> clientIds = new TreeSet<>(locks.getClientIds());
     clientIds.addAll(uploads.getClientIds());
+    clientIds.addAll(largeTransactions.getClientIds());
     return clientIds;
   }
 
@@ -337,6 +365,23 @@ public final class CertifierState {
             uploads.exportImage(),
             counters.exportImage(),
             storage);
-    return new StateSnapshot(image, window.captureGenerations());
+    return new StateSnapshot(image, largeTransactions.exportImage(), window.captureGenerations());
+  }
+
+  private final class LargeLog implements LargeCertification.Log {
+    @Override
+    public long getCommittedVersion() {
+      return position.version();
+    }
+
+    @Override
+    public boolean isRefusingUpdates() {
+      return storage.isRefusingUpdates();
+    }
+
+    @Override
+    public void appendChanges(byte[] changes) {
+      commitWriteset(new Writeset(position.version(), false, List.of(), List.of(), changes));
+    }
   }
 }

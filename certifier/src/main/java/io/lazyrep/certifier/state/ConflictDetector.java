@@ -152,7 +152,7 @@ final class ConflictDetector {
     return version;
   }
 
-  private TableVersions getVersions(String table) {
+  TableVersions getVersions(String table) {
     TableVersions versions = tables.get(table);
     return versions != null ? versions : new TableVersions(prunedVersion, 0, prunedVersion);
   }

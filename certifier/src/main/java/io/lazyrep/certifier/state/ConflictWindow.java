@@ -45,7 +45,11 @@ final class ConflictWindow {
 
   /** The most keys that one writeset may add, so that it cannot displace all others. */
   long getMaxWritesetKeys() {
-    return (long) generationKeys * generationCount / 4;
+    return getCapacityKeys() / 4;
+  }
+
+  long getCapacityKeys() {
+    return (long) generationKeys * generationCount;
   }
 
   /** Returns the last version after {@code snapshotVersion} that used {@code key}, or -1. */

@@ -11,19 +11,30 @@ import java.util.function.Supplier;
 /** A captured {@link CertifierState} and its files. The methods block and may run on any thread. */
 public final class StateSnapshot {
   private static final String STATE_FILE = "state";
+
+  /** Snapshots of formats 1 and 2 lack it. */
+  private static final String LARGE_FILE = "large-transactions";
+
   private static final String GENERATION_PREFIX = "generation-";
 
   private final CertifierState.Image image;
+  private final LargeTransactions.Image largeImage;
   private final List<Supplier<Generation.Image>> generations;
 
-  StateSnapshot(CertifierState.Image image, List<Supplier<Generation.Image>> generations) {
+  StateSnapshot(
+      CertifierState.Image image,
+      LargeTransactions.Image largeImage,
+      List<Supplier<Generation.Image>> generations) {
     this.image = image;
+    this.largeImage = largeImage;
     this.generations = generations;
   }
 
   /** Syncs one small file at a time, because one large sync would delay the Raft log's. */
   public void writeFiles(Path directory) throws IOException {
     RecordFiles.writeRecord(directory.resolve(STATE_FILE), CertifierState.Image.class, image);
+    RecordFiles.writeRecord(
+        directory.resolve(LARGE_FILE), LargeTransactions.Image.class, largeImage);
     for (int index = 0; index < generations.size(); index++) {
       RecordFiles.writeRecord(
           directory.resolve(GENERATION_PREFIX + index),
@@ -38,8 +49,12 @@ public final class StateSnapshot {
       Path file = directory.resolve(GENERATION_PREFIX + generations.size());
       generations.add(new Generation(RecordFiles.readRecord(file, Generation.Image.class)));
     }
+    Path largeFile = directory.resolve(LARGE_FILE);
     return new CertifierState(
         RecordFiles.readRecord(directory.resolve(STATE_FILE), CertifierState.Image.class),
+        Files.exists(largeFile)
+            ? RecordFiles.readRecord(largeFile, LargeTransactions.Image.class)
+            : LargeTransactions.Image.EMPTY,
         generations);
   }
 }

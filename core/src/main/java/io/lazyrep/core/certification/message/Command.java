@@ -3,9 +3,12 @@ package io.lazyrep.core.certification.message;
 import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.codec.Tag;
+import io.lazyrep.core.large.ApplyReport;
+import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A change of the certifier's replicated state. Each one may be applied more than once, because
@@ -133,4 +136,29 @@ public sealed interface Command {
    */
   @Tag(0x6802)
   record CertifyUnlessHomed(Certify certify) implements Command {}
+
+  /**
+   * Certifies and locks the accesses of {@code writeset} for a large transaction, and commits its
+   * changes, if any, as a version that accesses no table. The result is {@link
+   * CommandResult.PartAdded}, an abort, or for index 0 {@link CommandResult.UploadRejected}, after
+   * which it may be repeated.
+   *
+   * @param index counts these commands of the transaction from 0
+   * @param coarseTables the tables whose keys are too many to lock them one by one
+   */
+  @Tag(0x1a01)
+  record AddPart(long largeId, int index, Writeset writeset, Map<String, LockCoverage> coarseTables)
+      implements Command {}
+
+  /** Aborts a large transaction, unless it has committed. */
+  @Tag(0x1a02)
+  record DiscardParts(long largeId) implements Command {}
+
+  /** Sent by each replica while a large transaction is open. */
+  @Tag(0x1a03)
+  record ReportApply(long largeId, String nodeId, ApplyReport.State state) implements Command {}
+
+  /** Returns {@link CommandResult.ApplyReports}, or an abort if the transaction has ended. */
+  @Tag(0x1a04)
+  record ReadApplyReports(long largeId) implements Command {}
 }

@@ -1,5 +1,7 @@
 package io.lazyrep.core.certification.message;
 
+import io.lazyrep.core.large.ApplyReport;
+import java.util.List;
 import java.util.Map;
 
 /** The outcome of a {@link Command}. */
@@ -42,5 +44,12 @@ public sealed interface CommandResult {
    *     invalidation for this counter
    */
   record Position(long value, boolean isCalled, long epoch, boolean hasCaches)
+      implements CommandResult {}
+
+  /** {@code unchangedTables} are coarsely locked, and none of their keys needs certification. */
+  record PartAdded(long committedVersion, List<String> unchangedTables) implements CommandResult {}
+
+  /** The latest report of each replica, by node id. */
+  record ApplyReports(long committedVersion, Map<String, ApplyReport> reports)
       implements CommandResult {}
 }

@@ -1,0 +1,136 @@
+package io.lazyrep.certifier.state;
+
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.Verdict.Aborted;
+import io.lazyrep.core.certification.message.Verdict.Cause;
+import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.core.large.LockCoverage;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the commands of large transactions to the state of a certifier. */
+final class LargeCertification {
+  /** The log of the {@link CertifierState}. */
+  interface Log {
+    long getCommittedVersion();
+
+    boolean isRefusingUpdates();
+
+    /** Commits a version that accesses no table. */
+    void appendChanges(byte[] changes);
+  }
+
+  private final LargeTransactions transactions;
+  private final ConflictDetector conflicts;
+  private final ConflictWindow window;
+  private final Log log;
+
+  LargeCertification(
+      LargeTransactions transactions, ConflictDetector conflicts, ConflictWindow window, Log log) {
+    this.transactions = transactions;
+    this.conflicts = conflicts;
+    this.window = window;
+    this.log = log;
+  }
+
+  CommandResult addPart(long clientId, Command.AddPart part) {
+    int expectedIndex = transactions.getCommandCount(part.largeId());
+    if (part.index() < expectedIndex) {
+      // A repetition. Reporting no table as unchanged is safe.
+      return new CommandResult.PartAdded(log.getCommittedVersion(), List.of());
+    } else if (part.index() > expectedIndex) {
+      return abortTransaction(part.largeId(), createAbort(Cause.RESOLVED));
+    }
+    transactions.evictCommits(window.getEvictedVersion());
+    Aborted abort = findAbort(part);
+    // A transaction that holds no lock yet can wait without a deadlock.
+    if (part.index() == 0
+        && (abort == null ? transactions.isFull() : abort.cause() == Cause.FENCED)) {
+      return new CommandResult.UploadRejected();
+    } else if (abort != null) {
+      return abortTransaction(part.largeId(), abort);
+    }
+    transactions.addLocks(clientId, part, window.getCapacityKeys());
+    if (part.writeset().changes().length > 0) {
+      log.appendChanges(part.writeset().changes());
+    }
+    return new CommandResult.PartAdded(log.getCommittedVersion(), listUnchangedTables(part));
+  }
+
+  private @Nullable Aborted findAbort(Command.AddPart part) {
+    if (log.isRefusingUpdates()) {
+      return createAbort(Cause.REFUSED);
+    }
+    Aborted conflict = conflicts.findConflict(part.writeset(), log.getCommittedVersion());
+    return conflict != null
+        ? conflict
+        : transactions.findAbort(part.writeset(), part.largeId(), log.getCommittedVersion());
+  }
+
+  /** Lists the coarsely locked tables in which no key can conflict any more. */
+  private List<String> listUnchangedTables(Command.AddPart part) {
+    List<String> tables = new ArrayList<>();
+    part.coarseTables()
+        .forEach(
+            (table, coverage) -> {
+              ConflictDetector.TableVersions versions = conflicts.getVersions(table);
+              long lastVersion =
+                  coverage == LockCoverage.WRITER_KEYS
+                      ? Math.max(versions.write(), versions.exclusive())
+                      : versions.access();
+              if (lastVersion <= part.writeset().snapshotVersion()
+                  && !transactions.isSharedWithOthers(table, part.largeId())) {
+                tables.add(table);
+              }
+            });
+    return tables;
+  }
+
+  CommandResult readReports(long largeId) {
+    return transactions.isOpen(largeId)
+        ? new CommandResult.ApplyReports(
+            log.getCommittedVersion(), transactions.getReports(largeId))
+        : abortTransaction(largeId, createAbort(Cause.RESOLVED));
+  }
+
+  /** {@code largeId} is null unless {@code writeset} is a commit record. */
+  @Nullable Aborted findAbort(Writeset writeset, @Nullable Long largeId) {
+    return largeId != null && !transactions.isOpen(largeId)
+        ? createAbort(Cause.CONFLICT)
+        : transactions.findAbort(writeset, largeId, log.getCommittedVersion());
+  }
+
+  /** Must follow the commit record, which has {@code version}. */
+  void recordCommit(long largeId, long version) {
+    transactions.recordCommit(largeId, version);
+    appendRetention();
+  }
+
+  void discardTransaction(long largeId) {
+    if (transactions.discardTransaction(largeId)) {
+      appendRetention();
+    }
+  }
+
+  void revokeClient(long clientId) {
+    if (transactions.revokeClient(clientId)) {
+      appendRetention();
+    }
+  }
+
+  private CommandResult abortTransaction(long largeId, Aborted abort) {
+    discardTransaction(largeId);
+    return new CommandResult.Decided(abort, log.getCommittedVersion());
+  }
+
+  private Aborted createAbort(Cause cause) {
+    return new Aborted(cause, log.getCommittedVersion(), "", 0);
+  }
+
+  private void appendRetention() {
+    log.appendChanges(new LargeRecord.Retain(transactions.listOpenIds()).encode());
+  }
+}
