@@ -16,7 +16,6 @@ import io.lazyrep.replica.apply.ApplyFailures;
 import io.lazyrep.replica.apply.ApplyLag;
 import io.lazyrep.replica.apply.ApplyPacing;
 import io.lazyrep.replica.apply.StreamApplier;
-import io.lazyrep.replica.contention.RetainedLocks;
 import io.lazyrep.replica.contention.SemaphoreTable;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineCorruptionException;
@@ -64,7 +63,6 @@ public final class ReplicaAgent {
   private final ImageService images = new ImageService(this);
   private final ApplyFailures applyFailures = new ApplyFailures();
   private final SemaphoreTable semaphores;
-  private final RetainedLocks retainedLocks;
   private final ApplyPacing pacing;
   private final ApplyLag applyLag;
   private final boolean sharesHeartbeatPackets;
@@ -95,7 +93,6 @@ public final class ReplicaAgent {
     this.rebuilder = rebuilder;
     recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
-    retainedLocks = new RetainedLocks(reactor, this::advanceApply);
     pacing = new ApplyPacing(reactor, cluster);
     sharesHeartbeatPackets = cluster.get(ReplicaSettings.SHARED_HEARTBEAT_PACKETS);
     applyLag = new ApplyLag(reactor, metrics);
@@ -248,7 +245,6 @@ public final class ReplicaAgent {
             reactor,
             engine,
             appliedVersion,
-            retainedLocks,
             heldTables,
             pacing,
             applyFailures,
@@ -300,7 +296,6 @@ public final class ReplicaAgent {
     }
     sendHeartbeats();
     dispatchers.forEach(DispatcherConnection::failAll);
-    retainedLocks.endApply();
   }
 
   private void onHeartbeatTimer() {
@@ -408,8 +403,12 @@ public final class ReplicaAgent {
     return semaphores;
   }
 
-  public RetainedLocks getRetainedLocks() {
-    return retainedLocks;
+  /** A transaction at home may soon be in the stream, which must then not be deferred. */
+  public void expectCommit() {
+    pacing.recordTransaction();
+    if (applier != null) {
+      applier.updateSubscription();
+    }
   }
 
   public AppliedVersion getAppliedVersion() {

@@ -37,6 +37,16 @@ public record Writeset(
         changes);
   }
 
+  public Writeset withTables(List<TableAccess> newTables) {
+    return new Writeset(
+        snapshotVersion, changesSchema, dependsOnSchema, newTables, notifications, changes);
+  }
+
+  public Writeset withChanges(byte[] newChanges) {
+    return new Writeset(
+        snapshotVersion, changesSchema, dependsOnSchema, tables, notifications, newChanges);
+  }
+
   /** Returns the approximate encoded size. */
   public long estimateBytes() {
     long byteCount = 32L + changes.length;

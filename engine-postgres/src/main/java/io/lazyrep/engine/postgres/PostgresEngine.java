@@ -265,6 +265,11 @@ public final class PostgresEngine implements Engine {
   }
 
   @Override
+  public boolean hasPendingCommits() {
+    return run.executor != null && run.executor.getInPlaceCommitter().hasPendingCommits();
+  }
+
+  @Override
   public boolean isResponsive() {
     return run.executor == null || run.executor.isServerResponsive();
   }

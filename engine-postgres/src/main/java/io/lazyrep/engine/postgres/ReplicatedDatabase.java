@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres;
 
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.Applier;
@@ -16,6 +17,7 @@ import io.lazyrep.engine.postgres.capture.WalTracker;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.schema.SchemaInstaller;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.replica.engine.EngineSnapshot;
@@ -164,6 +166,15 @@ public final class ReplicatedDatabase {
   public CompletableFuture<Void> commitInPlace(
       BackendConnection client, CommittedWriteset writeset) {
     return applier.adoptCommit(writeset, () -> sealAndCommit(client, writeset.getPosition()));
+  }
+
+  public InPlaceCommitter createInPlaceCommitter(Scheduler scheduler, MeterRegistry metrics) {
+    return new InPlaceCommitter(applier, captureContext.secret(), scheduler, metrics);
+  }
+
+  /** At least the version of the last schema change. */
+  public long getSchemaVersion() {
+    return applier.getSchemaVersion();
   }
 
   /** Commits an extracted transaction that has no writeset. */

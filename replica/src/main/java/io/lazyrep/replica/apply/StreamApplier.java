@@ -7,7 +7,6 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.replica.contention.RetainedLocks;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.rebuild.RebuildCause;
@@ -67,7 +66,6 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   private final Scheduler scheduler;
   private final Engine engine;
   private final AppliedVersion appliedVersion;
-  private final RetainedLocks retainedLocks;
   private final Collection<String> heldTables;
   private final ApplyPacing pacing;
   private final ApplyFailures failures;
@@ -102,7 +100,6 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       Scheduler scheduler,
       Engine engine,
       AppliedVersion appliedVersion,
-      RetainedLocks retainedLocks,
       Collection<String> heldTables,
       ApplyPacing pacing,
       ApplyFailures failures,
@@ -110,7 +107,6 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     this.scheduler = scheduler;
     this.engine = engine;
     this.appliedVersion = appliedVersion;
-    this.retainedLocks = retainedLocks;
     this.heldTables = heldTables;
     this.pacing = pacing;
     this.failures = failures;
@@ -234,8 +230,16 @@ public final class StreamApplier implements CertifierClient.StreamListener {
         engine.planApply(nextBatch);
       }
     }
+    updateSubscription();
+  }
+
+  /** Defers the stream while nothing needs it, and pauses it while the queue is full. */
+  public void updateSubscription() {
     if (subscription != null) {
-      subscription.setDeferred(pacing.isIdle() && !appliedVersion.hasWaiterUpTo(Long.MAX_VALUE));
+      subscription.setDeferred(
+          pacing.isIdle()
+              && !engine.hasPendingCommits()
+              && !appliedVersion.hasWaiterUpTo(Long.MAX_VALUE));
     }
     if (subscription != null && isStreamPaused != queuedBytes > MAX_QUEUED_BYTES) {
       isStreamPaused = !isStreamPaused;
@@ -267,10 +271,11 @@ public final class StreamApplier implements CertifierClient.StreamListener {
 
   private void applyWhenDue() {
     long delayNanos = lastBatchNanoTime + pacing.getIntervalNanos() - scheduler.getNanoTime();
-    if (delayNanos <= 0 || hasFullBatch() || appliedVersion.hasWaiterUpTo(receivedVersion)) {
-      if (retainedLocks.tryBeginApply()) {
-        apply(listNextBatch());
-      }
+    if (delayNanos <= 0
+        || hasFullBatch()
+        || engine.hasPendingCommits()
+        || appliedVersion.hasWaiterUpTo(receivedVersion)) {
+      apply(listNextBatch());
     } else if (intervalTimer == null) {
       intervalTimer =
           scheduler.schedule(
@@ -306,14 +311,12 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   /** {@code batch} is the head of the queue. */
   private void apply(List<CommittedWriteset> batch) {
     if (batch.isEmpty()) {
-      retainedLocks.endApply();
       return;
     }
     for (CommittedWriteset writeset : batch) {
       queue.remove();
       queuedBytes -= getSize(writeset);
     }
-    retainedLocks.releaseLocks(batch);
     CommittedWriteset last = batch.get(batch.size() - 1);
     isEngineBusy = true;
     startedVersion = last.version();
@@ -337,7 +340,6 @@ public final class StreamApplier implements CertifierClient.StreamListener {
               incompleteBatchEnd = null;
               onCommittedVersion(receivedVersion);
             }
-            retainedLocks.endApply();
             isEngineBusy = false;
             advance();
           }

@@ -26,8 +26,8 @@ public interface Engine extends AutoCloseable {
   CompletableFuture<LogPosition> start();
 
   /**
-   * Creates a transaction at snapshot isolation. The agent has already applied its required
-   * version. The engine queues it while all connections are busy.
+   * Creates a transaction. The agent has already applied its required version. The engine queues it
+   * while all connections are busy.
    */
   EngineTransaction begin(TransactionStart start, TransactionListener listener);
 
@@ -58,10 +58,10 @@ public interface Engine extends AutoCloseable {
   default void planApply(List<CommittedWriteset> batch) {}
 
   /**
-   * Applies consecutive writesets atomically with the position of the last one, and completes once
-   * new snapshots see them. One call is in flight at a time, and a schema change is alone in its
-   * batch. Local transactions that block it are aborted with 40001. A failure, such as a missing
-   * row, takes the replica out of service.
+   * Applies consecutive writesets, and completes once new snapshots see them. Each snapshot and a
+   * crash leave a prefix of them with its position. One call is in flight at a time, and a schema
+   * change is alone in its batch. Local transactions that block it are aborted with 40001. A
+   * failure, such as a missing row, takes the replica out of service.
    */
   CompletableFuture<Void> apply(List<CommittedWriteset> batch);
 
@@ -85,6 +85,11 @@ public interface Engine extends AutoCloseable {
 
   /** Whether open transactions hold all the connections that interactive ones may use. */
   default boolean isFull() {
+    return false;
+  }
+
+  /** Whether a transaction holds its locks until {@link #apply} gets its writeset. */
+  default boolean hasPendingCommits() {
     return false;
   }
 

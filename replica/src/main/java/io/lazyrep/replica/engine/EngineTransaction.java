@@ -14,6 +14,9 @@ public interface EngineTransaction {
   /** Tells a transaction that awaits its verdict that it committed. One onComplete follows. */
   void resolve(long version);
 
+  /** See {@code ReplicaRequest.KeepLocks}. */
+  default void keepLocks() {}
+
   /** See {@code ReplicaRequest.SubmitPreview}. */
   default void submitPreview() {
     abort();

@@ -9,7 +9,6 @@ import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.replica.ReplicaAgent;
-import io.lazyrep.replica.contention.RetainedLocks;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.util.Objects;
@@ -27,11 +26,12 @@ final class AgentAttempt implements TransactionListener {
   private final DispatcherConnection connection;
   private @Nullable EngineTransaction transaction;
   private @Nullable Cancellable holdBack;
-  private RetainedLocks.@Nullable Run lockingRun;
   private @Nullable Consumer<Boolean> lockCallback;
+  private Cancellable lockResultDelay = () -> {};
   private long beginVersion;
   private long unacknowledgedBytes;
   private boolean isOutputPaused;
+  private boolean isAtHome;
   private boolean isRunning;
   private boolean isFinishing;
   private boolean isResolving;
@@ -42,6 +42,7 @@ final class AgentAttempt implements TransactionListener {
     this.start = start;
     this.agent = agent;
     this.connection = connection;
+    isAtHome = start.isAtHome();
   }
 
   void run(ReplicaRequest.Run run) {
@@ -56,16 +57,13 @@ final class AgentAttempt implements TransactionListener {
   }
 
   private void runInEngine(ReplicaRequest.Run run) {
-    if (start.mode() == TransactionStart.Mode.RETAIN_LOCKS && lockingRun == null) {
-      lockingRun = agent.getRetainedLocks().createRun(() -> runInEngine(run));
-      holdBack = lockingRun;
-      lockingRun.start();
-      return;
-    }
     holdBack = null;
     if (transaction == null) {
       beginVersion = agent.getAppliedVersion().get();
       transaction = agent.getEngine().begin(start, this);
+      if (isAtHome != start.isAtHome()) {
+        transaction.keepLocks();
+      }
     }
     transaction.run(run.operations(), run.finish());
   }
@@ -83,6 +81,13 @@ final class AgentAttempt implements TransactionListener {
     setRunning(true);
     isResolving = true;
     Objects.requireNonNull(transaction).resolve(version);
+  }
+
+  void keepLocks() {
+    isAtHome = true;
+    if (transaction != null) {
+      transaction.keepLocks();
+    }
   }
 
   void submitPreview() {
@@ -121,9 +126,7 @@ final class AgentAttempt implements TransactionListener {
   void abort() {
     setRunning(false);
     connection.removeAttempt(id);
-    if (lockingRun != null) {
-      lockingRun.cancel();
-    }
+    lockResultDelay.cancel();
     if (holdBack != null) {
       holdBack.cancel();
     }
@@ -137,7 +140,12 @@ final class AgentAttempt implements TransactionListener {
     updateFlowControl();
   }
 
-  void returnLockResult(boolean result) {
+  void returnLockResult(boolean result, long requiredVersion) {
+    lockResultDelay =
+        agent.getAppliedVersion().runAt(requiredVersion, () -> returnLockResult(result));
+  }
+
+  private void returnLockResult(boolean result) {
     Consumer<Boolean> callback = lockCallback;
     lockCallback = null;
     if (callback != null) {
@@ -159,15 +167,9 @@ final class AgentAttempt implements TransactionListener {
     if (completion.outcome() instanceof Outcome.Finished finished && finished.isPinned()) {
       connection.addPinnedSession(start.session());
     }
-    if (lockingRun != null) {
-      lockingRun.cancel();
-      if (completion.outcome() instanceof Outcome.Finished finished
-          && finished.writeset() != null
-          && !finished.awaitsVerdict()) {
-        agent
-            .getRetainedLocks()
-            .retain(Objects.requireNonNull(transaction)::abort, finished.writeset().changes());
-      }
+    lockResultDelay.cancel();
+    if (isAtHome) {
+      agent.expectCommit();
     }
     if (endsAttempt(completion.outcome())) {
       connection.removeAttempt(id);
@@ -186,7 +188,7 @@ final class AgentAttempt implements TransactionListener {
 
   private boolean endsAttempt(Outcome outcome) {
     if (outcome instanceof Outcome.Finished finished) {
-      boolean keepsLocks = start.isAtHome() && finished.writeset() != null;
+      boolean keepsLocks = isAtHome && finished.writeset() != null;
       return isResolving || !(finished.awaitsVerdict() || keepsLocks);
     }
     return isFinishing

@@ -69,6 +69,8 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     } else if (message instanceof ReplicaRequest.Abort abort) {
       responses.discard(abort.attemptId());
       withAttempt(abort.attemptId(), AgentAttempt::abort);
+    } else if (message instanceof ReplicaRequest.KeepLocks keep) {
+      withAttempt(keep.attemptId(), AgentAttempt::keepLocks);
     } else if (message instanceof ReplicaRequest.SubmitPreview submit) {
       withAttempt(submit.attemptId(), AgentAttempt::submitPreview);
     } else if (message instanceof ReplicaRequest.Settle settle) {
@@ -82,7 +84,9 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     } else if (message instanceof ReplicaRequest.Acknowledge acknowledge) {
       withAttempt(acknowledge.attemptId(), attempt -> attempt.acknowledge(acknowledge.byteCount()));
     } else if (message instanceof ReplicaRequest.LockResult result) {
-      withAttempt(result.attemptId(), attempt -> attempt.returnLockResult(result.result()));
+      withAttempt(
+          result.attemptId(),
+          attempt -> attempt.returnLockResult(result.result(), result.requiredVersion()));
     } else if (message instanceof ReplicaRequest.Resolve resolve) {
       if (!withAttempt(resolve.attemptId(), attempt -> attempt.resolve(resolve.version()))) {
         sendOutcome(resolve.attemptId(), new Outcome.SessionLost("its replica failed"));

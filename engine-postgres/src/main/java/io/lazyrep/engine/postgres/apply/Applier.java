@@ -235,6 +235,38 @@ public final class Applier {
   }
 
   /**
+   * Takes the place of {@link #apply} for consecutive writesets of rows whose own transactions
+   * commit. Their sequence positions come first, because storing one again changes nothing.
+   *
+   * @param commits commits some of them, and returns a future of the position of the last one
+   */
+  public CompletableFuture<Void> adoptCommits(
+      List<Step> sequenceBounds, Supplier<CompletableFuture<LogPosition>> commits) {
+    return submitJob(
+        () ->
+            (sequenceBounds.isEmpty()
+                    ? commits.get()
+                    : createRunner(false)
+                        .runSteps(sequenceBounds, 0)
+                        .thenCompose(stored -> commits.get()))
+                .thenCompose(
+                    reached -> {
+                      long count = reached.version() - position.version();
+                      position = reached;
+                      return positions.enqueueCleanupIfDue(connection, reached, count)
+                          ? connection.sync()
+                          : CompletableFuture.completedFuture(null);
+                    }));
+  }
+
+  /** Returns a future of whether a transaction of {@link #adoptCommits} has committed. */
+  public CompletableFuture<Boolean> awaitCommit(long transactionId) {
+    return connection
+        .query("SELECT lazyrep_internal.await_commit($1::int8)", transactionId)
+        .thenApply(result -> result.getOnlyRow().getBoolean(0));
+  }
+
+  /**
    * Applies a schema change and rolls it back, before it is certified. A change that fails here or
    * gives another schema would do so on every replica.
    *

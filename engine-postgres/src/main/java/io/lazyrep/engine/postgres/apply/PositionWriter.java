@@ -6,24 +6,33 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 
 /** Adds the applied position to the transactions of a batch, and deletes old position rows. */
 final class PositionWriter {
-  private static final int BATCHES_PER_CLEANUP = 1000;
+  private static final int ROWS_PER_CLEANUP = 1000;
 
-  private long batchCount;
+  private long rowsUntilCleanup;
 
   void enqueuePosition(BackendConnection connection, LogPosition target) {
     connection.enqueue(
         "INSERT INTO lazyrep_internal.applied_positions VALUES ($1::int8, $2::int8)",
         target.version(),
         target.hash());
-    if (batchCount++ % BATCHES_PER_CLEANUP == 0) {
-      connection.enqueue(
-          "DELETE FROM lazyrep_internal.applied_positions WHERE version < $1::int8",
-          target.version());
-      // It deletes whole epochs, so every snapshot keeps its sum of weights.
-      connection.enqueue(
-          "DELETE FROM lazyrep_internal.applied_lanes WHERE version < $1::int8", target.version());
-      connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
+    enqueueCleanupIfDue(connection, target, 1);
+  }
+
+  /** Counts {@code rowCount} new position rows. Returns whether it has enqueued statements. */
+  boolean enqueueCleanupIfDue(BackendConnection connection, LogPosition target, long rowCount) {
+    rowsUntilCleanup -= rowCount;
+    if (rowsUntilCleanup >= 0) {
+      return false;
     }
+    rowsUntilCleanup = ROWS_PER_CLEANUP;
+    connection.enqueue(
+        "DELETE FROM lazyrep_internal.applied_positions WHERE version < $1::int8",
+        target.version());
+    // It deletes whole epochs, so every snapshot keeps its sum of weights.
+    connection.enqueue(
+        "DELETE FROM lazyrep_internal.applied_lanes WHERE version < $1::int8", target.version());
+    connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
+    return true;
   }
 
   /** Enqueues the statements of {@code lane} with its position rows. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Correctness rests on one rule: a transaction either checks its snapshot with {@link
  * #writeCheck}, or no epoch runs from its start until it has that snapshot ({@link #trySkipCheck}).
- * Closing the gate and {@link #delayCommits} only make failed checks rare.
+ * Closing the gate and {@link #delayCommits} only make failed checks rare. A statement at READ
+ * COMMITTED takes snapshots that no check can share, so it never overlaps an epoch.
  */
 public final class SnapshotGate {
   private static final String PARTIAL_SNAPSHOT = "LZ001";
@@ -49,6 +50,7 @@ public final class SnapshotGate {
   private long lastEpochVersion;
   private long checkUntilNanos = System.nanoTime();
   private @Nullable CompletableFuture<Void> opening;
+  private @Nullable CompletableFuture<Void> epochEnd;
   private CompletableFuture<Void> delaysEnded = CompletableFuture.completedFuture(null);
 
   SnapshotGate(ScheduledExecutorService eventLoop, boolean allowsEpochs, MeterRegistry metrics) {
@@ -63,6 +65,18 @@ public final class SnapshotGate {
     return InjectedFault.SKIP_SNAPSHOT_CHECK.isEnabled() ? null : opening;
   }
 
+  /** Null unless an epoch runs. Otherwise the future completes after its commits. */
+  public @Nullable CompletableFuture<Void> getEpochEnd() {
+    return InjectedFault.SKIP_SNAPSHOT_CHECK.isEnabled() ? null : epochEnd;
+  }
+
+  /** No epoch starts until the result is cancelled. {@link #getEpochEnd} must be null. */
+  public Cancellable excludeEpochs() {
+    Object reader = new Object();
+    uncheckedReaders.add(reader);
+    return () -> uncheckedReaders.remove(reader);
+  }
+
   /**
    * Returns null if a transaction that began at {@code appliedVersion} must check its snapshot.
    * Otherwise no epoch starts until the result is cancelled.
@@ -75,9 +89,7 @@ public final class SnapshotGate {
         || System.nanoTime() - checkUntilNanos < 0) {
       return null;
     }
-    Object reader = new Object();
-    uncheckedReaders.add(reader);
-    return () -> uncheckedReaders.remove(reader);
+    return excludeEpochs();
   }
 
   /**
@@ -137,6 +149,7 @@ public final class SnapshotGate {
       return false;
     }
     lastEpochVersion = endVersion;
+    epochEnd = new CompletableFuture<>();
     return true;
   }
 
@@ -165,6 +178,11 @@ public final class SnapshotGate {
       opening = null;
       checkUntilNanos = System.nanoTime() + CHECK_PERIOD_NANOS;
       waiters.complete(null);
+    }
+    CompletableFuture<Void> epochWaiters = epochEnd;
+    if (epochWaiters != null) {
+      epochEnd = null;
+      epochWaiters.complete(null);
     }
   }
 }

@@ -15,7 +15,7 @@ import java.util.Set;
 /** What a transaction's calls to the agent add to its writeset. A savepoint undoes none of it. */
 public final class CallEffects {
   /** No client can create a table in this schema. */
-  private static final String ADVISORY_LOCK_TABLE = "lazyrep_internal.advisory_locks";
+  public static final String ADVISORY_LOCK_TABLE = "lazyrep_internal.advisory_locks";
 
   private final Map<String, Step.SequencePosition> boundsBySequence = new LinkedHashMap<>(0);
   private final Set<Long> exclusiveLockKeys = new LinkedHashSet<>(0);

@@ -85,6 +85,27 @@ public final class CapturedChanges {
   }
 
   /**
+   * Whether a commit of the transaction itself is known to leave what the apply of its writeset
+   * would: it has only written, locked and notified.
+   */
+  public boolean canCommitInPlace() {
+    for (CaptureEvent event : events) {
+      if (!event.isRowWrite()
+          && !event.isRowLock()
+          && event.kind() != CaptureEvent.WEAK_TABLE_LOCK
+          && event.kind() != CaptureEvent.TABLE_LOCK
+          && event.kind() != CaptureEvent.NOTIFICATION) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public List<Step> listSequenceBounds() {
+    return List.copyOf(callEffects.getSequenceBounds());
+  }
+
+  /**
    * Returns the writeset, or null if the transaction has no replicated effect. The transaction must
    * end without waiting for the result, because a schema change is first applied as a trial. The
    * future fails with {@link SqlErrorException} if the transaction cannot commit.

@@ -4,6 +4,7 @@ import io.lazyrep.core.codec.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,7 +19,28 @@ public record Changes(List<Step> steps) {
   private static final int STEP_OVERHEAD_BYTES = 256;
 
   public static Changes decode(byte[] bytes) {
-    return bytes.length == 0 ? new Changes(List.of()) : CODEC.decode(bytes);
+    if (bytes.length == 0) {
+      return new Changes(List.of());
+    }
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    Changes changes = CODEC.read(input);
+    if (input.isReadable() && input.readableBytes() != Long.BYTES) {
+      throw new IllegalArgumentException(input.readableBytes() + " bytes follow the changes");
+    }
+    return changes;
+  }
+
+  /** Adds a number by which the origin recognizes encoded changes. {@link #decode} ignores it. */
+  public static byte[] appendTag(byte[] encoded, long tag) {
+    byte[] steps = encoded.length == 0 ? CODEC.encode(new Changes(List.of())) : encoded;
+    return ByteBuffer.allocate(steps.length + Long.BYTES).put(steps).putLong(tag).array();
+  }
+
+  /** Returns an arbitrary number unless {@code encoded} is a result of {@link #appendTag}. */
+  public static long readTag(byte[] encoded) {
+    return encoded.length < Long.BYTES
+        ? 0
+        : ByteBuffer.wrap(encoded).getLong(encoded.length - Long.BYTES);
   }
 
   /** Returns no bytes if there are no steps. */

@@ -19,6 +19,7 @@ import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.AgentCalls;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.BlockerResolver;
 import io.lazyrep.engine.postgres.pool.LockWaitResolver;
@@ -65,6 +66,7 @@ public final class TransactionExecutor {
   private final BlockerResolver blockerResolver;
   private final LockWaitResolver lockWaitResolver;
   private final ApplyCoordinator applyCoordinator;
+  private final InPlaceCommitter inPlaceCommitter;
   private final SchemaChangeApplier schemaChanges;
   private final StatementAnalyzer analyzer;
   private final AgentCalls agentCalls;
@@ -116,6 +118,7 @@ public final class TransactionExecutor {
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler);
     applyCoordinator = new ApplyCoordinator(database, scheduler);
+    inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
     analyzer = new StatementAnalyzer(database::getCatalog, schemaFacts);
   }
@@ -205,7 +208,7 @@ public final class TransactionExecutor {
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
     agentCalls.invalidateSequenceCaches(batch);
     if (!batch.get(0).changesSchema()) {
-      return applyCoordinator.apply(batch);
+      return inPlaceCommitter.apply(batch, applyCoordinator::apply);
     }
     CompletableFuture<SchemaFacts> nextFacts = new CompletableFuture<>();
     analyzer.invalidate(nextFacts);
@@ -214,7 +217,7 @@ public final class TransactionExecutor {
     CompletableFuture<Void> drained = new CompletableFuture<>();
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
-        .thenCompose(ignored -> schemaChanges.apply(batch))
+        .thenCompose(ignored -> inPlaceCommitter.apply(batch, schemaChanges::apply))
         .thenCompose(ignored -> agentCalls.reloadSequences(catalogConnection))
         .thenCompose(ignored -> reloadTypesAndDefaults())
         .thenCompose(ignored -> schemaFacts.reload(catalogConnection))
@@ -324,6 +327,10 @@ public final class TransactionExecutor {
 
   public ApplyCoordinator getApplyCoordinator() {
     return applyCoordinator;
+  }
+
+  public InPlaceCommitter getInPlaceCommitter() {
+    return inPlaceCommitter;
   }
 
   public StatementAnalyzer getAnalyzer() {

@@ -9,6 +9,7 @@ import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -20,13 +21,7 @@ final class BackendConnector {
 
   /** Defaults that a role or database setting must not override. */
   private static final Map<String, String> STARTUP_SETTINGS =
-      Map.of(
-          SessionSettings.IS_AGENT,
-          "on",
-          "default_transaction_isolation",
-          "repeatable read",
-          "standard_conforming_strings",
-          "on");
+      Map.of(SessionSettings.IS_AGENT, "on", "standard_conforming_strings", "on");
 
   private final Connector connector;
   private final Scheduler scheduler;
@@ -69,6 +64,10 @@ final class BackendConnector {
             () -> failureHandler.accept(new IOException("PostgreSQL accepts no connections")));
     Map<String, String> settings = roleDefaults.createOverrides(login);
     settings.putAll(STARTUP_SETTINGS);
+    String isolation = login.defaults().getOrDefault(ClientSettings.DEFAULT_ISOLATION, "");
+    settings.put(
+        ClientSettings.DEFAULT_ISOLATION,
+        isolation.toLowerCase(Locale.ROOT).startsWith("read ") ? isolation : "repeatable read");
     // The connector's own value, which lifts the server's default, would hide the role's.
     settings.put(READ_ONLY, login.defaults().getOrDefault(READ_ONLY, "off"));
     connector

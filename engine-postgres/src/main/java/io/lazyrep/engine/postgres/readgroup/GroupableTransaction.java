@@ -89,6 +89,21 @@ public final class GroupableTransaction implements EngineTransaction {
   }
 
   @Override
+  public void keepLocks() {
+    getSoloTransaction().keepLocks();
+  }
+
+  @Override
+  public void submitPreview() {
+    getSoloTransaction().submitPreview();
+  }
+
+  @Override
+  public void settle(long version) {
+    getSoloTransaction().settle(version);
+  }
+
+  @Override
   public void cancel() {
     if (isGrouped) {
       refuse(ExecutionErrors.CANCELED);
@@ -124,7 +139,11 @@ public final class GroupableTransaction implements EngineTransaction {
 
   /** Repeats the first run of a transaction whose snapshot contained a part of an epoch. */
   private void restartTransaction(List<Operation> firstOperations, boolean finish) {
+    boolean isAtHome = getSoloTransaction().isAtHome();
     soloTransaction = null;
+    if (isAtHome) {
+      keepLocks();
+    }
     getSoloTransaction().run(firstOperations, finish);
   }
 

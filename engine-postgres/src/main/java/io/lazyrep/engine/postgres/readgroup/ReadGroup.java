@@ -91,6 +91,12 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
     }
     AnalysisContext context = new AnalysisContext(settings, executor.getPool());
     snapshotVersion = executor.getAppliedVersion();
+    if (settings.hasDefaultIsolation()) {
+      // The members must share the snapshot of the check.
+      acquired.allowDeferredRollback();
+      acquired.connection.writeInternalStatement(
+          "BEGIN ISOLATION LEVEL REPEATABLE READ", ReplyHandler.IGNORE);
+    }
     // After a failed check the backend skips all members, so each gets an error.
     snapshotGuard = new SnapshotGuard(gate, acquired.connection, snapshotVersion);
     snapshotGuard.protectStatements(true, ReplyHandler.IGNORE);

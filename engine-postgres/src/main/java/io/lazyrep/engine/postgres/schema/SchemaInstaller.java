@@ -44,6 +44,7 @@ public final class SchemaInstaller {
           "sequences.sql",
           "identity.sql",
           "transaction-ids.sql",
+          "in-place.sql",
           "activate.sql");
 
   /** The events table is mostly dead rows, so its statistics would suggest a sequential scan. */

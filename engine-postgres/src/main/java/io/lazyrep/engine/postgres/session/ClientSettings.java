@@ -15,13 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientSettings {
   static final String ROLE = "role";
-  private static final String DEFAULT_ISOLATION = "default_transaction_isolation";
+  public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
 
   /** Parameters that belong to one transaction, or that clients cannot change. */
   private static final Set<String> TRANSIENT_NAMES =
       Set.of(
           "transaction_isolation",
-          DEFAULT_ISOLATION,
           "transaction_read_only",
           "transaction_deferrable",
           "session_authorization",
@@ -37,6 +36,8 @@ public final class ClientSettings {
   private final Set<String> definedNames;
   private final Map<String, String> values;
   private final String parsingKey;
+  private final boolean hasDefaultIsolation;
+  private boolean isForMaintenance;
 
   public ClientSettings(
       Login login,
@@ -62,6 +63,7 @@ public final class ClientSettings {
           }
         });
     parsingKey = key.toString();
+    hasDefaultIsolation = effectiveValues.containsKey(DEFAULT_ISOLATION);
   }
 
   static boolean isTransient(String name) {
@@ -97,11 +99,17 @@ public final class ClientSettings {
         new ClientSettings(
             login, values, Map.of("default_transaction_read_only", "on"), definedNames);
     readOnly.values.put(DEFAULT_ISOLATION, "read committed");
+    readOnly.isForMaintenance = true;
     return readOnly;
   }
 
   /** Whether {@link #toReadOnly} returned these settings. The row triggers must then fire. */
   public boolean isForMaintenance() {
-    return values.containsKey(DEFAULT_ISOLATION);
+    return isForMaintenance;
+  }
+
+  /** Whether a transaction that names no isolation level may get another than REPEATABLE READ. */
+  public boolean hasDefaultIsolation() {
+    return hasDefaultIsolation;
   }
 }

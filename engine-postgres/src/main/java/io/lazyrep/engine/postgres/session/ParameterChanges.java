@@ -14,6 +14,10 @@ public final class ParameterChanges {
     reported = initial;
   }
 
+  public Map<String, String> getInitial() {
+    return initial;
+  }
+
   public boolean isInitial(Map<String, String> current) {
     return current == initial;
   }

@@ -255,9 +255,9 @@ public final class SettingTracker {
   }
 
   /** Throws {@link SqlErrorException} if the transaction must not commit. */
-  public SessionChanges interpretProbe(QueryResult result) {
+  public SessionChanges interpretProbe(QueryResult result, boolean isReadCommitted) {
     Map<String, @Nullable String> entries = readEntries(result);
-    if (entries.containsKey("I")) {
+    if (entries.containsKey("I") && !isReadCommitted) {
       throw new SqlErrorException(
           SqlError.ofUnsupported(
               "a routine lowered the isolation level", "Do not reset transaction_isolation."));

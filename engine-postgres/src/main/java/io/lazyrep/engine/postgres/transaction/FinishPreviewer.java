@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.execution.CommitPredictor;
 import io.lazyrep.engine.postgres.execution.ProfileCache;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * journal/commit-without-a-round-trip.md}.
  */
 final class FinishPreviewer {
+  record Preview(CapturedChanges changes, @Nullable Writeset writeset) {}
+
   private static final int NO_STATEMENT = -1;
 
   /** All previews together may be this many times as large as the latest one. */
@@ -49,8 +52,9 @@ final class FinishPreviewer {
    * Follows a successful run of {@code entries}. Returns null if a finish needs the backend, or if
    * the preview is not worth its cost.
    */
-  Outcome.@Nullable Finished buildPreview(
-      ProfileCache.@Nullable Entry[] entries, TransactionEffects effects, long snapshotVersion) {
+  @Nullable Preview buildPreview(
+      ProfileCache.@Nullable Entry[] entries, OperationWriter writer, long snapshotVersion) {
+    TransactionEffects effects = writer.getEffects();
     TransactionCapture capture = effects.getCapture();
     if (isDisabled || capture == null || effects.needsExtraction() || effects.hasSessionEffects()) {
       return null;
@@ -68,11 +72,16 @@ final class FinishPreviewer {
       return null;
     }
     builtBytes += byteCount;
-    CompletableFuture<@Nullable Writeset> writeset =
+    CompletableFuture<Preview> preview =
         CompletableFuture.completedFuture(capture)
-            .thenCompose(ignored -> capture.collectReturnedRows().buildWriteset(snapshotVersion));
+            .thenApply(TransactionCapture::collectReturnedRows)
+            .thenCompose(
+                changes ->
+                    writer
+                        .buildWriteset(changes, snapshotVersion)
+                        .thenApply(writeset -> new Preview(changes, writeset)));
     // The finish repeats a check that needs a query, and reports an error.
-    isDisabled = !writeset.isDone() || writeset.isCompletedExceptionally();
-    return isDisabled ? null : new Outcome.Finished(writeset.join(), null, false, false);
+    isDisabled = !preview.isDone() || preview.isCompletedExceptionally();
+    return isDisabled ? null : preview.join();
   }
 }

@@ -5,12 +5,15 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Signature;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
+import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.BulkCopy;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
@@ -31,6 +34,7 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +77,9 @@ public final class OperationWriter {
   /** Null outside a transaction block. */
   private @Nullable SnapshotGuard snapshotGuard;
 
+  /** Null unless the transaction runs at READ COMMITTED. */
+  private @Nullable StatementVersions statementVersions;
+
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
   private ReplyCollector.@Nullable OperationHandler copyHandler;
@@ -104,14 +111,21 @@ public final class OperationWriter {
         new SignatureWriter(executor.getUserTypes(), context.settings(), backend, effects, replies);
   }
 
-  /** Begins the transaction block. A pooled backend's default isolation is REPEATABLE READ. */
+  /** Begins the transaction block. */
   void writeBegin(SnapshotGuard guard) {
     snapshotGuard = guard;
     // A transaction mode is a parameter assignment, after which the ROLLBACK scans all parameters.
     boolean isReadOnlyByDefault =
         "on".equals(connection.getReportedParameters().get("default_transaction_read_only"));
     String mode = start.isReadOnly() ? "BEGIN READ ONLY" : "BEGIN READ WRITE";
-    writeCommand(start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode, 0);
+    String command = start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode;
+    if (start.isReadCommitted()) {
+      command += " ISOLATION LEVEL READ COMMITTED";
+      statementVersions = new StatementVersions(executor, context);
+    } else if (context.settings().hasDefaultIsolation()) {
+      command += " ISOLATION LEVEL REPEATABLE READ";
+    }
+    writeCommand(command, 0);
     effects.beginBlock();
   }
 
@@ -250,6 +264,9 @@ public final class OperationWriter {
     }
     snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
     if (!facts.isPlainRead()) {
+      if (statementVersions != null) {
+        statementVersions.addStatement(profile, facts, !effects.isParsingAltered());
+      }
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
     }
     effects.getTrace().beforeStatement(profile, facts.isOpaque());
@@ -422,6 +439,10 @@ public final class OperationWriter {
     }
     if (profile.settingChange() != null) {
       effects.getSettingTracker().writeRecord(profile.settingChange(), createHiddenHandler(index));
+      RowCaptureMode captureMode = effects.getCaptureMode();
+      if (captureMode != null && profile.settingChange().name().equals(SettingChange.ALL)) {
+        captureMode.afterResetAll(createHiddenHandler(index));
+      }
     } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
       afterRollbackToSavepoint(index);
     } else if (profile.kind() == StatementKind.DECLARE) {
@@ -460,7 +481,7 @@ public final class OperationWriter {
     RowCaptureMode captureMode = effects.getCaptureMode();
     // A cursor can take over the name of any other portal.
     bulkCopy =
-        capture == null || captureMode == null || !portal.isEmpty()
+        capture == null || captureMode == null || !portal.isEmpty() || start.isReadCommitted()
             ? null
             : capture.findBulkCopy(profile.statement().text());
     if (bulkCopy != null) {
@@ -481,6 +502,14 @@ public final class OperationWriter {
       copyHandler = null;
       connection.writeWithoutReply(output -> FrontendMessages.writeCopyFail(output, message));
     }
+  }
+
+  /** As {@link CapturedChanges#buildWriteset}, with the versions of its isolation level. */
+  CompletableFuture<@Nullable Writeset> buildWriteset(
+      CapturedChanges changes, long snapshotVersion) {
+    return statementVersions == null
+        ? changes.buildWriteset(snapshotVersion)
+        : statementVersions.buildWriteset(changes);
   }
 
   TransactionEffects getEffects() {

@@ -10,6 +10,8 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.calls.SequenceRefresher;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -93,6 +95,9 @@ public final class PostgresTransaction
   private boolean finishes;
   private @Nullable TransactionFinisher finisher;
 
+  /** Null unless the transaction is at home. */
+  private @Nullable HomeCommit homeCommit;
+
   /** {@code restarter} repeats the first run in a new transaction, after this one has ended. */
   public PostgresTransaction(
       TransactionExecutor executor,
@@ -107,6 +112,9 @@ public final class PostgresTransaction
     variables = new SessionVariables(start.state().variables());
     settings = executor.findSettings(start.state(), start.state().settings());
     snapshotVersion = executor.getAppliedVersion();
+    if (start.isAtHome()) {
+      keepLocks();
+    }
   }
 
   @Override
@@ -130,6 +138,9 @@ public final class PostgresTransaction
     if (!runOperations.isEmpty()) {
       previewer.recordContinuation();
     }
+    if (homeCommit != null) {
+      homeCommit.beginRun();
+    }
     operations = runOperations;
     entries = runEntries;
     finishes = finish;
@@ -146,14 +157,18 @@ public final class PostgresTransaction
   private void startRun() {
     if (writer == null) {
       acquireBackend();
-    } else if (snapshotGuard == null || !snapshotGuard.isUnused() || !awaitGate(this::startRun)) {
+    } else if (snapshotGuard == null
+        || !(snapshotGuard.isUnused() || start.isReadCommitted())
+        || !awaitGate(this::startRun)) {
       sendOperations();
     }
   }
 
   /** Returns false, and does not run {@code continuation}, if the snapshot gate is open. */
   private boolean awaitGate(Runnable continuation) {
-    CompletableFuture<Void> opening = executor.getDatabase().getSnapshotGate().getOpening();
+    SnapshotGate gate = executor.getDatabase().getSnapshotGate();
+    CompletableFuture<Void> opening =
+        start.isReadCommitted() ? gate.getEpochEnd() : gate.getOpening();
     if (opening != null) {
       state = State.ACQUIRING;
       continueAfter(opening, opened -> continuation.run());
@@ -163,7 +178,8 @@ public final class PostgresTransaction
 
   private void acquireBackend() {
     state = State.ACQUIRING;
-    isInteractive = !finishes;
+    // A statement at home can wait for a lock, and must leave the reserve to others.
+    isInteractive = !finishes || isAtHome();
     isMaintenance =
         finishes && !start.isExplicit() && ProfileCache.isOneMaintenanceCommand(entries);
     if (isMaintenance) {
@@ -230,7 +246,10 @@ public final class PostgresTransaction
       onCopyDecided(false);
       return;
     }
-    if (snapshotGuard != null) {
+    if (snapshotGuard != null && start.isReadCommitted()) {
+      snapshotVersion = executor.getAppliedVersion();
+      snapshotGuard.beginRunWithoutEpochs();
+    } else if (snapshotGuard != null) {
       snapshotGuard.beginRun();
     }
     getWriter().writeOperations(operations, entries);
@@ -382,12 +401,50 @@ public final class PostgresTransaction
   }
 
   private Outcome.@Nullable Finished buildPreview() {
-    return executor.previewsFinish()
-            && start.mode() == TransactionStart.Mode.NORMAL
-            && !start.isPinned()
-            && !hasChangedParameters()
-        ? previewer.buildPreview(entries, getWriter().getEffects(), snapshotVersion)
-        : null;
+    FinishPreviewer.Preview preview =
+        executor.previewsFinish()
+                && start.mode() == TransactionStart.Mode.NORMAL
+                && !start.isPinned()
+                && !hasChangedParameters()
+            ? previewer.buildPreview(entries, getWriter(), snapshotVersion)
+            : null;
+    if (preview == null) {
+      return null;
+    }
+    Writeset writeset = preview.writeset();
+    if (homeCommit == null || writeset == null) {
+      return new Outcome.Finished(writeset, null, false, false);
+    }
+    Writeset offered = homeCommit.tryOffer(preview.changes(), writeset);
+    return offered == null ? null : new Outcome.Finished(offered, null, false, false);
+  }
+
+  @Override
+  public void keepLocks() {
+    if (homeCommit == null) {
+      homeCommit = new HomeCommit(this, executor.getInPlaceCommitter(), start.isReadCommitted());
+    }
+  }
+
+  @Override
+  public void submitPreview() {
+    if (state == State.IDLE && (homeCommit == null || !homeCommit.prepareOffer())) {
+      end();
+    }
+  }
+
+  @Override
+  public void settle(long version) {
+    listener = null;
+    submitPreview();
+  }
+
+  public boolean isAtHome() {
+    return homeCommit != null;
+  }
+
+  HomeCommit getHomeCommit() {
+    return Objects.requireNonNull(homeCommit);
   }
 
   @Override
@@ -422,6 +479,10 @@ public final class PostgresTransaction
         -1,
         map ->
             map.compute(SessionState.UNREPEATABLE_KEY, (key, old) -> isUnrepeatable ? "" : null));
+  }
+
+  Map<String, String> getInitialParameters() {
+    return Objects.requireNonNull(parameterChanges).getInitial();
   }
 
   /** Whether the backend has reported a parameter since the transaction began. */
@@ -463,7 +524,7 @@ public final class PostgresTransaction
     operations = List.of();
     if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
       state = State.AWAITING_VERDICT;
-    } else if (finishes && !retainsLocks(outcome)) {
+    } else if (finishes && (homeCommit == null || !homeCommit.prepareOffer())) {
       end();
     } else {
       state = State.IDLE;
@@ -474,12 +535,6 @@ public final class PostgresTransaction
           output,
           new Completion(outcome, snapshotVersion, changedParameters, variables.takeChanges()));
     }
-  }
-
-  private boolean retainsLocks(Outcome outcome) {
-    return start.mode() == TransactionStart.Mode.RETAIN_LOCKS
-        && outcome instanceof Outcome.Finished finished
-        && finished.writeset() != null;
   }
 
   void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
@@ -503,8 +558,12 @@ public final class PostgresTransaction
 
   @Override
   public void setOutputPaused(boolean paused) {
+    if (homeCommit != null) {
+      homeCommit.setOutputPaused(paused);
+    }
     if (backend != null) {
-      backend.connection.setReadingPaused(paused);
+      backend.connection.setReadingPaused(
+          paused && (homeCommit == null || !homeCommit.isSubmitted()));
     }
   }
 
@@ -558,9 +617,15 @@ public final class PostgresTransaction
     }
   }
 
-  private void end() {
+  void end() {
     State previous = state;
+    if (previous == State.ENDED) {
+      return;
+    }
     state = State.ENDED;
+    if (homeCommit != null) {
+      homeCommit.withdrawOffer();
+    }
     if (snapshotGuard != null) {
       snapshotGuard.close();
     }
@@ -614,7 +679,7 @@ public final class PostgresTransaction
     return SettingTracker.hasDefined(start.state(), name);
   }
 
-  private PooledBackend getBackend() {
+  PooledBackend getBackend() {
     return Objects.requireNonNull(backend);
   }
 
@@ -622,7 +687,7 @@ public final class PostgresTransaction
     return Objects.requireNonNull(finisher);
   }
 
-  private OperationWriter getWriter() {
+  OperationWriter getWriter() {
     return Objects.requireNonNull(writer);
   }
 }

@@ -24,12 +24,14 @@ final class RowCaptureMode {
   }
 
   private final BackendConnection connection;
+  private final boolean isReadCommitted;
   private State state = State.RETURNING;
   private boolean hasOpaqueStatement;
   private boolean runReliesOnAnalysis;
   private boolean mayHaveMissedRows;
 
-  RowCaptureMode(BackendConnection connection) {
+  RowCaptureMode(BackendConnection connection, boolean isReadCommitted) {
+    this.isReadCommitted = isReadCommitted;
     this.connection = connection;
   }
 
@@ -85,6 +87,13 @@ final class RowCaptureMode {
     return state == State.RETURNING || (rowLimit <= 0 && canReturnLocksBesideTriggers(clause));
   }
 
+  /** Must follow the Execute of {@code RESET ALL}, which removes the mark of READ COMMITTED. */
+  void afterResetAll(ReplyHandler errorHandler) {
+    if (isReadCommitted) {
+      afterRollbackToSavepoint(errorHandler);
+    }
+  }
+
   /** Must follow the Execute of a {@code ROLLBACK TO}, which can undo the resumption. */
   void afterRollbackToSavepoint(ReplyHandler errorHandler) {
     if (state == State.TRIGGERS) {
@@ -111,6 +120,9 @@ final class RowCaptureMode {
   private void resumeTriggers(ReplyHandler errorHandler) {
     state = State.TRIGGERS;
     connection.writeInternalStatement(
-        "SELECT lazyrep_internal.resume_row_triggers()", errorHandler);
+        isReadCommitted
+            ? "SELECT lazyrep_internal.resume_row_triggers_at_read_committed()"
+            : "SELECT lazyrep_internal.resume_row_triggers()",
+        errorHandler);
   }
 }

@@ -69,6 +69,13 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
     }
   }
 
+  /** Takes the place of {@link #beginRun} at READ COMMITTED. No epoch may be running. */
+  void beginRunWithoutEpochs() {
+    state = State.WHOLE;
+    epochExclusion.cancel();
+    epochExclusion = gate.excludeEpochs();
+  }
+
   /** Must precede the requests for {@code entries[index]}. */
   void beforeOperation(
       Operation operation,

@@ -57,7 +57,7 @@ final class TransactionEffects {
   }
 
   void beginBlock() {
-    captureMode = new RowCaptureMode(backend.connection);
+    captureMode = new RowCaptureMode(backend.connection, start.isReadCommitted());
   }
 
   /**

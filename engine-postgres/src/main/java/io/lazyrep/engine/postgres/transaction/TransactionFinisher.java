@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -75,7 +76,7 @@ final class TransactionFinisher {
     }
     if (effects.hasSessionEffects()) {
       sessionProbe = effects.getSettingTracker().enqueueProbe();
-    } else if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS) {
+    } else if (capture == null || !transaction.isAtHome()) {
       writer.writeCommand("ROLLBACK", operationCount);
     }
   }
@@ -97,7 +98,8 @@ final class TransactionFinisher {
 
   private void finishWithChanges(CapturedChanges changes) {
     if (sessionProbe != null) {
-      SessionChanges session = effects.getSettingTracker().interpretProbe(sessionProbe.join());
+      SessionChanges session =
+          effects.getSettingTracker().interpretProbe(sessionProbe.join(), start.isReadCommitted());
       newSettings = session.settings();
       boolean changedLocalState =
           session.wroteTemporaryTable() || !session.localObjects().equals(backend.localObjects);
@@ -107,7 +109,12 @@ final class TransactionFinisher {
       }
     }
     Map<String, String> lookupSettings = mergeReportedSettings();
-    if (lookupSettings.equals(start.state().settings()) && !transaction.hasChangedParameters()) {
+    boolean keepsParameters = lookupSettings.equals(start.state().settings());
+    if (keepsParameters && transaction.isAtHome() && changes.canCommitInPlace()) {
+      submitWithLocks(changes);
+      return;
+    }
+    if (keepsParameters && !transaction.hasChangedParameters()) {
       submitChanges(changes);
       return;
     }
@@ -140,14 +147,36 @@ final class TransactionFinisher {
   /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */
   private void submitChanges(CapturedChanges changes) {
     Map<String, String> parameters = backend.connection.getReportedParameters();
-    if (start.mode() != TransactionStart.Mode.RETAIN_LOCKS || changes.changesSchema()) {
-      transaction.releaseBackend();
-    }
+    transaction.releaseBackend();
     transaction.continueAfter(
-        changes.buildWriteset(snapshotVersion),
+        buildWriteset(changes),
         writeset ->
             transaction.completeRun(
                 new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
+  }
+
+  /** Leaves the transaction open for its commit in place. */
+  private void submitWithLocks(CapturedChanges changes) {
+    transaction.continueAfter(
+        buildWriteset(changes), writeset -> submitWithLocks(changes, writeset));
+  }
+
+  private void submitWithLocks(CapturedChanges changes, @Nullable Writeset writeset) {
+    Writeset offered =
+        writeset == null ? null : transaction.getHomeCommit().tryOffer(changes, writeset);
+    if (writeset != null && offered == null) {
+      transaction.continueAfter(
+          executor.getInPlaceCommitter().getChainEnd(),
+          ended -> submitWithLocks(changes, writeset));
+    } else {
+      transaction.completeRun(
+          new Outcome.Finished(offered, newSettings, start.isPinned(), false),
+          transaction.getInitialParameters());
+    }
+  }
+
+  private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
+    return writer.buildWriteset(changes, snapshotVersion);
   }
 
   private void keepLocalState(CapturedChanges changes) {
@@ -160,7 +189,7 @@ final class TransactionFinisher {
       return;
     }
     transaction.continueAfter(
-        changes.buildWriteset(snapshotVersion),
+        buildWriteset(changes),
         writeset -> {
           if (writeset == null) {
             commit(executor.getDatabase()::commitLocally);

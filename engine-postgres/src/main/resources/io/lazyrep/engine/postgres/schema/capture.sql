@@ -8,9 +8,11 @@ BEGIN
             'Connect to a dispatcher.');
     END IF;
     -- Maintenance commands and autovacuum commit locally, and evaluate index expressions.
-    IF current_setting('transaction_isolation') <> 'repeatable read' THEN
-        PERFORM lazyrep_internal.refuse('a write outside REPEATABLE READ would not be replicated',
-            'Do not write from an index expression, and do not reset transaction_isolation.');
+    IF current_setting('transaction_isolation') <> 'repeatable read'
+        AND current_setting('log_temp_files') <> '2147483647kB'
+    THEN
+        PERFORM lazyrep_internal.refuse('a write outside a client''s transaction would not be replicated',
+            'Do not write from an index expression, and do not reset parameters inside a routine.');
     END IF;
     IF EXISTS (SELECT FROM lazyrep_internal.sealed_transactions
         WHERE transaction_id = pg_current_xact_id_if_assigned())
@@ -43,6 +45,20 @@ BEGIN
     SET LOCAL log_replication_commands = off;
 END $$;
 
+-- Marks a client's transaction at READ COMMITTED, which maintenance commands also use. Only a
+-- superuser can set the parameter, and its value is as good as the default. Code inside a maintenance
+-- command cannot make the call the top-level statement.
+CREATE OR REPLACE FUNCTION lazyrep_internal.resume_row_triggers_at_read_committed() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    SET LOCAL log_replication_commands = off;
+    IF pg_catalog.current_query() OPERATOR(pg_catalog.=)
+        'SELECT lazyrep_internal.resume_row_triggers_at_read_committed()'
+    THEN
+        SET LOCAL log_temp_files = 2147483647;
+    END IF;
+END $$;
+
 -- Returns the OID of the table if the current role's DML on it writes no other table and can take a
 -- RETURNING clause without a change of its outcome. Otherwise it returns 0.
 CREATE OR REPLACE FUNCTION lazyrep_internal.find_returning_table(table_name text, is_delete boolean)
@@ -61,7 +77,8 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.capture_binary_row() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     IF pg_catalog.current_setting('lazyrep_internal.is_agent', true) OPERATOR(pg_catalog.=) 'on'
-        AND pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'repeatable read'
+        AND (pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'repeatable read'
+            OR pg_catalog.current_setting('log_temp_files') OPERATOR(pg_catalog.=) '2147483647kB')
         AND pg_catalog.pg_client_encoding() OPERATOR(pg_catalog.=) 'UTF8'
         AND pg_catalog.pg_stat_get_xact_tuples_inserted(
             'lazyrep_internal.sealed_transactions'::pg_catalog.regclass) OPERATOR(pg_catalog.=) 0

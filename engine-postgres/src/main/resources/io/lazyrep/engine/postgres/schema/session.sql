@@ -83,7 +83,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.set_config(setting_name text, new_value te
 RETURNS text LANGUAGE sql
 RETURN CASE
   WHEN starts_with(setting_name, 'lazyrep') THEN lazyrep_set_config(setting_name, new_value, is_local)
-  WHEN lower(setting_name) IN ('transaction_isolation', 'default_transaction_isolation') THEN
+  WHEN lower(setting_name) = 'transaction_isolation' THEN
     CASE WHEN lower(new_value) = 'serializable'
          THEN lazyrep_raise('0A000', 'SERIALIZABLE is not supported',
                             'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')::text
@@ -144,7 +144,7 @@ END $$;
 -- Returns the journal and these entries:
 --   "C<name>"  the current value of each of the comma-separated names
 --   "X<name>"  the assigned parameters of extensions, if C code may have assigned one
---   "I"        if the isolation level was lowered
+--   "I"        if the isolation level is not REPEATABLE READ
 --   "N"        if the transaction has defined or can have fired a rule with NOTIFY
 --   "P"        identifies the held cursors and temporary objects
 --   "T"        if the transaction has written a temporary table

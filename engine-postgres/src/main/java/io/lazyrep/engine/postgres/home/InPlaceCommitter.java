@@ -1,0 +1,249 @@
+package io.lazyrep.engine.postgres.home;
+
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.apply.Applier;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.Step;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits the open transactions whose writesets arrive in the stream, instead of applying those.
+ * Their locks then last until their rows are visible. See journal/commit-in-place.md.
+ *
+ * <p>A tag in the changes identifies the transaction, so no verdict is needed. Consecutive versions
+ * form a chain: all their commits are sent at once, and each waits in the server for its
+ * predecessor. A transaction may end at any time before that, and its writeset is then applied.
+ */
+public final class InPlaceCommitter {
+  /** Ends the locks of a transaction whose dispatcher is paused, or cannot reach a certifier. */
+  private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Applier applier;
+  private final byte[] secret;
+  private final Scheduler scheduler;
+  private final Counter commitCounter;
+  private final Counter rollbackCounter;
+  private final LockHistory history = new LockHistory();
+  private final Long2ObjectOpenHashMap<PendingCommit> commitsByTag = new Long2ObjectOpenHashMap<>();
+  private @Nullable Catalog lossyCatalog;
+  private Set<String> lossyTables = Set.of();
+  private long nextTag = new SecureRandom().nextLong();
+
+  /** The keys of later versions are in the history while their commits can still fail. */
+  private long confirmedVersion;
+
+  private CompletableFuture<Void> chainEnd = CompletableFuture.completedFuture(null);
+
+  public InPlaceCommitter(
+      Applier applier, byte[] secret, Scheduler scheduler, MeterRegistry metrics) {
+    this.applier = applier;
+    this.secret = secret;
+    this.scheduler = scheduler;
+    commitCounter = metrics.counter("lazyrep.postgres.commits_in_place");
+    rollbackCounter = metrics.counter("lazyrep.postgres.rollbacks_in_place");
+  }
+
+  /**
+   * Returns {@code writeset} without its conflicts with the earlier holders of its locks, which its
+   * transaction must still hold. Returns null if that must wait for {@link #getChainEnd}.
+   */
+  public @Nullable Writeset skipEarlierHolders(Writeset writeset, boolean isReadCommitted) {
+    if (lossyCatalog != applier.getCatalog()) {
+      lossyCatalog = applier.getCatalog();
+      lossyTables = KeyVersions.listLossyTables(lossyCatalog);
+    }
+    KeyVersions versions = new KeyVersions(history, lossyTables, isReadCommitted);
+    List<TableAccess> accesses = versions.listAccesses(writeset);
+    return versions.getHighestVersion() > confirmedVersion ? null : writeset.withTables(accesses);
+  }
+
+  /** Completes once the commits that are in progress have succeeded or failed. */
+  public CompletableFuture<Void> getChainEnd() {
+    return chainEnd;
+  }
+
+  /** Must precede the submission of the result's writeset, which replaces {@code writeset}. */
+  public PendingCommit add(
+      PendingCommit.Owner owner, Writeset writeset, List<Step> sequenceBounds) {
+    long tag = nextTag++;
+    PendingCommit commit =
+        new PendingCommit(
+            owner,
+            writeset.withChanges(Changes.appendTag(writeset.changes(), tag)),
+            sequenceBounds);
+    commitsByTag.put(tag, commit);
+    return commit;
+  }
+
+  /** The transaction runs no further statement of its client. Idempotent. */
+  public CompletableFuture<Void> prepare(PendingCommit commit) {
+    if (commit.preparation != null) {
+      return commit.preparation;
+    }
+    CompletableFuture<Void> preparation = new CompletableFuture<>();
+    commit.preparation = preparation;
+    commit.timeout = scheduler.schedule(VERDICT_TIMEOUT, commit.owner::endCommitInPlace);
+    commit
+        .sendPreparation(secret)
+        .whenComplete(
+            (transactionId, failure) -> {
+              if (preparation.isDone()) {
+                return;
+              } else if (failure != null) {
+                commit.owner.endCommitInPlace();
+              } else {
+                commit.transactionId = transactionId;
+              }
+              preparation.complete(null);
+            });
+    return preparation;
+  }
+
+  /** Must precede the rollback of the transaction, or its next statement. */
+  public void remove(PendingCommit commit) {
+    if (unregister(commit) && commit.preparation != null) {
+      commit.transactionId = 0;
+      rollbackCounter.increment();
+      // The applier must not continue inside the caller.
+      CompletableFuture<Void> preparation = commit.preparation;
+      scheduler.execute(() -> preparation.complete(null));
+    }
+  }
+
+  private boolean unregister(PendingCommit commit) {
+    commit.timeout.cancel();
+    return commitsByTag.remove(Changes.readTag(commit.getWriteset().changes())) != null;
+  }
+
+  /** Whether a transaction may hold its locks until a writeset in the stream is applied. */
+  public boolean hasPendingCommits() {
+    return !commitsByTag.isEmpty();
+  }
+
+  /** Makes {@code batch} visible. {@code applyRows} applies the parts that no transaction has. */
+  public CompletableFuture<Void> apply(
+      List<CommittedWriteset> batch,
+      Function<List<CommittedWriteset>, CompletableFuture<Void>> applyRows) {
+    if (commitsByTag.isEmpty()) {
+      batch.forEach(history::recordApply);
+      return applyRows.apply(batch);
+    }
+    List<PendingCommit> chain = listChain(batch);
+    CompletableFuture<Void> part;
+    if (chain.isEmpty()) {
+      int count = 0;
+      do {
+        history.recordApply(batch.get(count++));
+      } while (count < batch.size() && findCommit(batch.get(count)) == null);
+      part = applyRows.apply(batch.subList(0, count));
+    } else {
+      part =
+          CompletableFuture.allOf(
+                  chain.stream().map(this::prepare).toArray(CompletableFuture[]::new))
+              .thenCompose(prepared -> commitChain(batch, chain));
+    }
+    long firstVersion = batch.get(0).version();
+    return part.thenCompose(
+        done -> {
+          int count = (int) (getAppliedVersion() + 1 - firstVersion);
+          return count == batch.size()
+              ? CompletableFuture.completedFuture(null)
+              : apply(batch.subList(count, batch.size()), applyRows);
+        });
+  }
+
+  private List<PendingCommit> listChain(List<CommittedWriteset> batch) {
+    List<PendingCommit> chain = new ArrayList<>();
+    for (CommittedWriteset writeset : batch) {
+      PendingCommit commit = findCommit(writeset);
+      if (commit == null) {
+        break;
+      }
+      chain.add(commit);
+    }
+    return chain;
+  }
+
+  private @Nullable PendingCommit findCommit(CommittedWriteset writeset) {
+    PendingCommit commit = commitsByTag.get(Changes.readTag(writeset.changes()));
+    return commit != null && Arrays.equals(commit.getWriteset().changes(), writeset.changes())
+        ? commit
+        : null;
+  }
+
+  /** Commits a prefix of {@code chain}, which is at the start of {@code batch}. */
+  private CompletableFuture<Void> commitChain(
+      List<CommittedWriteset> batch, List<PendingCommit> chain) {
+    List<Step> sequenceBounds = new ArrayList<>(0);
+    chain.forEach(commit -> sequenceBounds.addAll(commit.sequenceBounds));
+    return applier.adoptCommits(
+        sequenceBounds,
+        () ->
+            sendCommits(batch, chain.stream().takeWhile(next -> next.transactionId != 0).toList()));
+  }
+
+  /** Returns a future of the position that the commits have reached. */
+  private CompletableFuture<LogPosition> sendCommits(
+      List<CommittedWriteset> batch, List<PendingCommit> chain) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    chainEnd = ended;
+    CompletableFuture<LogPosition> reached =
+        CompletableFuture.completedFuture(applier.getPosition());
+    long predecessorId = 0;
+    for (int index = 0; index < chain.size(); index++) {
+      PendingCommit commit = chain.get(index);
+      LogPosition position = batch.get(index).getPosition();
+      unregister(commit);
+      history.recordCommitInPlace(commit.getWriteset(), position.version());
+      reached =
+          reached.thenCombine(
+              sendCommit(commit, position, predecessorId),
+              (previous, hasCommitted) -> hasCommitted ? position : previous);
+      predecessorId = commit.transactionId;
+    }
+    return reached.whenComplete((position, failure) -> ended.complete(null));
+  }
+
+  /** Returns a future of whether the transaction has committed, which implies its predecessors. */
+  private CompletableFuture<Boolean> sendCommit(
+      PendingCommit commit, LogPosition position, long predecessorId) {
+    return commit
+        .sendCommit(secret, position, predecessorId)
+        .handle(
+            (committed, failure) -> {
+              if (failure == null) {
+                confirmedVersion = Math.max(confirmedVersion, position.version());
+                commitCounter.increment();
+              } else {
+                history.forgetKeys();
+                rollbackCounter.increment();
+              }
+              commit.owner.endCommitInPlace();
+              // A backend can commit and then lose its connection.
+              return failure == null
+                  ? CompletableFuture.completedFuture(true)
+                  : applier.awaitCommit(commit.transactionId);
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private long getAppliedVersion() {
+    return applier.getPosition().version();
+  }
+}

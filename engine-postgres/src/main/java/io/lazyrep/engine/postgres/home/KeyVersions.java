@@ -1,0 +1,108 @@
+package io.lazyrep.engine.postgres.home;
+
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CallEffects;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableKeys;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Certifies the keys of one writeset from the last versions that held them in this server, instead
+ * of from its snapshot. See {@link LockHistory}.
+ */
+final class KeyVersions {
+  private record Keys(LongArrayList exclusive, LongArrayList shared) {
+    Keys() {
+      this(new LongArrayList(), new LongArrayList());
+    }
+  }
+
+  private final LockHistory history;
+  private final Set<String> lossyTables;
+  private final boolean isReadCommitted;
+  private long highestVersion;
+
+  /** {@code lossyTables} is the result of {@link #listLossyTables}. */
+  KeyVersions(LockHistory history, Set<String> lossyTables, boolean isReadCommitted) {
+    this.history = history;
+    this.lossyTables = lossyTables;
+    this.isReadCommitted = isReadCommitted;
+  }
+
+  /** Returns the tables in which different values that a foreign key can reference share a key. */
+  static Set<String> listLossyTables(Catalog catalog) {
+    return catalog.getTables().stream()
+        .map(Table::keys)
+        .flatMap(
+            keys -> Stream.concat(keys.referenceableKeys().stream(), keys.referenceKeys().stream()))
+        .filter(TableKeys.KeyDefinition::isLossy)
+        .map(TableKeys.KeyDefinition::rootName)
+        .collect(Collectors.toSet());
+  }
+
+  /** The transaction of {@code writeset} must still hold its locks. */
+  List<TableAccess> listAccesses(Writeset writeset) {
+    List<TableAccess> accesses = new ArrayList<>();
+    for (TableAccess access : writeset.tables()) {
+      long baseVersion = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
+      if (canSkipHolders(access, baseVersion)) {
+        splitByHolder(access, baseVersion, accesses);
+      } else {
+        accesses.add(access);
+      }
+    }
+    return accesses;
+  }
+
+  /** The highest version whose commit in place the result of {@link #listAccesses} relies on. */
+  long getHighestVersion() {
+    return highestVersion;
+  }
+
+  /**
+   * Skipping a holder also skips the applied writesets before it. They preceded this transaction's
+   * lock if that waited for the holder, which two different values with one lossy key do not. At
+   * snapshot isolation they conflict even so, and PostgreSQL cannot see an update that changed no
+   * value.
+   */
+  private boolean canSkipHolders(TableAccess access, long baseVersion) {
+    return access.mode() != TableAccess.Mode.EXCLUSIVE
+        && !access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)
+        && (isReadCommitted || history.getAppliedWriteVersion(access.table()) <= baseVersion)
+        && (history.getLastAppliedVersion() <= baseVersion
+            || !lossyTables.contains(access.table()));
+  }
+
+  private void splitByHolder(TableAccess access, long baseVersion, List<TableAccess> accesses) {
+    Long2ObjectLinkedOpenHashMap<Keys> keysByVersion = new Long2ObjectLinkedOpenHashMap<>(2);
+    keysByVersion.put(baseVersion, new Keys());
+    for (long key : access.exclusiveKeys()) {
+      long version = Math.max(baseVersion, history.findHolderVersion(key, true));
+      keysByVersion.computeIfAbsent(version, absent -> new Keys()).exclusive().add(key);
+    }
+    for (long key : access.sharedKeys()) {
+      long version = Math.max(baseVersion, history.findHolderVersion(key, false));
+      keysByVersion.computeIfAbsent(version, absent -> new Keys()).shared().add(key);
+    }
+    for (var entry : keysByVersion.long2ObjectEntrySet()) {
+      boolean isBase = entry.getLongKey() == baseVersion;
+      highestVersion = isBase ? highestVersion : Math.max(highestVersion, entry.getLongKey());
+      accesses.add(
+          new TableAccess(
+              access.table(),
+              isBase ? access.mode() : TableAccess.Mode.REFERENCE,
+              entry.getLongKey(),
+              entry.getValue().exclusive().toLongArray(),
+              entry.getValue().shared().toLongArray(),
+              isBase ? access.scopes() : null));
+    }
+  }
+}

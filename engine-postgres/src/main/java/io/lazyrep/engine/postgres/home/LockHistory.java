@@ -1,0 +1,83 @@
+package io.lazyrep.engine.postgres.home;
+
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+
+/**
+ * Which recent versions held their conflict keys as locks in this server.
+ *
+ * <p>A transaction that commits in place keeps its locks until it is visible, so a later holder of
+ * a conflicting key has waited for it, and PostgreSQL has decided between the two as on one server.
+ * The applier proves no such thing: it takes no lock for a row that a writeset has only locked or
+ * referenced. Forgetting an entry can only cause a conflict.
+ */
+final class LockHistory {
+  private static final int GENERATION_KEYS = 1 << 18;
+
+  /** Separates the shared uses of a key from its exclusive uses. */
+  private static final long SHARED_KEY_MASK = 0x9e3779b97f4a7c15L;
+
+  private final Object2LongOpenHashMap<String> appliedWriteVersions =
+      new Object2LongOpenHashMap<>();
+  private Long2LongOpenHashMap newKeys = new Long2LongOpenHashMap();
+  private Long2LongOpenHashMap oldKeys = new Long2LongOpenHashMap();
+  private long lastAppliedVersion;
+
+  /** Must precede the commit, which lets the next holder continue. */
+  void recordCommitInPlace(Writeset writeset, long version) {
+    if (newKeys.size() > GENERATION_KEYS) {
+      oldKeys = newKeys;
+      newKeys = new Long2LongOpenHashMap();
+    }
+    for (TableAccess access : writeset.tables()) {
+      for (long key : access.exclusiveKeys()) {
+        newKeys.put(key, version);
+      }
+      for (long key : access.sharedKeys()) {
+        newKeys.put(key ^ SHARED_KEY_MASK, version);
+      }
+    }
+  }
+
+  /** Must follow a recorded commit that has failed. */
+  void forgetKeys() {
+    newKeys = new Long2LongOpenHashMap();
+    oldKeys = new Long2LongOpenHashMap();
+  }
+
+  /** Must precede the apply of {@code writeset}. */
+  void recordApply(CommittedWriteset writeset) {
+    lastAppliedVersion = writeset.version();
+    if (writeset.changesSchema()) {
+      appliedWriteVersions.clear();
+      appliedWriteVersions.defaultReturnValue(lastAppliedVersion);
+    }
+    for (String table : writeset.tables()) {
+      appliedWriteVersions.put(table, lastAppliedVersion);
+    }
+  }
+
+  /** Returns the last version that held {@code key} here in a conflicting mode, or 0. */
+  long findHolderVersion(long key, boolean isExclusive) {
+    long version = findVersion(key);
+    return isExclusive ? Math.max(version, findVersion(key ^ SHARED_KEY_MASK)) : version;
+  }
+
+  private long findVersion(long key) {
+    long version = newKeys.get(key);
+    return version != 0 ? version : oldKeys.get(key);
+  }
+
+  /** At least the last version that wrote or locked rows of {@code table} and was applied. */
+  long getAppliedWriteVersion(String table) {
+    return appliedWriteVersions.getLong(table);
+  }
+
+  /** The last version that did not commit in place. */
+  long getLastAppliedVersion() {
+    return lastAppliedVersion;
+  }
+}

@@ -1,0 +1,79 @@
+package io.lazyrep.engine.postgres.home;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An open transaction whose writeset may appear in the stream. */
+public final class PendingCommit {
+  /** The transaction, which keeps its backend. */
+  public interface Owner {
+    BackendConnection getConnection();
+
+    /** The transaction produces no further output. */
+    void beginPreparation();
+
+    /** Whether the events table can have rows of the transaction. */
+    boolean hasEvents();
+
+    /** The transaction is about to commit. Nothing but {@link #end} may interrupt it. */
+    void beginCommitInPlace();
+
+    /** Releases the backend, after a rollback unless it has committed. */
+    void endCommitInPlace();
+  }
+
+  private static final String PREPARE =
+      "SELECT lazyrep_internal.prepare_commit($1::pg_catalog.bytea, $2::pg_catalog.bool)";
+  private static final String ORDER =
+      "SELECT lazyrep_internal.order_commit($1::pg_catalog.bytea, $2::pg_catalog.int8,"
+          + " $3::pg_catalog.int8, $4::pg_catalog.int8)";
+
+  final Owner owner;
+  final List<Step> sequenceBounds;
+
+  /**
+   * Completes once {@link #transactionId} is known, or will never be. Null before the submission.
+   */
+  @Nullable CompletableFuture<Void> preparation;
+
+  /** The server's id of the transaction, or 0 unless it is ready to commit. */
+  long transactionId;
+
+  Cancellable timeout = () -> {};
+
+  private final Writeset writeset;
+
+  PendingCommit(Owner owner, Writeset writeset, List<Step> sequenceBounds) {
+    this.owner = owner;
+    this.writeset = writeset;
+    this.sequenceBounds = sequenceBounds;
+  }
+
+  /** What the dispatcher must submit. */
+  public Writeset getWriteset() {
+    return writeset;
+  }
+
+  CompletableFuture<Long> sendPreparation(byte[] secret) {
+    owner.beginPreparation();
+    return owner
+        .getConnection()
+        .query(PREPARE, secret, owner.hasEvents())
+        .thenApply(result -> result.getOnlyRow().getLong(0));
+  }
+
+  /** Commits as {@code position}, after the transaction {@code predecessorId} unless that is 0. */
+  CompletableFuture<Void> sendCommit(byte[] secret, LogPosition position, long predecessorId) {
+    BackendConnection connection = owner.getConnection();
+    owner.beginCommitInPlace();
+    connection.enqueue(ORDER, secret, position.version(), position.hash(), predecessorId);
+    connection.enqueue("COMMIT");
+    return connection.sync();
+  }
+}

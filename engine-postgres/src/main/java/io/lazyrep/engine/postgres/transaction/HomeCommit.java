@@ -1,0 +1,104 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.home.InPlaceCommitter;
+import io.lazyrep.engine.postgres.home.PendingCommit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a transaction at home. Its last run offers a writeset, as a preview or as its outcome,
+ * and the transaction then stays open until {@link InPlaceCommitter} commits it.
+ */
+final class HomeCommit implements PendingCommit.Owner {
+  private final PostgresTransaction transaction;
+  private final InPlaceCommitter committer;
+  private final boolean isReadCommitted;
+  private @Nullable PendingCommit offer;
+  private boolean isSubmitted;
+  private boolean isOutputPaused;
+
+  /** Whether the backend can have ended behind replies that were read late. */
+  private boolean wasRunPaused;
+
+  HomeCommit(PostgresTransaction transaction, InPlaceCommitter committer, boolean isReadCommitted) {
+    this.transaction = transaction;
+    this.committer = committer;
+    this.isReadCommitted = isReadCommitted;
+  }
+
+  /** The dispatcher has not used the preview of the previous run. */
+  void beginRun() {
+    withdrawOffer();
+    wasRunPaused = isOutputPaused;
+  }
+
+  void setOutputPaused(boolean isPaused) {
+    isOutputPaused = isPaused;
+    wasRunPaused |= isPaused;
+  }
+
+  /**
+   * Returns what the dispatcher must submit for {@code writeset}, or null until {@link
+   * InPlaceCommitter#getChainEnd}.
+   */
+  @Nullable Writeset tryOffer(CapturedChanges changes, Writeset writeset) {
+    Writeset adjusted =
+        wasRunPaused ? writeset : committer.skipEarlierHolders(writeset, isReadCommitted);
+    if (adjusted == null) {
+      return null;
+    }
+    offer = committer.add(this, adjusted, changes.listSequenceBounds());
+    return offer.getWriteset();
+  }
+
+  /** The offered writeset is being submitted. Returns false if there is none. */
+  boolean prepareOffer() {
+    if (offer != null) {
+      committer.prepare(offer);
+    }
+    return offer != null;
+  }
+
+  boolean isSubmitted() {
+    return isSubmitted;
+  }
+
+  void withdrawOffer() {
+    if (offer != null) {
+      committer.remove(offer);
+      offer = null;
+    }
+  }
+
+  @Override
+  public BackendConnection getConnection() {
+    return transaction.getBackend().connection;
+  }
+
+  @Override
+  public void beginPreparation() {
+    isSubmitted = true;
+    getConnection().setReadingPaused(false);
+  }
+
+  @Override
+  public boolean hasEvents() {
+    return transaction.getWriter().getEffects().needsExtraction();
+  }
+
+  @Override
+  public void beginCommitInPlace() {
+    transaction.beginCommit();
+    if (transaction.getWriter().getEffects().hasSessionEffects()) {
+      // The commit keeps the session-level settings that a rollback would undo.
+      transaction.getBackend().settings = null;
+    }
+  }
+
+  @Override
+  public void endCommitInPlace() {
+    transaction.end();
+  }
+}
