@@ -40,11 +40,6 @@ public record TransactionStart(
   /** The treatment of a transaction whose kind keeps conflicting. */
   public enum Mode {
     NORMAL,
-    /**
-     * An engine with row locks keeps them after it has returned a writeset, until the agent aborts
-     * the transaction just before it applies that writeset.
-     */
-    RETAIN_LOCKS,
     /** Each statement stands for an autocommit transaction, so no constraint is deferred. */
     GROUP
   }

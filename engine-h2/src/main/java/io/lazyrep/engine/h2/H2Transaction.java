@@ -19,7 +19,6 @@ final class H2Transaction implements EngineTransaction {
   private final SequenceDrawer sequences;
   private final TransactionState state;
   private final OperationRunner runner;
-  private final boolean retainsLocks;
   private boolean isFinishing;
   private boolean isAborted;
   private boolean isOutputPaused;
@@ -36,7 +35,6 @@ final class H2Transaction implements EngineTransaction {
                 start.session(),
                 (claim, next) -> listener.onLockCall(claim, result -> next.run())));
     state = new TransactionState(services, start.state(), start.isReadOnly(), sequences);
-    retainsLocks = start.mode() == TransactionStart.Mode.RETAIN_LOCKS;
     runner = new OperationRunner(state);
   }
 
@@ -107,9 +105,8 @@ final class H2Transaction implements EngineTransaction {
   }
 
   private boolean endsLocks(Outcome outcome) {
-    return outcome instanceof Outcome.Finished finished
-        ? !retainsLocks || finished.writeset() == null
-        : outcome instanceof Outcome.Failed && (isFinishing || !state.hasSavepoints());
+    return outcome instanceof Outcome.Finished
+        || (outcome instanceof Outcome.Failed && (isFinishing || !state.hasSavepoints()));
   }
 
   private void resume() {
