@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
@@ -75,7 +76,12 @@ public record ClusterAccess(
             barriers,
             replicas,
             new HomeTracker(
-                reactor, certifier, barriers, replicas, false, Timeouts.of(config).replicaNanos()),
+                reactor,
+                certifier,
+                barriers,
+                replicas,
+                config.engine() == EngineKind.POSTGRES,
+                Timeouts.of(config).replicaNanos()),
             new AnalysisCache(reactor, replicas, versions),
             new VerifierCache(replicas, versions, barriers),
             new AdmissionControl(

@@ -148,7 +148,8 @@ final class FakeAttempt {
 
   private void complete(Outcome outcome) {
     boolean awaitsVerdict =
-        outcome instanceof Outcome.Finished finished && finished.awaitsVerdict();
+        outcome instanceof Outcome.Finished finished
+            && (finished.awaitsVerdict() || (start.isAtHome() && finished.writeset() != null));
     if ((run == null || run.finish()) && !awaitsVerdict) {
       replica.attempts.remove(id);
     }

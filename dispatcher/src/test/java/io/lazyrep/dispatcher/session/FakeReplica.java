@@ -84,6 +84,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
           .startRun(run);
     } else if (request instanceof ReplicaRequest.Abort abort) {
       attempts.remove(abort.attemptId());
+    } else if (request instanceof ReplicaRequest.Settle settle) {
+      attempts.remove(settle.attemptId());
     } else if (request instanceof ReplicaRequest.Cancel cancel) {
       findAttempt(cancel.attemptId())
           .ifPresent(attempt -> attempt.fail(SqlError.of(SqlError.QUERY_CANCELED, "canceled")));

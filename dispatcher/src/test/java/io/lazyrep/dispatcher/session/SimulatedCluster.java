@@ -49,6 +49,11 @@ final class SimulatedCluster {
   }
 
   SimulatedCluster(Map<String, String> settings, boolean hasSeparateHosts, int replicaCount) {
+    this(settings, hasSeparateHosts, replicaCount, EngineKind.EMBEDDED);
+  }
+
+  SimulatedCluster(
+      Map<String, String> settings, boolean hasSeparateHosts, int replicaCount, EngineKind engine) {
     SimulatedReactor dispatcher = network.startNode("dispatcher-1");
     certifier = new FakeCertifier(dispatcher);
     List<NodeConfig> nodes = new ArrayList<>();
@@ -58,8 +63,7 @@ final class SimulatedCluster {
       replicas.add(new FakeReplica(network.startNode(id), certifier));
     }
     ClusterConfig config =
-        new ClusterConfig(
-            "test", "cluster secret", EngineKind.EMBEDDED, USER, USER, VERIFIER, nodes, settings);
+        new ClusterConfig("test", "cluster secret", engine, USER, USER, VERIFIER, nodes, settings);
     ClusterAccess access =
         ClusterAccess.create(
             config,

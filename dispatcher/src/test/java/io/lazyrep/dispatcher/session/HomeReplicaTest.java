@@ -1,0 +1,146 @@
+package io.lazyrep.dispatcher.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.certification.message.Homing;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.TransactionStart;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The routing of lock holders to one replica, and READ COMMITTED. */
+class HomeReplicaTest {
+  private static final String BEGIN_READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED";
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(Map.of(), false, 3, EngineKind.POSTGRES);
+  private final TestClient client = cluster.connect();
+  private final TestClient other = cluster.connect();
+
+  @Test
+  void plainWritesClaimNoHome() {
+    assertThat(client.query("BEGIN; UPDATE seats; COMMIT")).endsWith("C:COMMIT Z:I");
+    assertThat(cluster.certifier.homing).isEqualTo(Homing.NONE);
+    assertThat(listStarts()).noneMatch(TransactionStart::isAtHome);
+  }
+
+  @Test
+  void writersOfALockedTableFollowTheLockHolderAndCommitInPlace() {
+    cluster.certifier.homing = new Homing("replica-3", List.of());
+    client.query("BEGIN; SELECT seats FOR UPDATE");
+    assertThat(cluster.certifier.homing.tables()).containsExactly("public.seats");
+    other.query("UPDATE seats");
+    assertThat(cluster.getLastReplica(other))
+        .isSameAs(cluster.replicas.get(2))
+        .isSameAs(cluster.getLastReplica(client));
+    other.query("UPDATE fans");
+    assertThat(cluster.getLastReplica(other)).isNotSameAs(cluster.replicas.get(2));
+    assertThat(cluster.countRequests(ReplicaRequest.Settle.class)).isEqualTo(1);
+  }
+
+  @Test
+  void aWaiterAtHomeIsNotSentToASecondReplica() {
+    client.query("SELECT seats FOR UPDATE");
+    cluster.getLastReplica(client).isEngineStalled = true;
+    client.startQuery("SELECT seats FOR UPDATE");
+    assertThat(client.receiveForMillis(8000)).isEmpty();
+    assertThat(cluster.countOpenAttempts()).isEqualTo(1);
+  }
+
+  @Test
+  void aWritesetThatRanElsewhereRunsAgainAtHome() {
+    client.query("BEGIN; UPDATE seats");
+    cluster.certifier.homing = new Homing("replica-3", List.of("public.seats"));
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+    assertThat(cluster.getLastReplica(client)).isSameAs(cluster.replicas.get(2));
+    assertThat(cluster.certifier.committedVersion).isEqualTo(1);
+    assertThat(cluster.countOpenAttempts()).isZero();
+  }
+
+  @Test
+  void aLaterLockMakesTheCurrentReplicaTheHome() {
+    client.query("BEGIN; SELECT fans");
+    cluster.certifier.commitForeignWrite("fans");
+    assertThat(client.query("SELECT seats FOR UPDATE")).endsWith("Z:T");
+    assertThat(cluster.getCount("moves")).isZero();
+    assertThat(cluster.countRequests(ReplicaRequest.KeepLocks.class)).isEqualTo(1);
+  }
+
+  @Test
+  void aLockIsNeverTakenAwayFromHome() {
+    client.query("BEGIN; SELECT fans");
+    cluster.certifier.commitForeignWrite("fans");
+    cluster.certifier.homing = new Homing("replica-3", List.of("public.seats"));
+    assertThat(client.query("SELECT seats FOR UPDATE")).isEqualTo("E:40001 Z:E");
+    assertThat(client.lastError.message()).contains("public.seats");
+    client.query("ROLLBACK; BEGIN; SELECT fans");
+    assertThat(cluster.getLastReplica(client)).isSameAs(cluster.replicas.get(2));
+  }
+
+  @Test
+  void aPausedHomeIsReplaced() {
+    client.query("SELECT seats FOR UPDATE");
+    FakeReplica home = cluster.getLastReplica(client);
+    home.reactor.setPaused(true);
+    assertThat(client.query("BEGIN; SELECT seats FOR UPDATE; UPDATE seats; COMMIT"))
+        .endsWith("C:COMMIT Z:I");
+    assertThat(cluster.certifier.homing.replicaId()).isNotEqualTo(home.reactor.getNodeId());
+  }
+
+  @Test
+  void anOpenLockHolderRestoresItsClaimAtANewLeader() {
+    client.query("BEGIN; SELECT seats FOR UPDATE");
+    Homing homing = cluster.certifier.homing;
+    cluster.runForMillis(5000);
+    cluster.certifier.homing = Homing.NONE;
+    cluster.runForMillis(1100);
+    assertThat(cluster.certifier.homing).isEqualTo(homing);
+    client.query("ROLLBACK");
+    cluster.runForMillis(2100);
+    cluster.certifier.homing = Homing.NONE;
+    cluster.runForMillis(5000);
+    assertThat(cluster.certifier.homing).isEqualTo(Homing.NONE);
+  }
+
+  @Test
+  void aSubmittedWritesetKeepsItsLocksAfterItsClientHasGone() {
+    client.query("BEGIN; SELECT seats FOR UPDATE; UPDATE seats");
+    cluster.certifier.beforeCertification = client.connection::onDisconnect;
+    client.startQuery("COMMIT");
+    assertThat(cluster.countOpenAttempts()).isZero();
+    assertThat(cluster.countRequests(ReplicaRequest.Settle.class)).isEqualTo(1);
+    assertThat(cluster.countRequests(ReplicaRequest.Abort.class)).isZero();
+  }
+
+  @Test
+  void eachStatementAtReadCommittedWaitsForItsOwnBarrier() {
+    client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
+    cluster.replicas.forEach(FakeReplica::holdApply);
+    cluster.certifier.commitForeignWrite("fans");
+    client.startQuery("SELECT fans");
+    assertThat(client.receiveForMillis(100)).isEmpty();
+    cluster.replicas.forEach(FakeReplica::resumeApply);
+    assertThat(client.awaitReady()).endsWith("Z:T");
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void aLevelThatIsSetAfterASettingRestartsTheAttempt() {
+    client.query("BEGIN; SET work_mem = 1");
+    client.query("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    assertThat(client.query("UPDATE seats")).isEqualTo("C:UPDATE Z:T");
+    assertThat(listStarts()).last().matches(TransactionStart::isReadCommitted);
+    assertThat(client.query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"))
+        .isEqualTo("E:25001 Z:E");
+  }
+
+  private List<TransactionStart> listStarts() {
+    return cluster.replicas.stream()
+        .flatMap(replica -> replica.requests.stream())
+        .filter(request -> request instanceof ReplicaRequest.Run run && run.start() != null)
+        .map(request -> ((ReplicaRequest.Run) request).start())
+        .toList();
+  }
+}
