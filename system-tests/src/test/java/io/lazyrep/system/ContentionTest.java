@@ -165,7 +165,7 @@ class ContentionTest {
   @EnumSource(names = {"COUNTER", "BEST_AVAILABLE", "TRANSFERS"})
   void aHotVariantStaysCorrectWhileReplicasAndTheLeaderAreKilled(Variant variant) {
     TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
-    String counter = variant == Variant.COUNTER ? "groups" : "queued_transactions";
+    String counter = variant == Variant.COUNTER ? "groups" : "home_commits";
     double initialCount = sumCounter(cluster, counter);
     BenchSettings settings = new BenchSettings();
     settings.variant = variant;
