@@ -20,7 +20,7 @@ writer's commit is applied, and a session can still move.
 
 The check uses the text and the parameter types, because most statements run before their analysis.
 It misses a literal that reaches the comparison through a routine or a view's alias, and an old
-address in a transaction that has also read a new one.
+address in a transaction that has also read a new one. [indirect-values.md](indirect-values.md) closes both.
 
 ## `'now'` in a prepared statement
 

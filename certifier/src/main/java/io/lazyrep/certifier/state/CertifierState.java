@@ -8,6 +8,7 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.HeldLock;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceCaches;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
@@ -122,6 +123,8 @@ public final class CertifierState {
         commitWriteset(SequenceCaches.createInvalidation(position.version()));
       }
       return newPosition;
+    } else if (command instanceof Command.ReplaceEpoch replace) {
+      return replaceEpoch(replace);
     } else if (command instanceof Command.ReadPosition read) {
       return counters.readPosition(read.sequence());
     } else if (command instanceof Command.ReturnValues values) {
@@ -174,6 +177,17 @@ public final class CertifierState {
               position.version(), position.hash(), true, List.of(), List.of(), new byte[0]));
     }
     return backup.equals(storage.backup());
+  }
+
+  private CommandResult.Position replaceEpoch(Command.ReplaceEpoch command) {
+    SequenceDefinition sequence = command.change().sequence();
+    long oldEpoch = counters.readPosition(sequence).epoch();
+    CommandResult.Position newPosition = counters.setValue(command.change());
+    if (newPosition.hasCaches()) {
+      long key = SequenceCaches.createEpochKey(sequence.counterName(), oldEpoch);
+      commitWriteset(SequenceCaches.createInvalidation(position.version(), command.table(), key));
+    }
+    return newPosition;
   }
 
   /** Returns the version that the snapshot of the lock's new holder should include. */

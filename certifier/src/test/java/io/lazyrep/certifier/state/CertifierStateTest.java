@@ -53,6 +53,22 @@ class CertifierStateTest {
   }
 
   @Test
+  void setvalAbortsOnlyTransactionsWithCachedValuesOfTheReplacedEpoch() {
+    var definition =
+        new SequenceDefinition("s", new SequenceDefinition.Origin(1, false, 1), 1, 1, 999, false);
+    apply(new Command.DrawValues(definition, 10, true, SESSION));
+    var replace = new Command.ReplaceEpoch(new Command.SetValue(definition, 100, true, 1), "s.s");
+    long newEpoch = ((CommandResult.Position) state.applyCommand(1, 1, replace)).epoch();
+    assertThat(certify(0, drawCachedValue(0))).isInstanceOf(Verdict.Aborted.class);
+    assertThat(certify(0, drawCachedValue(newEpoch))).isEqualTo(new Verdict.Committed(2));
+  }
+
+  private static TableAccess drawCachedValue(long epoch) {
+    long[] keys = {SequenceCaches.createEpochKey("s", epoch)};
+    return new TableAccess("s.s", TableAccess.Mode.REFERENCE, 0, NO_KEYS, keys);
+  }
+
+  @Test
   void firstCommitterWinsAndAbortsTakeNoVersion() {
     assertThat(certify(0, writeKeys("s.t", 1))).isEqualTo(new Verdict.Committed(1));
     assertThat(certify(0, writeKeys("s.t", 2, 1)))

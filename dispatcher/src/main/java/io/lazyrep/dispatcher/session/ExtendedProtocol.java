@@ -119,6 +119,7 @@ final class ExtendedProtocol {
       runner.checkNotFailed();
     }
     runner.checkRunnable(statement);
+    pipeline.checkRowAddresses(statement, arguments);
     Portal replaced = portals.add(name, portal);
     pipeline.getUndoLog().addBind(() -> portals.replace(name, replaced));
     if (portal.isCommand()) {

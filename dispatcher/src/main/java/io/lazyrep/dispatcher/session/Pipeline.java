@@ -11,6 +11,7 @@ import io.lazyrep.dispatcher.session.PipelineState.Executing;
 import io.lazyrep.dispatcher.session.PipelineState.Purpose;
 import io.lazyrep.dispatcher.session.PipelineState.Simple;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.ReadAddresses;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.BatchExecution;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -113,6 +114,11 @@ final class Pipeline implements ResultListener {
       context.onStatement(statement);
     }
     batch.add(operation, statement);
+  }
+
+  /** Must precede the {@link #forward} of {@code statement}. See {@link ReadAddresses}. */
+  void checkRowAddresses(ParsedStatement statement, byte[] arguments) {
+    transaction.checkRowAddresses(statement, arguments, batch.getStatementCount() == 0);
   }
 
   /** Adds {@code statement} as a simple query. */
@@ -271,6 +277,10 @@ final class Pipeline implements ResultListener {
   public void onOutput(byte[] messages) {
     if (!(state instanceof Executing executing && executing.purpose() == Purpose.RUN_HIDDEN)) {
       undoLog.confirmAndCopy(messages, output.getBuffer());
+      ReadAddresses addresses = transaction.getReadAddresses();
+      if (addresses != null) {
+        addresses.addOutput(messages);
+      }
     }
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one statement: a command at the dispatcher, and anything else at the engine. */
 final class StatementRunner {
+  private static final byte[] NO_ARGUMENTS = new byte[2 * Short.BYTES];
   private static final byte[] EMPTY_QUERY_RESPONSE =
       WireFormat.toBytes(BackendMessages::writeEmptyQueryResponse);
 
@@ -133,7 +134,9 @@ final class StatementRunner {
    */
   void runAtEngine(Operation operation, ParsedStatement statement, boolean isFirstUse) {
     control.checkBlockRule(statement.blockRule());
-    pipeline.getTransaction().addRowAddressUse(statement.rowAddressUse());
+    if (isFirstUse) {
+      pipeline.checkRowAddresses(statement, NO_ARGUMENTS);
+    }
     pipeline.forward(operation, isFirstUse ? statement : null);
     if (statement.readsClientData()) {
       pipeline.runBatch();

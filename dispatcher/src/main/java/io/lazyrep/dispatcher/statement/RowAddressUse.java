@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.statement;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.sql.RowAddresses;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementSyntax;
@@ -23,14 +24,13 @@ public enum RowAddressUse {
   READS_ADDRESS,
   /** It compares {@code ctid} with a value that it has not read itself. */
   PASSES_ADDRESS,
-  /** Likewise in SQL {@code PREPARE}, whose executions can be in any transaction. */
+  /** Likewise with a stored value, or in a {@code PREPARE}, which can run in any transaction. */
   STORES_COMPARISON,
   /** It compares {@code xmin} or {@code xmax} with a value from the client. */
   PASSES_VERSION;
 
   private static final Pattern COLUMN_NAME =
       Pattern.compile("ctid|xmin|xmax", Pattern.CASE_INSENSITIVE);
-  private static final Pattern ADDRESS = Pattern.compile("\\(\\s*\\d+\\s*,\\s*\\d+\\s*\\)");
   private static final Set<Integer> ADDRESS_TYPE_IDS = Set.of(27, 1010);
   private static final Set<Integer> VERSION_TYPE_IDS = Set.of(28, 1011);
 
@@ -64,14 +64,20 @@ public enum RowAddressUse {
           "int",
           "integer");
 
-  /** Throws 0A000 unless the statement is safe in its transaction. */
-  public void checkAllowed(boolean hasReadAddress) {
+  /**
+   * Throws 0A000 unless the statement is safe in its transaction.
+   *
+   * @param hasReadValues whether the transaction has read each address that the statement contains
+   */
+  void checkAllowed(boolean hasReadAddress, boolean hasReadValues) {
     if (this == PASSES_VERSION) {
       throw new SqlErrorException(
           SqlError.ofUnsupported(
               "xmin and xmax cannot identify a row version, because they differ between replicas",
               "Use a version column that each UPDATE increments."));
-    } else if (this == STORES_COMPARISON || (this == PASSES_ADDRESS && !hasReadAddress)) {
+    } else if (!hasReadValues
+        || this == STORES_COMPARISON
+        || (this == PASSES_ADDRESS && !hasReadAddress)) {
       throw new SqlErrorException(
           SqlError.ofUnsupported(
               "a ctid is valid only in the transaction that has read it",
@@ -100,6 +106,11 @@ public enum RowAddressUse {
       return PASSES_VERSION;
     } else if (scan.passesAddress() || !Collections.disjoint(types, ADDRESS_TYPE_IDS)) {
       return kind == StatementKind.PREPARE ? STORES_COMPARISON : PASSES_ADDRESS;
+    } else if (scan.addressComparisonCount == 1 && !scan.selectsAddress) {
+      // A single comparison without another source of addresses takes them from a table.
+      return scan.hasParameter && kind != StatementKind.PREPARE
+          ? PASSES_ADDRESS
+          : STORES_COMPARISON;
     }
     return scan.selectsAddress || scan.returnsAddress ? READS_ADDRESS : NONE;
   }
@@ -118,6 +129,7 @@ public enum RowAddressUse {
     private boolean selectsAddress;
     private boolean returnsAddress;
     private boolean hasAddressLiteral;
+    private boolean hasParameter;
     private boolean comparesAddressWithValue;
     private int addressComparisonCount;
     private boolean passesVersion;
@@ -132,11 +144,8 @@ public enum RowAddressUse {
       }
     }
 
-    /** A single comparison without another source of addresses takes them from a table. */
     boolean passesAddress() {
-      return comparesAddressWithValue
-          || (addressComparisonCount > 0 && hasAddressLiteral)
-          || (addressComparisonCount == 1 && !selectsAddress);
+      return comparesAddressWithValue || (addressComparisonCount > 0 && hasAddressLiteral);
     }
 
     private void addToken(Token next) {
@@ -144,7 +153,9 @@ public enum RowAddressUse {
       window.add(next);
       Token token = window.get(CONTEXT_TOKEN_COUNT);
       if (token.type() == Token.Type.STRING) {
-        hasAddressLiteral |= ADDRESS.matcher(token.value()).lookingAt();
+        hasAddressLiteral |= RowAddresses.occursIn(token.value());
+      } else if (token.type() == Token.Type.PARAMETER) {
+        hasParameter = true;
       } else if (token.isWord("returning") || token.isWord("select")) {
         isAfterReturning = token.isWord("returning");
       } else if (token.isIdentifier() && isColumnName(token.value())) {

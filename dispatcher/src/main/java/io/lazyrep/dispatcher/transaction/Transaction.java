@@ -8,6 +8,8 @@ import io.lazyrep.dispatcher.contention.ContentionState;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.Identifiers;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.ReadAddresses;
 import io.lazyrep.dispatcher.statement.RowAddressUse;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,7 @@ public final class Transaction {
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private boolean isExplicit;
-  private boolean hasReadRowAddress;
+  private @Nullable ReadAddresses readAddresses;
   private @Nullable Boolean isReadOnly;
   private @Nullable Boolean isReadCommitted;
   private boolean hasDetachedRead;
@@ -68,10 +70,19 @@ public final class Transaction {
     return isExplicit;
   }
 
-  /** Throws 0A000 if a statement with {@code use} can take a ctid from another transaction. */
-  public void addRowAddressUse(RowAddressUse use) {
-    use.checkAllowed(hasReadRowAddress && hasStarted());
-    hasReadRowAddress |= use == RowAddressUse.READS_ADDRESS;
+  /** As {@link ReadAddresses#addStatement}. */
+  public void checkRowAddresses(ParsedStatement statement, byte[] arguments, boolean startsBatch) {
+    if (readAddresses == null && statement.rowAddressUse() != RowAddressUse.NONE) {
+      readAddresses = new ReadAddresses();
+    }
+    if (readAddresses != null) {
+      readAddresses.addStatement(statement, arguments, startsBatch);
+    }
+  }
+
+  /** Null unless a statement has named a {@code ctid}, which is valid on one replica only. */
+  public @Nullable ReadAddresses getReadAddresses() {
+    return readAddresses;
   }
 
   public void makeExplicit() {

@@ -31,7 +31,7 @@ class RowAddressUseTest {
           PASSES_ADDRESS | SELECT ctid FROM t WHERE $1::tid = public.t.ctid
           PASSES_ADDRESS | DELETE FROM t WHERE ctid::text = ANY ($1)
           PASSES_ADDRESS | UPDATE t SET n = 1 WHERE ctid >= '(0,0)' AND ctid < '(100,0)'
-          PASSES_ADDRESS | DELETE FROM t WHERE ctid IN (SELECT address FROM saved)
+          STORES_COMPARISON | DELETE FROM t WHERE ctid IN (SELECT address FROM saved)
           STORES_COMPARISON | PREPARE p AS DELETE FROM t WHERE ctid = $1
           PASSES_VERSION | UPDATE t SET n = $1 WHERE id = $2 AND xmin = $3 RETURNING xmin
           PASSES_VERSION | UPDATE t SET n = 1 WHERE CAST(t.xmin AS text) = '750'

@@ -202,11 +202,10 @@ public final class SequenceAllocator {
   }
 
   /**
-   * The callback gets the new epoch. {@link SequenceCaches} protects the transactions that start
-   * afterwards. Those already open on other replicas pass no further barrier, so as a best effort
-   * the callback waits until the caches have expired.
+   * The callback gets the new epoch. {@link SequenceCaches} keeps a stale cached value from being
+   * committed. The callback waits until the caches have expired, so that none is shown either.
    */
-  void setValue(Command.SetValue command, Consumer<Long> callback) {
+  void setValue(Command.ReplaceEpoch command, Consumer<Long> callback) {
     certifier.submit(
         command,
         result -> {

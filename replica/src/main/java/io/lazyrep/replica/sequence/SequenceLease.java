@@ -47,6 +47,10 @@ public final class SequenceLease {
     return OptionalLong.of(value);
   }
 
+  public boolean isFromCache() {
+    return changeNumber == NOT_RETURNABLE;
+  }
+
   long getChangeNumber() {
     return changeNumber;
   }

@@ -101,7 +101,11 @@ public final class TransactionSequences {
 
   /** Implements {@code setval}, which no rollback undoes. The callback gets the new epoch. */
   public void setValue(
-      SequenceDefinition sequence, long value, boolean isCalled, Consumer<Long> callback) {
+      SequenceDefinition sequence,
+      String table,
+      long value,
+      boolean isCalled,
+      Consumer<Long> callback) {
     Usage usage = usagesByCounter.remove(sequence.counterName());
     if (usage != null && usage.lease != null) {
       allocator.release(usage.lease);
@@ -109,7 +113,11 @@ public final class TransactionSequences {
     long token = ThreadLocalRandom.current().nextLong();
     runAfterClaim(
         true,
-        () -> allocator.setValue(new Command.SetValue(sequence, value, isCalled, token), callback));
+        () ->
+            allocator.setValue(
+                new Command.ReplaceEpoch(
+                    new Command.SetValue(sequence, value, isCalled, token), table),
+                callback));
   }
 
   /** Ends the leases. The run may complete once the future has, so that no value is skipped. */

@@ -106,6 +106,15 @@ public sealed interface Command {
   record SetValue(SequenceDefinition sequence, long value, boolean isCalled, long token)
       implements Command {}
 
+  /**
+   * As {@code change}. It also aborts the open transactions that have taken a value of the replaced
+   * epoch from a replica's cache. See {@link SequenceCaches#createEpochKey}.
+   *
+   * @param table the sequence's name in writesets
+   */
+  @Tag(0x5e07)
+  record ReplaceEpoch(SetValue change, String table) implements Command {}
+
   /** Returns the {@link CommandResult.Position} of a sequence. */
   @Tag(0x5e04)
   record ReadPosition(SequenceDefinition sequence) implements Command {}

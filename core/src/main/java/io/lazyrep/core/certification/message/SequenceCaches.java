@@ -1,7 +1,9 @@
 package io.lazyrep.core.certification.message;
 
+import io.lazyrep.core.Hashing;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,6 +16,22 @@ public final class SequenceCaches {
   public static final String TABLE = "lazyrep_internal.sequence_caches";
 
   private SequenceCaches() {}
+
+  /**
+   * A transaction that is already open passes no further barrier. One that takes a cached value
+   * after its first batch has this shared key, and the end of {@code epoch} has it exclusively.
+   */
+  public static long createEpochKey(String counterName, long epoch) {
+    return Hashing.hash(epoch, counterName);
+  }
+
+  /** Adds the exclusive {@code epochKey} of the sequence {@code table} to an invalidation. */
+  public static Writeset createInvalidation(long committedVersion, String table, long epochKey) {
+    List<TableAccess> accesses = new ArrayList<>(createInvalidation(committedVersion).tables());
+    accesses.add(
+        new TableAccess(table, TableAccess.Mode.REFERENCE, 0, new long[] {epochKey}, new long[0]));
+    return new Writeset(committedVersion, false, accesses, List.of(), new byte[0]);
+  }
 
   /** Returns a writeset without changes or conflict keys. */
   public static Writeset createInvalidation(long committedVersion) {

@@ -17,6 +17,7 @@ public record SchemaFacts(
     SafeObjects safeObjects,
     Set<Long> immutableFunctions,
     RoutineFacts routines,
+    CodeIndex code,
     String loginState) {
 
   private static final String IMMUTABLE_FUNCTIONS =
@@ -47,6 +48,7 @@ public record SchemaFacts(
       BackendConnection connection, @Nullable SafeObjects previous, Set<Long> immutableFunctions) {
     CompletableFuture<SafeObjects> safeObjects = SafeObjects.enqueueLoad(connection, previous);
     CompletableFuture<RoutineFacts> routines = RoutineFacts.enqueueLoad(connection);
+    CompletableFuture<CodeIndex> code = CodeIndex.enqueueLoad(connection);
     CompletableFuture<QueryResult> loginState = connection.enqueue(LOGIN_STATE);
     return connection
         .sync()
@@ -56,6 +58,7 @@ public record SchemaFacts(
                     safeObjects.join(),
                     immutableFunctions,
                     routines.join(),
+                    code.join(),
                     loginState.join().getOnlyRow().getString(0)));
   }
 

@@ -36,6 +36,7 @@ public final class SessionEffects {
     HAS_EXCEPTION_HANDLER,
     MAY_RUN_IN_WORKER,
     NAMES_MESSAGE_LEVEL,
+    READS_MESSAGE_LEVEL,
     COMPUTES_SETTING_NAME
   }
 
@@ -127,6 +128,11 @@ public final class SessionEffects {
     return flags.contains(Flag.NAMES_MESSAGE_LEVEL);
   }
 
+  /** Whether it reads {@code client_min_messages}, or is a statement that reads all parameters. */
+  public boolean readsMessageLevel() {
+    return flags.contains(Flag.READS_MESSAGE_LEVEL);
+  }
+
   /** Whether it can assign a parameter whose name its text does not show. */
   public boolean computesSettingName() {
     return flags.contains(Flag.COMPUTES_SETTING_NAME);
@@ -145,8 +151,10 @@ public final class SessionEffects {
   private void scanTokens(List<Token> tokens, int depth, boolean hasCode) {
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
-      addFlag(
-          Flag.NAMES_MESSAGE_LEVEL, token.value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL));
+      if (token.value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL)) {
+        flags.add(Flag.NAMES_MESSAGE_LEVEL);
+        addFlag(Flag.READS_MESSAGE_LEVEL, !isAssigned(tokens, index));
+      }
       addFlag(Flag.MAY_RUN_IN_WORKER, token.isIdentifier() && token.value().equals("parallel"));
       if (token.type() == Token.Type.STRING && hasCode && depth < MAX_STRING_DEPTH) {
         addFlag(Flag.HAS_RELATIVE_TIME, depth > 0 && RelativeTime.occursIn(token.value()));
@@ -163,6 +171,7 @@ public final class SessionEffects {
       } else if (token.isIdentifier() && token.value().equals("pg_settings")) {
         addSetting(SettingChange.ALL);
         flags.add(Flag.HAS_RULE);
+        addFlag(Flag.READS_MESSAGE_LEVEL, depth == 0);
       } else if (token.isIdentifier() && token.value().equals("setseed")) {
         flags.add(Flag.SEEDS_RANDOM);
       } else if (token.type() == Token.Type.WORD) {
@@ -194,6 +203,13 @@ public final class SessionEffects {
       // SELECT INTO creates a table.
       addFlag(Flag.AFFECTS_PARSING, !previous.equals("insert") && !previous.equals("merge"));
     }
+  }
+
+  /** {@link RoutineFacts} puts the names of a routine's SET clauses before its body. */
+  private static boolean isAssigned(List<Token> tokens, int index) {
+    return tokens.get(index).type() == Token.Type.STRING
+        ? index >= 2 && tokens.get(index - 2).value().equals("set_config")
+        : index == 0 || !tokens.get(index - 1).isWord("show");
   }
 
   private static boolean isStaticExecute(List<Token> tokens, int index) {

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.calls;
 
+import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.capture.CallEffects;
@@ -55,6 +56,7 @@ final class SequenceCalls {
   private final SequenceAllocator allocator;
   private final TransactionSequences leases;
   private final CallEffects effects;
+  private final BooleanSupplier isFirstRun;
   private final Supplier<Map<String, String>> sessionVariables;
   private final Map<String, SequenceAndLease> leasesByOid = new HashMap<>();
   private final Map<String, PlannedDraw> plannedDraws = new HashMap<>(0);
@@ -64,7 +66,9 @@ final class SequenceCalls {
       SequenceAllocator allocator,
       TransactionSequences leases,
       CallEffects effects,
-      Supplier<Map<String, String>> sessionVariables) {
+      Supplier<Map<String, String>> sessionVariables,
+      BooleanSupplier isFirstRun) {
+    this.isFirstRun = isFirstRun;
     this.allocator = allocator;
     this.leases = leases;
     this.effects = effects;
@@ -84,7 +88,7 @@ final class SequenceCalls {
           } else if (isAwaited.getAsBoolean()) {
             leasesByOid.put(sequence.oid(), new SequenceAndLease(sequence, lease));
             long value = lease.takeValue().orElseThrow();
-            recordDraw(sequence, lease.getEpoch(), value);
+            recordDraw(sequence, lease, value);
             reply.accept(
                 value + " " + lease.getRemainingCount() + " " + sequence.definition().increment());
           }
@@ -97,7 +101,7 @@ final class SequenceCalls {
     if (entry == null || !entry.lease().takeValue().equals(OptionalLong.of(value))) {
       return false;
     }
-    recordDraw(entry.sequence(), entry.lease().getEpoch(), value);
+    recordDraw(entry.sequence(), entry.lease(), value);
     return true;
   }
 
@@ -130,7 +134,7 @@ final class SequenceCalls {
     PlannedDraw draw = plannedDraws.get(plan);
     if (draw != null && draw.lease() != null) {
       plannedDraws.remove(plan);
-      recordDraw(draw.sequence(), draw.lease().getEpoch(), draw.lease().takeValue().orElseThrow());
+      recordDraw(draw.sequence(), draw.lease(), draw.lease().takeValue().orElseThrow());
     }
     return draw != null;
   }
@@ -145,9 +149,11 @@ final class SequenceCalls {
     boolean isCalled = TransactionCalls.isTrue(fields[ARGUMENT_INDEX + 1]);
     leases.setValue(
         sequence.definition(),
+        sequence.name(),
         value,
         isCalled,
         epoch -> {
+          effects.removeCachedEpochs(sequence.name());
           recordPosition(sequence, epoch, value, isCalled);
           reply.accept("");
         });
@@ -186,8 +192,13 @@ final class SequenceCalls {
     return taken;
   }
 
-  private void recordDraw(Sequence sequence, long epoch, long value) {
-    recordPosition(sequence, epoch, value, true);
+  private void recordDraw(Sequence sequence, SequenceLease lease, long value) {
+    recordPosition(sequence, lease.getEpoch(), value, true);
+    if (lease.isFromCache() && !isFirstRun.getAsBoolean()) {
+      effects.addCachedEpoch(
+          sequence.name(),
+          SequenceCaches.createEpochKey(sequence.definition().counterName(), lease.getEpoch()));
+    }
     setCurrentValue(sequence.key(), value);
   }
 

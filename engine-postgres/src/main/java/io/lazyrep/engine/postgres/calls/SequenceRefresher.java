@@ -4,16 +4,12 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Row;
-import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.sequence.SequenceAllocator;
-import io.lazyrep.sql.SqlLexer;
-import io.lazyrep.sql.Token;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The applier stores only committed draws. An instance describes one version of the schema.
  */
 public final class SequenceRefresher {
-  private static final Set<String> READERS_OF_ANY_SEQUENCE =
-      Set.of("pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data");
-
   private static final String LIST_SEQUENCES =
       """
-      SELECT relname, counter_name, origin_value, is_origin_called, origin_increment,
-        seqincrement, seqmin, seqmax, seqcycle, sequence_id::int8, nspname || '.' || relname, sequence_key,
+      SELECT sequence_id::int8, counter_name, origin_value, is_origin_called, origin_increment,
+        seqincrement, seqmin, seqmax, seqcycle, nspname || '.' || relname, sequence_key,
         coalesce((SELECT encode(convert_to(attname, 'UTF8'), 'hex')
           FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
           WHERE classid = 'pg_class'::regclass AND objid = sequence_id AND deptype = 'i'), '')
@@ -43,7 +36,6 @@ public final class SequenceRefresher {
 
   private final BackendConnection connection;
   private final SequenceAllocator allocator;
-  private final Map<String, List<SequenceDefinition>> sequencesByName = new HashMap<>();
   private final Map<Long, SharedSequence> sequencesByOid = new HashMap<>();
 
   private SequenceRefresher(BackendConnection connection, SequenceAllocator allocator) {
@@ -75,46 +67,30 @@ public final class SequenceRefresher {
             row.getLong(6),
             row.getLong(7),
             row.getBoolean(8));
-    sequencesByName.computeIfAbsent(row.getString(0), name -> new ArrayList<>()).add(definition);
-    long oid = row.getLong(9);
+    long oid = row.getLong(0);
     sequencesByOid.put(
         oid,
         new SharedSequence(
             new SequenceCalls.Sequence(
-                Long.toString(oid), row.getString(10), row.getString(11), definition),
-            row.getString(12)));
+                Long.toString(oid), row.getString(9), row.getString(10), definition),
+            row.getString(11)));
   }
 
   @Nullable SharedSequence findSequence(long oid) {
     return sequencesByOid.get(oid);
   }
 
-  /** Returns the sequences whose storage an identifier of {@code statementText} can refer to. */
-  public List<SequenceDefinition> findReadSequences(String statementText) {
-    if (sequencesByName.isEmpty()) {
-      return List.of();
-    }
-    List<SequenceDefinition> sequences = new ArrayList<>(0);
-    for (Token token : SqlLexer.tokenize(statementText)) {
-      if (token.isIdentifier()) {
-        String name = WireFormat.decodeUtf8(token.value());
-        if (READERS_OF_ANY_SEQUENCE.contains(name)) {
-          return listSequences();
-        }
-        sequences.addAll(sequencesByName.getOrDefault(name, List.of()));
-      }
-    }
-    return sequences;
-  }
-
-  /** Completes once the storage of {@code sequences} includes every draw before this call. */
-  public CompletableFuture<Void> refresh(Set<SequenceDefinition> sequences) {
+  /** Completes once the storage of the sequences {@code oids} includes every earlier draw. */
+  CompletableFuture<Void> refresh(Stream<Long> oids) {
     return CompletableFuture.allOf(
-        sequences.stream().map(this::refreshSequence).toArray(CompletableFuture<?>[]::new));
+        oids.distinct()
+            .flatMap(oid -> Stream.ofNullable(sequencesByOid.get(oid)))
+            .map(shared -> refreshSequence(shared.sequence().definition()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   List<SequenceDefinition> listSequences() {
-    return sequencesByName.values().stream().flatMap(List::stream).toList();
+    return sequencesByOid.values().stream().map(shared -> shared.sequence().definition()).toList();
   }
 
   private CompletableFuture<?> refreshSequence(SequenceDefinition sequence) {

@@ -10,6 +10,7 @@ import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.replica.sequence.TransactionSequences;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,9 @@ public final class TransactionCalls {
     void onLockCall(LockCall call, Consumer<Boolean> resultCallback);
 
     void onCallFailure(SqlError error);
+
+    /** Whether the client sent the running statements before the transaction's barrier. */
+    boolean isFirstRun();
   }
 
   private final AgentCalls shared;
@@ -74,7 +78,9 @@ public final class TransactionCalls {
             shared.getSequences(),
             session,
             (claim, next) -> listener.onLockCall(claim, result -> next.run()));
-    sequences = new SequenceCalls(shared.getSequences(), leases, effects, sessionVariables);
+    sequences =
+        new SequenceCalls(
+            shared.getSequences(), leases, effects, sessionVariables, listener::isFirstRun);
   }
 
   public static boolean isCall(ErrorFields notice) {
@@ -109,6 +115,7 @@ public final class TransactionCalls {
       }
       case "setval" -> sequences.setValue(fields, reply);
       case "position" -> sequences.readPosition(fields, reply);
+      case "refresh" -> refreshSequences(fields, reply);
       case "current" -> sequences.setCurrentValue(fields[1], Long.parseLong(fields[2]));
       case "assigned" -> sequences.setAssignedValue(fields[1], Long.parseLong(fields[2]));
       case "currval" -> reply.accept(sequences.getCurrentValue(fields[1]));
@@ -156,6 +163,25 @@ public final class TransactionCalls {
       token = "";
       shared.deleteReply(processId);
     }
+  }
+
+  /** The transaction's unused values are returned first, because they are no part of a position. */
+  private void refreshSequences(String[] fields, Consumer<String> reply) {
+    leases.releaseLeases();
+    shared
+        .getSequenceRefresher()
+        .refresh(Arrays.stream(fields).skip(1).filter(oid -> !oid.isEmpty()).map(Long::valueOf))
+        .whenComplete(
+            (done, failure) -> {
+              if (failure == null) {
+                reply.accept("");
+              } else {
+                listener.onCallFailure(
+                    SqlError.of(
+                        SqlError.CANNOT_CONNECT_NOW,
+                        "the replica cannot refresh a sequence: " + failure));
+              }
+            });
   }
 
   private void replyWithTransactionId(Consumer<String> reply) {

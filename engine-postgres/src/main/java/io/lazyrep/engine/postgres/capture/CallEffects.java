@@ -18,12 +18,23 @@ public final class CallEffects {
   public static final String ADVISORY_LOCK_TABLE = "lazyrep_internal.advisory_locks";
 
   private final Map<String, Step.SequencePosition> boundsBySequence = new LinkedHashMap<>(0);
+  private final Map<String, Set<Long>> epochKeysBySequence = new LinkedHashMap<>(0);
   private final Set<Long> exclusiveLockKeys = new LinkedHashSet<>(0);
   private final Set<Long> sharedLockKeys = new LinkedHashSet<>(0);
 
   /** Records the latest value of the sequence {@code schema.name}. */
   public void setSequenceBound(String sequence, Step.SequencePosition bound) {
     boundsBySequence.put(sequence, bound);
+  }
+
+  /** Makes the transaction conflict with the {@code setval} that ends an epoch of the sequence. */
+  public void addCachedEpoch(String sequence, long epochKey) {
+    epochKeysBySequence.computeIfAbsent(sequence, name -> new LinkedHashSet<>(2)).add(epochKey);
+  }
+
+  /** Follows the transaction's own {@code setval}. */
+  public void removeCachedEpochs(String sequence) {
+    epochKeysBySequence.remove(sequence);
   }
 
   /** Code that takes a lock and then reads must not commit from before the last holder's commit. */
@@ -50,7 +61,9 @@ public final class CallEffects {
     }
     for (String sequence : boundsBySequence.keySet()) {
       if (!resetSequences.contains(sequence)) {
-        accesses.add(new TableAccess(sequence, TableAccess.Mode.REFERENCE, 0, noKeys, noKeys));
+        Set<Long> epochKeys = epochKeysBySequence.get(sequence);
+        long[] sharedKeys = epochKeys == null ? noKeys : toArray(epochKeys);
+        accesses.add(new TableAccess(sequence, TableAccess.Mode.REFERENCE, 0, noKeys, sharedKeys));
       }
     }
     if (hasChanges && !(exclusiveLockKeys.isEmpty() && sharedLockKeys.isEmpty())) {

@@ -40,7 +40,8 @@ record CatalogRows(
           "");
 
   private static final String SUMMARY_QUERY =
-      "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable), lazyrep_internal.hash_object_names()";
+      "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable"
+          + " AND tgrelid <> 'lazyrep_internal.trigger_markers'::regclass), lazyrep_internal.hash_object_names()";
 
   /** They name only system catalogs, so they can stay prepared across schema changes. */
   static final Set<String> QUERIES =

@@ -2,21 +2,16 @@ package io.lazyrep.engine.postgres.execution;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
-import io.lazyrep.engine.postgres.calls.SequenceRefresher;
 import io.lazyrep.engine.postgres.readgroup.ShapeSpeed;
 import io.lazyrep.sql.StatementShape;
-import java.lang.ref.WeakReference;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The profiles of recent statements, which tells the repeated ones from those that run once. */
@@ -32,11 +27,6 @@ public final class ProfileCache {
     private @Nullable ReturningClause returningClause;
     private String returningText = "";
 
-    /** The source of {@code readSequences}. A schema change replaces it. */
-    private WeakReference<SequenceRefresher> refresher = new WeakReference<>(null);
-
-    private List<SequenceDefinition> readSequences = List.of();
-
     private Entry(StatementProfile profile, ShapeSpeed speed) {
       this.profile = profile;
       this.speed = speed;
@@ -49,14 +39,6 @@ public final class ProfileCache {
         returningText = clause.appendTo(profile.statement().text());
       }
       return returningText;
-    }
-
-    private List<SequenceDefinition> findReadSequences(SequenceRefresher currentRefresher) {
-      if (profile.shape() != null && !refresher.refersTo(currentRefresher)) {
-        refresher = new WeakReference<>(currentRefresher);
-        readSequences = currentRefresher.findReadSequences(profile.statement().text());
-      }
-      return readSequences;
     }
 
     /** Whether backends should keep it as a prepared statement. */
@@ -121,19 +103,6 @@ public final class ProfileCache {
       command = entry.profile.statement();
     }
     return command != null;
-  }
-
-  /** Returns the sequences whose storage the statements of {@code entries} can read. */
-  public static Set<SequenceDefinition> findReadSequences(
-      @Nullable Entry[] entries, SequenceRefresher refresher) {
-    Set<SequenceDefinition> sequences = Set.of();
-    for (Entry entry : entries) {
-      if (entry != null && !entry.findReadSequences(refresher).isEmpty()) {
-        sequences = new HashSet<>(sequences);
-        sequences.addAll(entry.readSequences);
-      }
-    }
-    return sequences;
   }
 
   public static void recordRun(

@@ -43,6 +43,8 @@ public final class SchemaInstaller {
           "agent-calls.sql",
           "sequences.sql",
           "identity.sql",
+          "sequence-reads.sql",
+          "deferred-triggers.sql",
           "transaction-ids.sql",
           "in-place.sql",
           "activate.sql");

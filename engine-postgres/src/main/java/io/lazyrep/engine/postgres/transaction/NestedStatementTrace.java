@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.Operation;
 import io.lazyrep.engine.postgres.analysis.RoutineFacts;
 import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
@@ -12,6 +13,7 @@ import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,6 +35,11 @@ final class NestedStatementTrace {
       SqlError.ofUnsupported(
           "a statement that uses client_min_messages cannot also run dynamic SQL",
           "Send SET client_min_messages as a statement of its own.");
+
+  private static final SqlError LOWERED =
+      SqlError.ofUnsupported(
+          "a routine cannot read client_min_messages while any routine has dynamic SQL",
+          "Read it in the calling statement, or give the routine a SET clause instead.");
 
   /** The severities that {@code client_min_messages} can hide, in ascending order. */
   private static final List<String> SEVERITIES = List.of("LOG", "NOTICE", "WARNING", "ERROR");
@@ -75,7 +82,7 @@ final class NestedStatementTrace {
   /**
    * Must precede each statement, so that no savepoint or {@code SHOW} sees the trace's settings.
    */
-  void beforeStatement(StatementProfile profile, boolean isOpaque) {
+  void beforeStatement(StatementProfile profile, Operation operation, boolean isOpaque) {
     if (routines == null) {
       return;
     }
@@ -94,13 +101,21 @@ final class NestedStatementTrace {
         profile.kind() == StatementKind.DDL ? SessionEffects.NONE : profile.effects();
     if (!runsCode) {
       stop();
-    } else if (profile.kind() == StatementKind.QUERY && effects.namesMessageLevel()) {
+    } else if (effects.readsMessageLevel()
+        || (profile.kind() == StatementKind.QUERY && effects.namesMessageLevel())
+        || bindsMessageLevel(operation)) {
       // It must read the client's own value.
       stop();
       beginWatch(effects);
     } else {
       start(effects);
     }
+  }
+
+  private static boolean bindsMessageLevel(Operation operation) {
+    return operation instanceof Operation.Bind bind
+        && new String(bind.arguments(), StandardCharsets.ISO_8859_1)
+            .contains(SettingChange.MESSAGE_LEVEL);
   }
 
   /** Must precede the Execute of a named portal, after whose Bind the trace may have stopped. */
@@ -158,6 +173,7 @@ final class NestedStatementTrace {
   private void endWatch() {
     Watch ended = watch;
     RoutineFacts facts = routines;
+    boolean isTraced = isStarted;
     watch = null;
     if (ended == null || facts == null) {
       return;
@@ -172,8 +188,11 @@ final class NestedStatementTrace {
                       .effects()
                       .mergeWith(
                           after.findEffectsSince(before, facts, backend.code.privateEffects));
-              if (effects.hasDynamicSql() && (hasAssignedLevel || effects.namesMessageLevel())) {
+              if (effects.hasDynamicSql()
+                  && (!isTraced || hasAssignedLevel || effects.namesMessageLevel())) {
                 refusalHandler.accept(SUPPRESSED);
+              } else if (isTraced && effects.readsMessageLevel()) {
+                refusalHandler.accept(LOWERED);
               }
             });
   }

@@ -31,6 +31,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
   private final ReplyCollector replies;
   private final SessionVariables variables;
   private @Nullable TransactionCalls calls;
+  private boolean isFirstRun = true;
   private boolean isClosed;
 
   NoticeHandler(
@@ -112,6 +113,11 @@ final class NoticeHandler implements TransactionCalls.Listener {
     transaction.abortWith(error);
   }
 
+  @Override
+  public boolean isFirstRun() {
+    return isFirstRun;
+  }
+
   /** Returns null unless the run must wait until its unused sequence values are returned. */
   @Nullable CompletableFuture<Void> releaseSequenceLeases() {
     CompletableFuture<Void> release = calls == null ? null : calls.releaseLeases();
@@ -120,6 +126,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
 
   /** Stores the session variables that the calls of a run with {@code operationCount} have set. */
   void endRun(int operationCount) {
+    isFirstRun = false;
     if (calls != null) {
       Map<String, String> newVariables = calls.takeNewVariables();
       variables.update(operationCount, all -> all.putAll(newVariables));

@@ -269,7 +269,16 @@ public final class OperationWriter {
       }
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
     }
-    effects.getTrace().beforeStatement(profile, facts.isOpaque());
+    if (facts.isOpaque()) {
+      effects
+          .getReachableCode()
+          .beforeStatement(
+              profile,
+              operation,
+              executor.getSchemaFacts().code().findReach(profile, findExecutedText(profile)),
+              createHiddenHandler(index));
+    }
+    effects.getTrace().beforeStatement(profile, operation, facts.isOpaque());
     if (profile.kind() == StatementKind.COPY_IN) {
       // COPY FREEZE fails while any other portal is open.
       connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));

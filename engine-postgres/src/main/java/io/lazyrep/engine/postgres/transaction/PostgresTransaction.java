@@ -2,7 +2,6 @@ package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
@@ -12,7 +11,6 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
-import io.lazyrep.engine.postgres.calls.SequenceRefresher;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -34,7 +32,6 @@ import io.lazyrep.replica.engine.TransactionListener;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -53,7 +50,7 @@ public final class PostgresTransaction
   private enum State {
     /** Waits for the next run. */
     IDLE,
-    /** Waits for a backend and its settings, or for the positions of sequences. */
+    /** Waits for a backend and its settings. */
     ACQUIRING,
     RUNNING,
     /** Has run its last statement, and builds its outcome. */
@@ -144,14 +141,7 @@ public final class PostgresTransaction
     operations = runOperations;
     entries = runEntries;
     finishes = finish;
-    SequenceRefresher refresher = executor.getAgentCalls().getSequenceRefresher();
-    Set<SequenceDefinition> readSequences = ProfileCache.findReadSequences(entries, refresher);
-    if (readSequences.isEmpty()) {
-      startRun();
-    } else {
-      state = State.ACQUIRING;
-      continueAfter(refresher.refresh(readSequences), refreshed -> startRun());
-    }
+    startRun();
   }
 
   private void startRun() {

@@ -27,6 +27,7 @@ final class TransactionEffects {
   private final SessionVariables variables;
   private final NestedStatementTrace trace;
   private final DrawPlanner drawPlanner;
+  private final ReachableCode reachableCode;
 
   /** Null outside a transaction block, where statements have no replicated effect. */
   private @Nullable RowCaptureMode captureMode;
@@ -50,6 +51,7 @@ final class TransactionEffects {
     this.variables = variables;
     trace = new NestedStatementTrace(backend);
     drawPlanner = new DrawPlanner(executor, backend.connection);
+    reachableCode = new ReachableCode(backend.connection, start.isPinned());
     isParsingAltered = start.isPinned();
     if (!start.isPinned()) {
       backend.code.privateEffects = SessionEffects.NONE;
@@ -72,6 +74,7 @@ final class TransactionEffects {
     if (capture == null) {
       capture = executor.getDatabase().createCapture();
     }
+    reachableCode.endAlignment(profile);
     boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());
     if (facts.isOpaque() && mayReleaseLocks(profile)) {
       onSubtransactionRollback();
@@ -216,6 +219,10 @@ final class TransactionEffects {
 
   DrawPlanner getDrawPlanner() {
     return drawPlanner;
+  }
+
+  ReachableCode getReachableCode() {
+    return reachableCode;
   }
 
   NestedStatementTrace getTrace() {

@@ -70,6 +70,7 @@ final class TransactionFinisher {
     TransactionCapture capture = effects.getCapture();
     if (capture != null && effects.needsExtraction()) {
       effects.getTrace().start();
+      effects.getReachableCode().enqueueDeferredTriggers();
       capture.enqueueDeferredChecks(backend.connection);
       effects.getTrace().stop();
       extraction = capture.enqueueExtraction(backend.connection);

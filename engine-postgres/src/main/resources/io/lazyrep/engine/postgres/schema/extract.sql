@@ -122,7 +122,7 @@ BEGIN
     RETURN (
         SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(tgrelid)
             + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid)), 0)
-        FROM pg_trigger WHERE tgdeferrable);
+        FROM pg_trigger WHERE tgdeferrable AND tgrelid <> 'lazyrep_internal.trigger_markers'::regclass);
 END $$;
 
 -- A trigger can defer the checks of its own writes again, so this repeats until a round writes

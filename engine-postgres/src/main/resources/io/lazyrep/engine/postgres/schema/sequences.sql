@@ -141,6 +141,10 @@ BEGIN
   IF NEW.value IS NULL THEN
     NEW.value := lazyrep_internal.draw_value(NEW.sequence);
     IF NEW.value IS NOT NULL THEN
+      -- The statement can read the storage afterwards. See sequence-reads.sql.
+      IF NEW.sequence::oid = ANY (nullif(current_setting('lazyrep_internal.aligned_sequences', true), '')::oid[]) THEN
+        PERFORM lazyrep_internal.align_storage(NEW.sequence);
+      END IF;
       RETURN NEW;
     END IF;
     NEW.value := lazyrep_nextval(NEW.sequence);

@@ -25,6 +25,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('log_parser_stats')::boolean THEN
         SET LOCAL log_parser_stats = off;
+        PERFORM lazyrep_internal.check_sequence_reads();
         SET LOCAL log_min_messages TO DEFAULT;
         -- Any other value is an assignment of the client.
         IF current_setting('client_min_messages') = 'log' THEN

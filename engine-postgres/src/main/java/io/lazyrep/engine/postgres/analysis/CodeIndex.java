@@ -1,0 +1,218 @@
+package io.lazyrep.engine.postgres.analysis;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Row;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views and routines of one schema version, by their unqualified names. It finds what a
+ * statement can reach through them. A name stands for every object that has it.
+ */
+public final class CodeIndex {
+  /**
+   * What a statement can reach.
+   *
+   * @param sequenceOids the shared sequences whose storage it can read
+   * @param readsAddress whether a view, a routine or a {@code DO} block in it uses {@code ctid}
+   * @param hasForeignAddress whether it has a {@code tid} that is a literal, computed or stored
+   * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
+   * @param hasConstraintTrigger whether the schema has such a trigger, or it can create one
+   */
+  public record Reach(
+      Set<Long> sequenceOids,
+      boolean readsAddress,
+      boolean hasForeignAddress,
+      boolean setsNamedConstraints,
+      boolean hasConstraintTrigger) {}
+
+  /**
+   * Returns a name and a text that it stands for. The empty name stands for the routines that a
+   * statement can run without naming them, such as those of triggers, policies and operators.
+   */
+  private static final String DEFINITIONS =
+      """
+      SELECT proname::text, coalesce(pg_get_function_sqlbody(p.oid), prosrc)
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+        AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
+      UNION ALL
+      SELECT v.relname::text, concat_ws(' ',
+        CASE WHEN strpos(ev_action::text, ':funcid ' || 'pg_sequence_last_value'::regproc::oid || ' ') > 0
+          THEN 'pg_sequences' END,
+        (SELECT string_agg(DISTINCT concat_ws(' ',
+           CASE WHEN refobjsubid = -1 THEN 'ctid' END,
+           CASE refclassid
+             WHEN 'pg_proc'::regclass THEN (SELECT quote_ident(proname) FROM pg_proc WHERE oid = refobjid)
+             WHEN 'pg_class'::regclass THEN (SELECT quote_ident(relname) FROM pg_class WHERE oid = refobjid)
+           END), ' ')
+         FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid))
+      FROM pg_rewrite r JOIN lazyrep_internal.user_relations v ON v.oid = ev_class
+      WHERE r.oid >= 16384
+      UNION ALL
+      SELECT '', quote_ident(proname) FROM pg_proc p
+      WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
+        AND EXISTS (SELECT FROM pg_depend
+          WHERE refclassid = 'pg_proc'::regclass AND refobjid = p.oid
+            AND classid <> 'pg_rewrite'::regclass)
+      UNION ALL
+      SELECT '', 'CONSTRAINT TRIGGER' WHERE EXISTS (TABLE lazyrep_internal.deferrable_triggers)
+      UNION ALL
+      SELECT relname::text, 'NULL::tid' FROM lazyrep_internal.user_relations
+      WHERE relkind IN ('r', 'p', 'm') AND oid IN (
+        SELECT attrelid FROM pg_attribute
+        WHERE attrelid >= 16384 AND attnum > 0 AND atttypid IN ('tid'::regtype, 'tid[]'::regtype))
+      """;
+
+  private static final String SEQUENCES =
+      """
+      SELECT relname::text, sequence_id::int8
+      FROM lazyrep_internal.sequences JOIN pg_class ON oid = sequence_id
+      """;
+
+  private static final int MAX_CACHED_CHARS = 1 << 20;
+  private static final int ENTRY_OVERHEAD_CHARS = 256;
+
+  private final Map<String, List<String>> textsByName = new HashMap<>();
+  private final Map<String, List<CodeWords>> wordsByName = new HashMap<>();
+  private final Map<String, List<Long>> sequenceOidsByName = new HashMap<>();
+  private @Nullable Search implicitCode;
+  private final Cache<String, Reach> results =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARS)
+          .<String, Reach>weigher(
+              (text, reach) -> text.length() + reach.sequenceOids().size() + ENTRY_OVERHEAD_CHARS)
+          .build();
+
+  private CodeIndex(List<Row> definitions, List<Row> sequences) {
+    for (Row row : definitions) {
+      textsByName
+          .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
+          .add(readText(row, 1));
+    }
+    for (Row row : sequences) {
+      sequenceOidsByName
+          .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
+          .add(row.getLong(1));
+    }
+  }
+
+  /** Adds its queries to the segment of a superuser's {@code connection}. */
+  static CompletableFuture<CodeIndex> enqueueLoad(BackendConnection connection) {
+    return connection
+        .enqueue(DEFINITIONS)
+        .thenCombine(
+            connection.enqueue(SEQUENCES),
+            (definitions, sequences) -> new CodeIndex(definitions.rows(), sequences.rows()));
+  }
+
+  /** {@code preparedText} is what an {@code EXECUTE} runs, and otherwise the statement's text. */
+  public Reach findReach(StatementProfile profile, String preparedText) {
+    String text = profile.statement().text();
+    return text.length() < StatementProfile.MAX_CACHED_LENGTH && text.equals(preparedText)
+        ? results.get(text, key -> computeReach(profile, text))
+        : computeReach(profile, preparedText);
+  }
+
+  private Reach computeReach(StatementProfile profile, String preparedText) {
+    String text = profile.statement().text();
+    Search search = new Search();
+    switch (profile.kind()) {
+      case PROCEDURAL -> search.addCode(CodeWords.ofDefinition(text), true);
+      case DDL -> search.addCode(CodeWords.ofDefinition(text), false);
+      default -> search.addCode(CodeWords.of(text), false);
+    }
+    if (!text.equals(preparedText)) {
+      search.addCode(CodeWords.of(preparedText), true);
+    }
+    search.run();
+    if (implicitCode == null) {
+      implicitCode = new Search();
+      implicitCode.pendingNames.add("");
+      implicitCode.run();
+    }
+    Set<Long> sequenceOids = new HashSet<>(search.listSequenceOids());
+    sequenceOids.addAll(implicitCode.listSequenceOids());
+    boolean hasForeignAddress = search.traits.contains(CodeWords.Trait.MAKES_ADDRESS);
+    search.traits.addAll(implicitCode.traits);
+    return new Reach(
+        Set.copyOf(sequenceOids),
+        search.readsAddress,
+        hasForeignAddress,
+        search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
+        search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER));
+  }
+
+  private static String readText(Row row, int index) {
+    return new String(row.getBytes(index), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Follows names. The strings of all code that it has found count once any has dynamic SQL. */
+  private final class Search {
+    final Set<CodeWords.Trait> traits = EnumSet.noneOf(CodeWords.Trait.class);
+    final Deque<String> pendingNames = new ArrayDeque<>();
+    boolean readsAddress;
+
+    private final Set<String> visitedNames = new HashSet<>();
+    private final Deque<CodeWords> pendingStrings = new ArrayDeque<>();
+    private final Set<Long> sequenceOids = new HashSet<>();
+
+    void addCode(CodeWords code, boolean isIndirect) {
+      traits.addAll(code.getTraits());
+      readsAddress |= isIndirect && code.getNames().contains("ctid");
+      pendingNames.addAll(code.getNames());
+      if (code.hasStrings()) {
+        pendingStrings.add(code);
+      }
+    }
+
+    void run() {
+      while (true) {
+        if (!pendingNames.isEmpty()) {
+          visitName(pendingNames.remove());
+        } else if (hasDynamicSql() && !pendingStrings.isEmpty()) {
+          addCode(pendingStrings.remove().getWordsOfStrings(), true);
+        } else {
+          return;
+        }
+      }
+    }
+
+    Collection<Long> listSequenceOids() {
+      boolean readsAny =
+          traits.contains(CodeWords.Trait.READS_ANY_SEQUENCE)
+              || (hasDynamicSql() && traits.contains(CodeWords.Trait.NAMES_SEQUENCE_COLUMN));
+      return readsAny
+          ? sequenceOidsByName.values().stream().flatMap(List::stream).toList()
+          : sequenceOids;
+    }
+
+    private boolean hasDynamicSql() {
+      return traits.contains(CodeWords.Trait.HAS_DYNAMIC_SQL);
+    }
+
+    private void visitName(String name) {
+      List<String> texts = textsByName.get(name);
+      sequenceOids.addAll(sequenceOidsByName.getOrDefault(name, List.of()));
+      if (texts != null && visitedNames.add(name)) {
+        wordsByName
+            .computeIfAbsent(name, key -> texts.stream().map(CodeWords::of).toList())
+            .forEach(code -> addCode(code, true));
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.lazyrep.engine.postgres.analysis;
+
+import io.lazyrep.sql.RowAddresses;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.Token;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The identifiers and traits of a statement or a routine body, for {@link CodeIndex}. */
+final class CodeWords {
+  enum Trait {
+    HAS_DYNAMIC_SQL,
+    READS_ANY_SEQUENCE,
+    NAMES_SEQUENCE_COLUMN,
+    /** It has a literal that can be a {@code tid}, or a cast to that type. */
+    MAKES_ADDRESS,
+    SETS_NAMED_CONSTRAINTS,
+    DEFINES_CONSTRAINT_TRIGGER
+  }
+
+  /** Bounds the time and memory for a statement with bulk data. */
+  private static final int MAX_TOKEN_COUNT = 1 << 16;
+
+  private static final int MAX_STRING_DEPTH = 3;
+
+  /** Their argument names a sequence whose storage they do not read. */
+  private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
+
+  private final Set<String> names = new HashSet<>();
+  private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
+  private final List<String> strings = new ArrayList<>();
+  private final int depth;
+  private @Nullable CodeWords wordsOfStrings;
+
+  private CodeWords(List<String> texts, int depth) {
+    this.depth = depth;
+    int remainingCount = MAX_TOKEN_COUNT;
+    for (String text : texts) {
+      if (remainingCount > 0) {
+        List<Token> tokens = SqlLexer.tokenize(text, remainingCount);
+        remainingCount -= tokens.size();
+        for (int index = 0; index < tokens.size(); index++) {
+          addToken(tokens, index);
+        }
+      }
+    }
+  }
+
+  static CodeWords of(String text) {
+    return new CodeWords(List.of(text), 0);
+  }
+
+  /** Reads the strings of a {@code DO} block or a DDL statement as routine bodies. */
+  static CodeWords ofDefinition(String text) {
+    List<String> texts = new ArrayList<>(of(text).strings);
+    texts.add(text);
+    return new CodeWords(texts, 0);
+  }
+
+  Set<String> getNames() {
+    return names;
+  }
+
+  Set<Trait> getTraits() {
+    return traits;
+  }
+
+  boolean hasStrings() {
+    return !strings.isEmpty() && depth < MAX_STRING_DEPTH;
+  }
+
+  /** Reads its strings as dynamic SQL. */
+  CodeWords getWordsOfStrings() {
+    if (wordsOfStrings == null) {
+      wordsOfStrings = new CodeWords(strings, depth + 1);
+    }
+    return wordsOfStrings;
+  }
+
+  private void addToken(List<Token> tokens, int index) {
+    Token token = tokens.get(index);
+    String previous = getValue(tokens, index - 1);
+    String next = getValue(tokens, index + 1);
+    if (token.type() == Token.Type.STRING) {
+      addTrait(Trait.MAKES_ADDRESS, RowAddresses.occursIn(token.value()));
+      if (!previous.equals("(") || !SEQUENCE_FUNCTIONS.contains(getValue(tokens, index - 2))) {
+        strings.add(token.value());
+      }
+    } else if (token.isIdentifier()) {
+      names.add(token.value());
+      switch (token.value()) {
+        case "execute" ->
+            addTrait(Trait.HAS_DYNAMIC_SQL, !next.equals("function") && !next.equals("procedure"));
+        case "query_to_xml", "table_to_xml" -> traits.add(Trait.HAS_DYNAMIC_SQL);
+        case "pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data" ->
+            traits.add(Trait.READS_ANY_SEQUENCE);
+        case "last_value", "is_called" -> addTrait(Trait.NAMES_SEQUENCE_COLUMN, !next.equals("("));
+        case "tid" ->
+            addTrait(
+                Trait.MAKES_ADDRESS,
+                (previous.equals("::") && !next.equals("["))
+                    || (previous.equals("as") && next.equals(")")));
+        case "constraints" ->
+            addTrait(Trait.SETS_NAMED_CONSTRAINTS, previous.equals("set") && !next.equals("all"));
+        case "constraint" -> addTrait(Trait.DEFINES_CONSTRAINT_TRIGGER, next.equals("trigger"));
+        default -> {}
+      }
+    }
+  }
+
+  private void addTrait(Trait trait, boolean isPresent) {
+    if (isPresent) {
+      traits.add(trait);
+    }
+  }
+
+  private static String getValue(List<Token> tokens, int index) {
+    return index >= 0 && index < tokens.size() ? tokens.get(index).value() : "";
+  }
+}

@@ -1,0 +1,116 @@
+-- A client transaction runs its deferred triggers with SET CONSTRAINTS ALL IMMEDIATE. Unlike COMMIT,
+-- that would make the triggers and checks that they cause fire at the end of each inner statement.
+-- So a marker event is queued before the client's. The server selects the events of a round before it
+-- fires any, and the marker's trigger then defers the constraints again.
+
+CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.trigger_markers (is_probe boolean);
+
+CREATE OR REPLACE VIEW lazyrep_internal.deferrable_triggers AS
+SELECT tgrelid, tgtype FROM pg_trigger
+WHERE tgdeferrable AND NOT tgisinternal AND tgrelid <> 'lazyrep_internal.trigger_markers'::regclass;
+
+-- Grows with each row write that can queue a client's deferrable trigger.
+CREATE OR REPLACE FUNCTION lazyrep_internal.count_triggering_writes() RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT coalesce(sum((tgtype & 4) * pg_stat_get_xact_tuples_inserted(tgrelid)
+      + (tgtype & 8) * pg_stat_get_xact_tuples_deleted(tgrelid)
+      + (tgtype & 16) * pg_stat_get_xact_tuples_updated(tgrelid)), 0)
+    FROM lazyrep_internal.deferrable_triggers);
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.insert_marker(is_probe boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  address tid;
+BEGIN
+  PERFORM lazyrep_set_config(
+    CASE WHEN is_probe THEN 'lazyrep_internal.has_probe' ELSE 'lazyrep_internal.has_marker' END, 'on', true);
+  INSERT INTO lazyrep_internal.trigger_markers VALUES (is_probe) RETURNING ctid INTO address;
+  DELETE FROM lazyrep_internal.trigger_markers WHERE ctid = address;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.queue_marker() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('lazyrep_internal.has_marker', true) IS DISTINCT FROM 'on'
+    AND NOT current_setting('transaction_read_only')::boolean
+  THEN
+    PERFORM lazyrep_internal.insert_marker(false);
+  END IF;
+END $$;
+
+-- The names of the initially deferred constraints, or null if SET CONSTRAINTS cannot select just them.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_deferred_constraints() RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (
+    SELECT CASE WHEN bool_and(is_unambiguous) THEN string_agg(name, ',') END
+    FROM (
+      SELECT format('%s.%I', connamespace::regnamespace, conname) AS name,
+        bool_and(condeferred) AS is_unambiguous
+      FROM pg_constraint WHERE NOT pg_is_other_temp_schema(connamespace)
+      GROUP BY connamespace, conname HAVING bool_or(condeferred)) AS constraints);
+END $$;
+
+-- round_start is the write count at the start of a round, until the marker has served that round.
+CREATE OR REPLACE FUNCTION lazyrep_internal.on_marker() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  round_start text := current_setting('lazyrep_internal.round_start', true);
+  names text;
+BEGIN
+  PERFORM lazyrep_set_config(
+    CASE WHEN NEW.is_probe THEN 'lazyrep_internal.has_probe' ELSE 'lazyrep_internal.has_marker' END, '', true);
+  IF NEW.is_probe OR round_start = '' OR round_start IS DISTINCT FROM lazyrep_internal.count_triggering_writes() THEN
+    RETURN NULL;
+  END IF;
+  names := CASE WHEN current_setting('lazyrep_internal.has_probe') = 'on' THEN 'ALL'
+    ELSE lazyrep_internal.list_deferred_constraints() END;
+  IF names IS NOT NULL THEN
+    EXECUTE format('SET CONSTRAINTS %s DEFERRED', names);
+    PERFORM lazyrep_set_config('lazyrep_internal.round_start', '', true), lazyrep_internal.queue_marker();
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- A probe fires at once unless SET CONSTRAINTS ALL DEFERRED is in effect.
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'lazyrep_internal.trigger_markers'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER marker AFTER INSERT ON lazyrep_internal.trigger_markers INITIALLY DEFERRED
+    FOR EACH ROW WHEN (NOT NEW.is_probe) EXECUTE FUNCTION lazyrep_internal.on_marker();
+    CREATE CONSTRAINT TRIGGER probe AFTER INSERT ON lazyrep_internal.trigger_markers DEFERRABLE
+    FOR EACH ROW WHEN (NEW.is_probe) EXECUTE FUNCTION lazyrep_internal.on_marker();
+  END IF;
+END $$;
+
+-- Runs rounds until one writes nothing. The triggers need the client's role and search_path.
+-- can_restore is false if SET CONSTRAINTS may have named a constraint, whose mode no function tells.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_deferred_triggers(can_restore boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  write_count pg_catalog.int8;
+  round_start pg_catalog.text;
+  ignored pg_catalog.text;
+BEGIN
+  WHILE NOT pg_catalog.current_setting('transaction_read_only')::boolean LOOP
+    PERFORM lazyrep_internal.insert_marker(true);
+    write_count := lazyrep_internal.count_row_writes();
+    round_start := lazyrep_internal.count_triggering_writes();
+    ignored := pg_catalog.lazyrep_set_config('lazyrep_internal.round_start', round_start, true);
+    SET CONSTRAINTS ALL IMMEDIATE;
+    IF (NOT can_restore OR pg_catalog.current_setting('lazyrep_internal.round_start') OPERATOR(pg_catalog.<>) '')
+      AND round_start OPERATOR(pg_catalog.<>) lazyrep_internal.count_triggering_writes()
+    THEN
+      PERFORM lazyrep_internal.refuse(
+        'a deferred trigger writes a table with a deferrable trigger, whose mode cannot be restored',
+        'Use SET CONSTRAINTS only with ALL, and give deferred constraints names that are unique in their schema.');
+    END IF;
+    ignored := pg_catalog.lazyrep_set_config('lazyrep_internal.round_start', '', true);
+    EXIT WHEN write_count OPERATOR(pg_catalog.=) lazyrep_internal.count_row_writes();
+  END LOOP;
+END $$;
+
+REVOKE ALL ON FUNCTION lazyrep_internal.on_marker FROM PUBLIC;

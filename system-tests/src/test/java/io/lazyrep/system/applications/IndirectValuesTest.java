@@ -1,0 +1,158 @@
+package io.lazyrep.system.applications;
+
+import static io.lazyrep.system.applications.WireSession.bind;
+import static io.lazyrep.system.applications.WireSession.execute;
+import static io.lazyrep.system.applications.WireSession.parse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.EngineKind;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What a view, a routine or a deferred trigger sees is as on one server, or is refused. */
+class IndirectValuesTest {
+  @RegisterExtension static final ReferenceAndClusters SERVERS = new ReferenceAndClusters();
+
+  @Test
+  void readsUncommittedSequencePosition() throws Exception {
+    try (WireSessionPair sessions = openSessions("counted", "id serial")) {
+      sessions.run(
+          "CREATE VIEW position_view AS SELECT last_value FROM counted_id_seq",
+          "CREATE VIEW all_positions AS SELECT sequencename, last_value FROM pg_sequences",
+          "CREATE FUNCTION get_position() RETURNS bigint LANGUAGE sql AS 'TABLE position_view'",
+          """
+          CREATE FUNCTION get_position(name text) RETURNS bigint LANGUAGE plpgsql AS $$
+          DECLARE result bigint;
+          BEGIN EXECUTE format('SELECT last_value FROM %I', name || '_id_seq') INTO result; RETURN result; END $$""",
+          """
+          CREATE FUNCTION draw_and_read() RETURNS bigint LANGUAGE plpgsql AS $$
+          BEGIN INSERT INTO counted SELECT FROM generate_series(1, 3); RETURN get_position(); END $$""");
+      for (String query :
+          List.of(
+              "TABLE position_view",
+              "SELECT last_value FROM all_positions WHERE sequencename = 'counted_id_seq'",
+              "SELECT get_position()",
+              "SELECT get_position('counted')",
+              "SELECT draw_and_read()",
+              "INSERT INTO counted SELECT FROM generate_series(1, 3); SELECT last_value FROM counted_id_seq",
+              "BEGIN; ALTER SEQUENCE counted_id_seq INCREMENT 5; SELECT nextval('counted_id_seq');"
+                  + " TABLE position_view; ROLLBACK")) {
+        sessions.moveTo("replica-1");
+        sessions.run("BEGIN", "INSERT INTO counted DEFAULT VALUES", "ROLLBACK");
+        sessions.moveTo("replica-2");
+        assertThat(sessions.run(query)).anyMatch(reply -> reply.startsWith("D "));
+      }
+    }
+    try (WireSession session = openClusterSession()) {
+      assertRefused(
+          run(session, "DO $$BEGIN EXECUTE 'TABLE counted' || chr(95) || 'id_seq'; END$$"));
+    }
+  }
+
+  @Test
+  void defersWhatDeferredTriggerCauses() throws Exception {
+    try (WireSessionPair sessions = openSessions("invoices", "id int PRIMARY KEY")) {
+      sessions.run(
+          "CREATE TABLE products (id int PRIMARY KEY)",
+          "CREATE TABLE lines (product int REFERENCES products INITIALLY DEFERRED)",
+          "CREATE TABLE totals (name text, line_count bigint)",
+          """
+          CREATE FUNCTION add_lines() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO lines VALUES (NEW.id); INSERT INTO lines VALUES (NEW.id);
+            INSERT INTO products VALUES (NEW.id); RETURN NULL; END $$""",
+          """
+          CREATE FUNCTION add_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO totals SELECT TG_NAME, count(*) FROM lines; RETURN NULL; END $$""",
+          "CREATE CONSTRAINT TRIGGER expand AFTER INSERT ON invoices INITIALLY DEFERRED"
+              + " FOR EACH ROW EXECUTE FUNCTION add_lines()",
+          "CREATE CONSTRAINT TRIGGER late AFTER INSERT ON lines INITIALLY DEFERRED"
+              + " FOR EACH ROW EXECUTE FUNCTION add_total()",
+          "CREATE CONSTRAINT TRIGGER early AFTER INSERT ON lines DEFERRABLE"
+              + " FOR EACH ROW EXECUTE FUNCTION add_total()");
+      String totals = "SELECT * FROM totals ORDER BY 1, 2";
+      assertThat(sessions.run("INSERT INTO invoices VALUES (1)", totals))
+          .containsSubsequence("D early 1", "D early 2", "D late 2", "D late 2");
+      sessions.run("BEGIN", "SET CONSTRAINTS ALL DEFERRED", "INSERT INTO invoices VALUES (2), (3)");
+      sessions.run("COMMIT", totals);
+      sessions.run("BEGIN", "SAVEPOINT s", "INSERT INTO invoices VALUES (4)", "ROLLBACK TO s");
+      sessions.run("INSERT INTO invoices VALUES (5)", "COMMIT", totals);
+    }
+    try (WireSession session = openClusterSession()) {
+      run(session, "BEGIN; SET CONSTRAINTS early DEFERRED; INSERT INTO invoices VALUES (6)");
+      assertRefused(run(session, "COMMIT"));
+      assertThat(run(session, "SELECT count(*) FROM invoices")).contains("D 4");
+    }
+  }
+
+  @Test
+  void refusesRowAddressOfAnotherTransaction() throws Exception {
+    try (WireSessionPair sessions = openSessions("pages", "page int");
+        WireSession session = openClusterSession()) {
+      sessions.run(
+          "INSERT INTO pages VALUES (1), (2), (3), (3)",
+          "CREATE VIEW addressed AS SELECT ctid AS address, page FROM pages",
+          "CREATE TABLE saved (address tid)",
+          "CREATE FUNCTION remove(target tid) RETURNS void LANGUAGE plpgsql"
+              + " AS 'BEGIN DELETE FROM pages WHERE ctid = target; END'");
+      for (String sql :
+          List.of(
+              "SELECT remove('(0,1)')",
+              "SELECT remove(address) FROM saved",
+              "DELETE FROM addressed WHERE address = '(0,1)'",
+              "DO $$BEGIN DELETE FROM pages WHERE ctid = '(0,1)'; END$$",
+              "SELECT page FROM (SELECT ctid AS address, page FROM pages) p WHERE address = '(0,1)'")) {
+        assertRefused(run(session, sql));
+      }
+      assertRefused(
+          session.exchange(
+              List.of(parse("", "SELECT remove($1)"), bind("", "", "(0,1)"), execute("", 0))));
+      run(session, "BEGIN");
+      run(session, "SELECT ctid FROM pages WHERE page = 1");
+      assertRefused(run(session, "DELETE FROM pages WHERE ctid = '(0,9)'"));
+      run(session, "ROLLBACK");
+      sessions.run("SELECT remove(max(address)) FROM addressed WHERE page = 3");
+      assertThat(sessions.run("SELECT sum(page) FROM pages")).contains("D 6");
+    }
+  }
+
+  @Test
+  void showsOnlyTheMessageLevelOfTheClient() throws Exception {
+    try (WireSessionPair sessions = openSessions("levels", "level text");
+        WireSession session = openClusterSession()) {
+      String read = "current_setting('client_min_messages')";
+      sessions.run(
+          "CREATE FUNCTION run_sql(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'",
+          "CREATE FUNCTION get_level() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN %s; END$$"
+              .formatted(read),
+          "INSERT INTO levels VALUES (" + read + ")",
+          "DO $$BEGIN INSERT INTO levels VALUES (" + read + "); END$$",
+          "SELECT setting FROM pg_settings WHERE name LIKE 'client_min%'");
+      assertThat(sessions.run("TABLE levels")).containsSubsequence("D notice", "D notice");
+      assertThat(
+              sessions.compare(
+                  parse("", "SELECT current_setting($1), get_level()"),
+                  bind("", "", "client_min_messages"),
+                  execute("", 0)))
+          .contains("D notice notice");
+      assertRefused(run(session, "SELECT get_level()"));
+    }
+  }
+
+  private static void assertRefused(List<String> replies) {
+    assertThat(replies).anyMatch(reply -> reply.startsWith("E 0A000"));
+  }
+
+  private static List<String> run(WireSession session, String sql) throws IOException {
+    return session.exchange(List.of(WireSession.query(sql)));
+  }
+
+  private static WireSession openClusterSession() throws Exception {
+    return new WireSession(SERVERS.get(EngineKind.POSTGRES).getSqlPort(1));
+  }
+
+  private static WireSessionPair openSessions(String table, String columns) throws Exception {
+    return SERVERS.openSessions(EngineKind.POSTGRES, table, columns);
+  }
+}
