@@ -319,7 +319,7 @@ public final class ReplicaAgent {
 
   private ReplicaResponse.Heartbeat createHeartbeat() {
     int queueLength = 0;
-    long oldestSnapshotVersion = Long.MAX_VALUE;
+    long oldestSnapshotVersion = isServing ? engine.getOldestBuildVersion() : Long.MAX_VALUE;
     for (DispatcherConnection dispatcher : dispatchers) {
       queueLength += dispatcher.getQueueLength();
       oldestSnapshotVersion =

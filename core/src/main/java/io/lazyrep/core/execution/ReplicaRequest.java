@@ -89,6 +89,10 @@ public sealed interface ReplicaRequest {
   record Analyze(long requestId, long requiredVersion, SessionState state, Statement statement)
       implements ReplicaRequest {}
 
+  /** Waits until {@code requiredVersion} is applied. The reply is IndexChangeProgress. */
+  record AdvanceIndexChange(long requestId, long requiredVersion, IndexChangeRequest request)
+      implements ReplicaRequest {}
+
   /** Looks a user up once {@code requiredVersion} is applied. The reply is Verifier. */
   record FetchVerifier(long requestId, long requiredVersion, String user)
       implements ReplicaRequest {}

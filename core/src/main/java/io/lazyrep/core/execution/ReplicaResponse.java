@@ -74,6 +74,9 @@ public sealed interface ReplicaResponse {
   record Analyzed(long requestId, Analysis analysis, long schemaVersion)
       implements ReplicaResponse {}
 
+  /** The reply to AdvanceIndexChange. */
+  record IndexChangeProgress(long requestId, IndexChangeStatus status) implements ReplicaResponse {}
+
   /** The SCRAM verifier in PostgreSQL's format, or null if the user cannot log in. */
   record Verifier(long requestId, @Nullable String verifier) implements ReplicaResponse {}
 
@@ -85,9 +88,6 @@ public sealed interface ReplicaResponse {
   record PermitGranted(long requestId, boolean hasWaited, long version)
       implements ReplicaResponse {}
 
-  /**
-   * The replica could not serve an Analyze, a FetchVerifier or an AcquirePermit. Another replica
-   * may.
-   */
+  /** The replica could not serve a request that has a {@code requestId}. Another replica may. */
   record Unavailable(long requestId) implements ReplicaResponse {}
 }

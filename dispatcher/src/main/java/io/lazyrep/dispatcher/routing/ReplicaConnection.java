@@ -312,6 +312,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       }
     } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
       completeLookup(analyzed.requestId(), message);
+    } else if (message instanceof ReplicaResponse.IndexChangeProgress progress) {
+      completeLookup(progress.requestId(), message);
     } else if (message instanceof ReplicaResponse.Verifier verifier) {
       completeLookup(verifier.requestId(), message);
     } else if (message instanceof ReplicaResponse.PermitGranted granted) {

@@ -175,7 +175,7 @@ public final class ReplicaPool {
   }
 
   /** Whether a transaction of {@code durationNanos} belongs on a reserved replica. */
-  boolean isLong(long durationNanos) {
+  public boolean isLong(long durationNanos) {
     return longTransactions.isLong(durationNanos);
   }
 

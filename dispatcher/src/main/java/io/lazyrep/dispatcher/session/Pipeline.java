@@ -2,11 +2,13 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.session.PipelineState.AwaitingReply;
+import io.lazyrep.dispatcher.session.PipelineState.ChangingIndex;
 import io.lazyrep.dispatcher.session.PipelineState.Executing;
 import io.lazyrep.dispatcher.session.PipelineState.Purpose;
 import io.lazyrep.dispatcher.session.PipelineState.Simple;
@@ -17,6 +19,7 @@ import io.lazyrep.dispatcher.transaction.BatchExecution;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.ClusterErrors;
 import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
+import io.lazyrep.dispatcher.transaction.IndexChangeCoordinator;
 import io.lazyrep.dispatcher.transaction.MaintenanceBroadcast;
 import io.lazyrep.dispatcher.transaction.ReadCommitted;
 import io.lazyrep.dispatcher.transaction.ResultListener;
@@ -24,6 +27,7 @@ import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.ConcurrentStatement;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -242,6 +246,16 @@ final class Pipeline implements ResultListener {
     transitionTo(new AwaitingReply(request, () -> raise(ClusterErrors.CANCELED)));
   }
 
+  /** Runs an index command with {@code CONCURRENTLY}. No transaction may have started. */
+  void changeIndex(
+      Statement statement, ConcurrentStatement.Kind kind, Consumer<IndexChangeStatus> next) {
+    IndexChangeCoordinator coordinator =
+        new IndexChangeCoordinator(
+            cluster, context, statement, kind, status -> endWait(() -> next.accept(status)));
+    transitionTo(new ChangingIndex(coordinator));
+    coordinator.start();
+  }
+
   /** Waits until the locks that {@code releaser} releases are free for other sessions. */
   void awaitRelease(Consumer<Runnable> releaser, Runnable next) {
     transitionTo(Simple.RELEASING_LOCKS);
@@ -255,6 +269,8 @@ final class Pipeline implements ResultListener {
     } else if (state instanceof AwaitingReply awaiting) {
       cancelRequest();
       awaiting.cancelHandler().run();
+    } else if (state instanceof ChangingIndex changing) {
+      changing.coordinator().interrupt(ClusterErrors.CANCELED);
     }
   }
 
@@ -266,6 +282,8 @@ final class Pipeline implements ResultListener {
       executing.execution().abandon();
     } else if (previous instanceof AwaitingReply awaiting) {
       awaiting.request().cancel();
+    } else if (previous instanceof ChangingIndex changing) {
+      changing.coordinator().cancel();
     }
     transaction.abortAttempt();
     context.reset();

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.BatchExecution;
+import io.lazyrep.dispatcher.transaction.IndexChangeCoordinator;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Pipeline} waits for, with the data that exists only during that wait. */
@@ -18,7 +19,7 @@ sealed interface PipelineState {
     } else if (this instanceof Executing) {
       return previous.acceptsMessages();
     } else {
-      // AwaitingReply and RELEASING_LOCKS
+      // AwaitingReply, ChangingIndex and RELEASING_LOCKS
       return previous == Simple.READY;
     }
   }
@@ -73,4 +74,7 @@ sealed interface PipelineState {
    * @param cancelHandler runs after a CancelRequest has cancelled {@code request}
    */
   record AwaitingReply(Cancellable request, Runnable cancelHandler) implements PipelineState {}
+
+  /** An index command with {@code CONCURRENTLY} runs. */
+  record ChangingIndex(IndexChangeCoordinator coordinator) implements PipelineState {}
 }

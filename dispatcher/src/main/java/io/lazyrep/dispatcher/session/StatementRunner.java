@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.statement.Command;
@@ -13,8 +14,10 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.FieldDescription;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.ConcurrentStatement;
 import io.lazyrep.sql.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -179,6 +182,8 @@ final class StatementRunner {
     } else if (command instanceof Command.ResetAll) {
       context.setLocalState(context.getLocalState().withoutSettings());
       pipeline.forward(statement);
+    } else if (command instanceof Command.ChangeIndex change) {
+      changeIndex(statement, change.kind());
     } else if (command instanceof Command.DiscardAll) {
       discardAll();
     } else if (command instanceof Command.Deallocate deallocate) {
@@ -218,6 +223,36 @@ final class StatementRunner {
     }
 
     pipeline.reply(encodeTag(command.tag()));
+  }
+
+  private void changeIndex(ParsedStatement statement, ConcurrentStatement.Kind kind) {
+    if (pipeline.isInBlock() || pipeline.getTransaction().hasStarted()) {
+      throw new SqlErrorException(
+          "25001", kind.getCommandTag() + " CONCURRENTLY cannot run inside a transaction block");
+    }
+    Runnable runOrdinary =
+        () -> runAtEngine(new Operation.Query(statement.statement()), statement, true);
+    if (context.getPinnedReplica() != null) {
+      // Its names can stand for temporary tables.
+      runOrdinary.run();
+      return;
+    }
+    pipeline.changeIndex(
+        statement.statement(),
+        kind,
+        status -> {
+          if (status instanceof IndexChangeStatus.Inapplicable) {
+            runOrdinary.run();
+            return;
+          } else if (status instanceof IndexChangeStatus.Failed failed) {
+            throw new SqlErrorException(failed.error());
+          } else if (status instanceof IndexChangeStatus.Skipped skipped) {
+            pipeline.reply(
+                WireFormat.toBytes(
+                    buffer -> ErrorFields.of("NOTICE", skipped.notice()).write(buffer, 'N')));
+          }
+          pipeline.reply(encodeTag(kind.getCommandTag()));
+        });
   }
 
   private void discardAll() {

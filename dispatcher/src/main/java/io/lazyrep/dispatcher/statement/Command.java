@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.admin.StatusView;
+import io.lazyrep.sql.ConcurrentStatement;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public sealed interface Command {
   /** A null {@code value} restores the default. */
   record SetValue(TrackedSetting setting, @Nullable String value, boolean isLocal, String tag)
       implements Command {}
+
+  /** An index command with {@code CONCURRENTLY}. */
+  record ChangeIndex(ConcurrentStatement.Kind kind) implements Command {}
 
   record ResetAll() implements Command {}
 

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.sql.ConcurrentStatement;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.util.List;
@@ -29,6 +30,13 @@ public final class CommandParser {
     Command statusQuery = kind == StatementKind.QUERY ? StatusQueryParser.parseQuery(tokens) : null;
     if (statusQuery != null) {
       return statusQuery;
+    }
+    ConcurrentStatement indexChange =
+        kind == StatementKind.DDL || kind == StatementKind.MAINTENANCE
+            ? ConcurrentStatement.parse(tokens)
+            : null;
+    if (indexChange != null) {
+      return new Command.ChangeIndex(indexChange.kind());
     }
     Command command = parser.parseCommand(kind);
     parser.cursor.require(command == null || parser.cursor.isAtEnd());

@@ -39,10 +39,7 @@ final class LockLimits {
     WaitLimit limit =
         WaitLimit.findEarlier(
             parseLimit(session.getSetting(TrackedSetting.LOCK_TIMEOUT), startNanos, LOCK_TIMEOUT),
-            parseLimit(
-                session.getSetting(TrackedSetting.STATEMENT_TIMEOUT),
-                startNanos,
-                STATEMENT_TIMEOUT));
+            findStatementLimit(session, startNanos));
     if (!mayDeadlock) {
       return limit;
     }
@@ -51,6 +48,12 @@ final class LockLimits {
         (long) (cluster.timeouts().deadlock().toNanos() * (1 + cluster.random().nextDouble() / 2));
     return WaitLimit.findEarlier(
         limit, new WaitLimit(cluster.getNanoTime() + timeoutNanos, DEADLOCK));
+  }
+
+  /** Returns the statement_timeout of a statement that began at {@code startNanos}, or null. */
+  static @Nullable WaitLimit findStatementLimit(SessionContext session, long startNanos) {
+    return parseLimit(
+        session.getSetting(TrackedSetting.STATEMENT_TIMEOUT), startNanos, STATEMENT_TIMEOUT);
   }
 
   private static @Nullable WaitLimit parseLimit(String value, long startNanos, SqlError error) {

@@ -2,6 +2,8 @@ package io.lazyrep.replica.engine;
 
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.IndexChangeRequest;
+import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
@@ -36,6 +38,22 @@ public interface Engine extends AutoCloseable {
 
   /** Fails only if the engine is down. A statement with an error has an unknown table set. */
   CompletableFuture<Analysis> analyze(SessionState state, Statement statement);
+
+  /**
+   * Works on an index command with {@code CONCURRENTLY} beside the applier. The future completes
+   * within 200 ms, and fails only if the engine is down.
+   */
+  default CompletableFuture<IndexChangeStatus> advanceIndexChange(IndexChangeRequest request) {
+    return CompletableFuture.completedFuture(
+        request.phase() == IndexChangeRequest.Phase.END
+            ? new IndexChangeStatus.Reached(request.statement())
+            : new IndexChangeStatus.Inapplicable());
+  }
+
+  /** The applied version at the start of its oldest running index build, or the maximum. */
+  default long getOldestBuildVersion() {
+    return Long.MAX_VALUE;
+  }
 
   /** Returns the SCRAM verifier of {@code user}, or nothing if the user cannot log in. */
   CompletableFuture<Optional<String>> fetchVerifier(String user);

@@ -114,6 +114,17 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
                       analysis ->
                           new ReplicaResponse.Analyzed(
                               analyze.requestId(), analysis, agent.getSchemaVersion())));
+    } else if (message instanceof ReplicaRequest.AdvanceIndexChange advance) {
+      startLookup(
+          advance.requestId(),
+          advance.requiredVersion(),
+          () ->
+              agent
+                  .getEngine()
+                  .advanceIndexChange(advance.request())
+                  .thenApply(
+                      status ->
+                          new ReplicaResponse.IndexChangeProgress(advance.requestId(), status)));
     } else if (message instanceof ReplicaRequest.FetchVerifier fetch) {
       startLookup(
           fetch.requestId(),

@@ -123,6 +123,18 @@ public final class BackendConnection {
     return collector.getFuture();
   }
 
+  /**
+   * Runs a client's statement, whose {@code text} has one char for each byte, like {@link #query}.
+   */
+  public CompletableFuture<QueryResult> executeClientStatement(String text) {
+    ResultCollector collector = new ResultCollector(null, 'Z');
+    writeParse("", text, List.of(), collector);
+    writeInternalExecution("", collector, new Object[0]);
+    writeSync(collector);
+    flush();
+    return collector.getFuture();
+  }
+
   /** Like {@link #enqueue}, with the replies passed to {@code handler}. */
   public void writeInternalStatement(
       String sql, ReplyHandler handler, @Nullable Object... parameters) {
