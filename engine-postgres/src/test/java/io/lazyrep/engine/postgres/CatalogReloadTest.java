@@ -69,6 +69,29 @@ class CatalogReloadTest {
   }
 
   @Test
+  void followsChangesOfParentsThatLockNoChild() {
+    PAIR.commit(
+        "CREATE SCHEMA archive",
+        "CREATE TABLE root (id int PRIMARY KEY) PARTITION BY LIST (id)",
+        "CREATE TABLE branch (id int PRIMARY KEY) PARTITION BY LIST (id)",
+        "CREATE TABLE leaf PARTITION OF branch DEFAULT",
+        "CREATE TABLE child (id int REFERENCES leaf DEFERRABLE)",
+        "CREATE TABLE first_base (id int)",
+        "CREATE TABLE second_base (id int)");
+    commitAndCompare(
+        "ALTER TABLE root ATTACH PARTITION branch DEFAULT",
+        "ALTER TABLE root RENAME TO trunk",
+        "ALTER INDEX root_pkey RENAME TO trunk_pkey",
+        "ALTER TABLE trunk SET SCHEMA archive",
+        "ALTER TABLE archive.trunk DETACH PARTITION branch",
+        "CREATE TABLE heir () INHERITS (second_base)",
+        "ALTER TABLE heir INHERIT first_base",
+        "DROP TABLE first_base CASCADE",
+        "DROP TABLE branch CASCADE",
+        "DROP SCHEMA archive CASCADE");
+  }
+
+  @Test
   void followsLocalMaintenance() {
     PAIR.commit(
         "CREATE TABLE parent (id int PRIMARY KEY)",
@@ -76,7 +99,12 @@ class CatalogReloadTest {
     // The index gets another OID, and the table another file.
     PAIR.first.execute("REINDEX INDEX CONCURRENTLY parent_pkey");
     PAIR.first.execute("VACUUM FULL child");
-    commitAndCompare("CREATE TABLE unrelated ()");
+    commitAndCompare("CREATE SCHEMA unrelated");
+    // A confined change finds the new index through either side of the foreign key.
+    PAIR.first.execute("REINDEX INDEX CONCURRENTLY parent_pkey");
+    commitAndCompare("ALTER TABLE child ADD name text");
+    PAIR.first.execute("REINDEX INDEX CONCURRENTLY parent_pkey");
+    commitAndCompare("ALTER TABLE parent ADD name text");
   }
 
   private static void commitAndCompare(String... statements) {
@@ -91,6 +119,10 @@ class CatalogReloadTest {
           .as(statement)
           .usingRecursiveComparison()
           .isEqualTo(describeTables(expected));
+      assertThat(node.database.getCatalog())
+          .as(statement)
+          .returns(expected.getObjectNamesHash(), Catalog::getObjectNamesHash)
+          .returns(expected.hasDeferrableTriggers(), Catalog::hasDeferrableTriggers);
     }
     node.server.await(
         () -> {

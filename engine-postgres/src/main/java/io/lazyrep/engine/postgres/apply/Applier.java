@@ -17,13 +17,13 @@ import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.connection.Row;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -49,6 +49,9 @@ public final class Applier {
   /** At least the version of the last schema change. */
   private long schemaVersion;
 
+  /** At least the version of the last schema change that was not confined. */
+  private long globalSchemaVersion;
+
   private CompletableFuture<?> lastJob = CompletableFuture.completedFuture(null);
   private int jobCount;
   private Runnable busyListener = () -> {};
@@ -67,6 +70,7 @@ public final class Applier {
     this.incompleteEpoch = stored.incompleteEpoch();
     this.position = incompleteEpoch == null ? stored.position() : incompleteEpoch.epoch().base();
     this.schemaVersion = position.version();
+    this.globalSchemaVersion = schemaVersion;
     if (incompleteEpoch != null) {
       getGate().tryBeginEpoch(incompleteEpoch.epoch().end().version());
     }
@@ -122,6 +126,10 @@ public final class Applier {
 
   public long getSchemaVersion() {
     return schemaVersion;
+  }
+
+  public long getGlobalSchemaVersion() {
+    return globalSchemaVersion;
   }
 
   public RewriteHistory getRewrites() {
@@ -270,34 +278,35 @@ public final class Applier {
    * Applies a schema change and rolls it back, before it is certified. A change that fails here or
    * gives another schema would do so on every replica.
    *
-   * @param schemaHash the origin's hashes of object names and of new expressions, concatenated
-   * @return a future of the changed schema, which fails with {@link SqlErrorException} if the
-   *     change must not be submitted
+   * @return a future of the tables whose older writesets the change invalidates, which fails with
+   *     {@link SqlErrorException} if the change must not be submitted
    */
-  public CompletableFuture<Catalog> runTrial(
-      Changes changes, long byteCount, long snapshotVersion, String schemaHash) {
+  public CompletableFuture<Set<String>> runTrial(
+      Changes changes, long byteCount, long snapshotVersion, SchemaHash expectedHash) {
     // A rollback does not restore the OID counter.
     List<Step> steps =
         changes.steps().stream().filter(step -> !(step instanceof Step.AlignOids)).toList();
-    CompletableFuture<Catalog> changedCatalog = new CompletableFuture<>();
+    Set<String> invalidatedTables = new TreeSet<>();
     CompletableFuture<Void> trial =
         submitJob(
             () -> {
-              if (snapshotVersion < schemaVersion) {
+              if (snapshotVersion < (changes.isConfined() ? globalSchemaVersion : schemaVersion)) {
                 return CompletableFuture.failedFuture(CaptureErrors.createSchemaConflict());
               }
+              StepRunner runner = createRunner(true);
               return connection
                   .query("BEGIN")
-                  .thenCompose(begun -> createRunner(true).runSteps(steps, byteCount))
-                  .thenCompose(done -> CatalogLoader.reload(connection, getCatalog()))
-                  .thenAccept(changedCatalog::complete)
-                  .thenCompose(
-                      done -> connection.query("SELECT lazyrep_internal.hash_own_expressions()"))
+                  .thenCompose(begun -> runner.runSteps(steps, byteCount))
+                  .thenCompose(done -> runner.getPlanner())
+                  .thenAccept(
+                      changed ->
+                          invalidatedTables.addAll(
+                              getCatalog().listInvalidatedTables(changed.getCatalog())))
+                  .thenCompose(done -> runner.computeSchemaHash())
                   .handle(
-                      (result, failure) ->
+                      (hash, failure) ->
                           failure == null
-                              ? compareSchemas(
-                                  changedCatalog.join(), result.getOnlyRow(), schemaHash)
+                              ? compareSchemas(hash, expectedHash)
                               : Optional.of(convertTrialFailure(failure, snapshotVersion)))
                   .thenCompose(
                       error -> {
@@ -312,12 +321,11 @@ public final class Applier {
                                 });
                       });
             });
-    return trial.thenCompose(passed -> changedCatalog);
+    return trial.thenApply(passed -> invalidatedTables);
   }
 
-  private static Optional<SqlError> compareSchemas(
-      Catalog catalog, Row expressionsHash, String expectedHash) {
-    return expectedHash.equals(catalog.getObjectNamesHash() + expressionsHash.getString(0))
+  private static Optional<SqlError> compareSchemas(SchemaHash hash, SchemaHash expectedHash) {
+    return hash.equals(expectedHash)
         ? Optional.empty()
         : Optional.of(
             SqlError.ofUnsupported(
@@ -401,6 +409,7 @@ public final class Applier {
                 // Before the commit, so that no snapshot is ever newer than the catalog.
                 planner = newPlanner;
                 schemaVersion = target.version();
+                globalSchemaVersion = runner.isConfined() ? globalSchemaVersion : schemaVersion;
               }
               positions.enqueuePosition(connection, target);
               connection.enqueue("COMMIT");

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.apply;
 
 import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.CatalogLoader;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
@@ -18,6 +19,7 @@ final class StepRunner {
   private final boolean isTrial;
   private RowPlanner planner;
   private boolean isPlannerStale;
+  private boolean isConfined;
 
   /** {@code basePlanner} has the schema before the transaction. */
   StepRunner(
@@ -47,6 +49,8 @@ final class StepRunner {
                       ddl.sql(),
                       isTrial);
                 });
+      } else if (step instanceof Step.Confinement) {
+        isConfined = true;
       } else if (step instanceof Step.AlignOids alignment) {
         previous =
             previous.thenCompose(
@@ -83,13 +87,39 @@ final class StepRunner {
   /** Must follow the last step of a schema change. Returns the planner for the new schema. */
   CompletableFuture<RowPlanner> finishSchemaChange() {
     return connection
-        .query("SELECT lazyrep_internal.finish_schema_change()")
+        .query(
+            isConfined
+                ? "SELECT lazyrep_internal.finish_confined_change()"
+                : "SELECT lazyrep_internal.finish_schema_change()")
         .thenCompose(finished -> reloadPlanner());
+  }
+
+  /** Whether the steps so far are those of a confined schema change. */
+  boolean isConfined() {
+    return isConfined;
+  }
+
+  /** Must follow the last step. Returns what the origin's {@code SchemaHash} must equal. */
+  CompletableFuture<SchemaHash> computeSchemaHash() {
+    return getPlanner()
+        .thenCompose(
+            current ->
+                connection.query(
+                    "SELECT lazyrep_internal.hash_own_expressions($1::boolean)", isConfined))
+        .thenApply(
+            result ->
+                new SchemaHash(
+                    planner.getCatalog().getObjectNamesHash()
+                        ^ (isConfined ? basePlanner.getCatalog().getObjectNamesHash() : 0),
+                    result.getOnlyRow().getString(0)));
   }
 
   private CompletableFuture<RowPlanner> reloadPlanner() {
     connection.retainStatements(CatalogLoader.getQueries());
-    return CatalogLoader.reload(connection, basePlanner.getCatalog())
+    Catalog base = basePlanner.getCatalog();
+    return (isConfined
+            ? CatalogLoader.reloadLockedRelations(connection, base)
+            : CatalogLoader.reload(connection, base))
         .thenApply(
             catalog -> {
               planner = new RowPlanner(catalog);

@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.capture;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.connection.Row;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,22 @@ record CaptureEvent(
   /** In the place of the relation, the OID for {@code Step.AlignOids}. */
   static final char NEXT_OID = 'O';
 
-  /** The hashes of the object names and, after DDL, of the new expressions. */
+  /** A command that can change other objects than relations. */
+  static final char GLOBAL_COMMAND = 'G';
+
+  /** Only a confined schema change has it: the schemas that its commands have searched. */
+  static final char SEARCH_PATH = 'H';
+
+  /** The fields of the {@code RelationSummary} after a confined change, or null after a drop. */
+  static final char CHANGED_RELATION = 'P';
+
+  /** A relation that a confined change has locked in any mode. */
+  static final char USED_RELATION = 'p';
+
+  /**
+   * The hash of the object names, unless a schema change is confined; after DDL, also that of the
+   * new expressions.
+   */
   static final char SCHEMA_HASH = 'F';
 
   static CaptureEvent read(Row row) {
@@ -122,7 +138,12 @@ record CaptureEvent(
 
   /** Returns one of the texts in the first value, which zero bytes separate. */
   String getText(int index) {
-    return new String(Objects.requireNonNull(first), StandardCharsets.UTF_8).split("\0", -1)[index];
+    return listTexts().get(index);
+  }
+
+  List<String> listTexts() {
+    return List.of(
+        new String(Objects.requireNonNull(first), StandardCharsets.UTF_8).split("\0", -1));
   }
 
   String getSecondText() {

@@ -6,6 +6,7 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.apply.SchemaHash;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
@@ -29,6 +30,7 @@ public final class CapturedChanges {
       Changes changes,
       boolean changesSchema,
       boolean dependsOnSchema,
+      @Nullable SchemaFootprint footprint,
       ConflictKeyBuilder keys,
       Map<Long, List<byte[]>> imagesToDerive,
       Map<RoundTripVerifier.Source, List<byte[]>> unknownValues,
@@ -36,16 +38,22 @@ public final class CapturedChanges {
       List<IndexKeyVerifier.NewRows> indexedRows) {}
 
   private final CaptureContext context;
+  private final Catalog initialCatalog;
   private final Map<String, Long> statementVersions;
   private final List<CaptureEvent> events = new ArrayList<>();
   private @Nullable CaptureEvent schemaHash;
   private final CallEffects callEffects;
   private long byteCount;
 
+  /** {@code initialCatalog} is the schema before the transaction's first write. */
   CapturedChanges(
-      CaptureContext context, Map<String, Long> statementVersions, CallEffects callEffects) {
+      CaptureContext context,
+      Catalog initialCatalog,
+      Map<String, Long> statementVersions,
+      CallEffects callEffects) {
     this.callEffects = callEffects;
     this.context = context;
+    this.initialCatalog = initialCatalog;
     this.statementVersions = statementVersions;
   }
 
@@ -113,11 +121,12 @@ public final class CapturedChanges {
   public CompletableFuture<@Nullable Writeset> buildWriteset(long snapshotVersion) {
     Catalog catalog = context.applier().getCatalog();
     boolean isCatalogNewer = context.applier().getSchemaVersion() > snapshotVersion;
+    boolean hasNewerGlobalChange = context.applier().getGlobalSchemaVersion() > snapshotVersion;
     CompletableFuture<@Nullable Writeset> result = new CompletableFuture<>();
     Changes.computeInlineIfSmall(
             byteCount,
             context.eventLoop(),
-            () -> createDraft(catalog, isCatalogNewer, snapshotVersion))
+            () -> createDraft(catalog, isCatalogNewer, hasNewerGlobalChange, snapshotVersion))
         .thenCompose(
             draft ->
                 draft
@@ -150,16 +159,18 @@ public final class CapturedChanges {
     return result;
   }
 
-  private Draft createDraft(Catalog catalog, boolean isCatalogNewer, long snapshotVersion) {
+  private Draft createDraft(
+      Catalog catalog, boolean isCatalogNewer, boolean hasNewerGlobalChange, long snapshotVersion) {
     events.sort(Comparator.comparingInt(CaptureEvent::commandId));
     StepBuilder steps = new StepBuilder(catalog, events);
     boolean changesSchema = steps.changesSchema();
     boolean hasHiddenDdl =
         !changesSchema
             && schemaHash != null
-            && !schemaHash.getText(0).equals(catalog.getObjectNamesHash());
+            && Long.parseLong(schemaHash.getText(0)) != catalog.getObjectNamesHash();
     boolean dependsOnSchema = changesSchema || !hasOnlySelfContainedTables(catalog);
-    if (isCatalogNewer && (dependsOnSchema || hasHiddenDdl)) {
+    if ((hasNewerGlobalChange && dependsOnSchema)
+        || (isCatalogNewer && (hasHiddenDdl || haveKeysChanged(catalog)))) {
       throw CaptureErrors.createSchemaConflict();
     }
     if (hasHiddenDdl) {
@@ -176,12 +187,30 @@ public final class CapturedChanges {
         new Changes(allSteps),
         changesSchema,
         dependsOnSchema,
+        changesSchema ? SchemaFootprint.find(catalog, events, allSteps) : null,
         keys,
         keys.listImagesToDerive(),
         RoundTripVerifier.listUnknownValues(allSteps),
         // A schema change has a trial of its own.
         changesSchema ? List.of() : RowSizeVerifier.listLargeRows(catalog, allSteps),
         changesSchema ? List.of() : IndexKeyVerifier.listCandidateRows(catalog, allSteps));
+  }
+
+  /**
+   * Whether a table has joined a tree, for example, between the end of the transaction and now. Its
+   * new keys would miss the conflicts with the commits before that.
+   */
+  private boolean haveKeysChanged(Catalog catalog) {
+    return events.stream()
+        .filter(event -> event.isRowWrite() || event.isRowLock())
+        .mapToLong(CaptureEvent::relationOid)
+        .distinct()
+        .anyMatch(
+            oid -> {
+              Table initial = initialCatalog.findTable(oid);
+              Table current = catalog.findTable(oid);
+              return initial != null && current != null && !current.hasSameKeys(initial);
+            });
   }
 
   private boolean hasOnlySelfContainedTables(Catalog catalog) {
@@ -205,13 +234,19 @@ public final class CapturedChanges {
       return writeset;
     }
     CaptureEvent hashes = Objects.requireNonNull(schemaHash);
-    String expectedHash = hashes.getText(0) + hashes.getSecondText();
+    SchemaFootprint footprint = draft.footprint();
+    SchemaHash expectedHash =
+        new SchemaHash(
+            footprint == null
+                ? Long.parseLong(hashes.getText(0))
+                : footprint.getNamesHashDifference(),
+            hashes.getSecondText());
     return writeset.thenCompose(
         encoded ->
             context
                 .applier()
                 .runTrial(draft.changes(), byteCount, snapshotVersion, expectedHash)
-                .thenApply(changed -> lockTables(encoded, catalog.listRenamedTables(changed))));
+                .thenApply(invalidatedTables -> lockTables(encoded, invalidatedTables)));
   }
 
   /** Makes {@code writeset} abort the older writers of {@code rootNames} that commit after it. */
@@ -253,6 +288,9 @@ public final class CapturedChanges {
     }
     List<TableAccess> tables = new ArrayList<>(draft.keys().build());
     tables.addAll(callEffects.listAccesses(resetSequences, snapshotVersion, changes.length > 0));
+    if (draft.footprint() != null) {
+      tables.addAll(draft.footprint().listAccesses(snapshotVersion));
+    }
     long size = changes.length;
     for (TableAccess table : tables) {
       size += (long) Long.BYTES * (table.exclusiveKeys().length + table.sharedKeys().length);

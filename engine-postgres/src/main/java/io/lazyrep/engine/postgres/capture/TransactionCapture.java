@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.capture;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
+import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
@@ -39,6 +40,7 @@ public final class TransactionCapture {
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
 
   private final CaptureContext context;
+  private final Catalog initialCatalog;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
   private final CaptureMemory memory = new CaptureMemory(MemoryBudget.getNodeBudget());
   private final ReturnedRows returnedRows = new ReturnedRows(memory);
@@ -49,6 +51,7 @@ public final class TransactionCapture {
 
   public TransactionCapture(CaptureContext context) {
     this.context = context;
+    initialCatalog = context.applier().getCatalog();
   }
 
   /**
@@ -120,7 +123,8 @@ public final class TransactionCapture {
 
   /** Takes the place of an extraction that is not needed. Throws if the changes are too large. */
   public CapturedChanges collectReturnedRows() {
-    return returnedRows.addTo(new CapturedChanges(context, statementVersions, callEffects));
+    return returnedRows.addTo(
+        new CapturedChanges(context, initialCatalog, statementVersions, callEffects));
   }
 
   /** Exceeds the size of the events so far, with their conflict keys. */
@@ -173,7 +177,8 @@ public final class TransactionCapture {
    * reach the client, because it can show the secret parameter.
    */
   public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
-    CapturedChanges changes = new CapturedChanges(context, statementVersions, callEffects);
+    CapturedChanges changes =
+        new CapturedChanges(context, initialCatalog, statementVersions, callEffects);
     Consumer<Row> consumer =
         row -> {
           CaptureEvent event = CaptureEvent.read(row);

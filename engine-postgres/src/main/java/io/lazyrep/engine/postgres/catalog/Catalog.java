@@ -1,9 +1,10 @@
 package io.lazyrep.engine.postgres.catalog;
 
-import java.util.ArrayDeque;
+import io.lazyrep.engine.postgres.catalog.CatalogRows.DataType;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,43 +13,48 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The schema at one version. It is immutable. */
+/**
+ * The schema at one version. It is immutable, and shares the objects of unchanged relations with
+ * the catalog that it was reloaded from.
+ */
 public final class Catalog {
-  /**
-   * A partition or inheritance tree, or a single table.
-   *
-   * @param runsUserCode whether a write can run a trigger or another function of a client, or check
-   *     a foreign key across types
-   * @param linkedRoots the trees that its foreign keys check, in either direction
-   * @param cascadeRoots the trees that a write can change through a referential action
-   */
-  record Tree(boolean runsUserCode, Set<String> linkedRoots, Set<String> cascadeRoots) {}
+  /** Every permanent relation but the indexes, which belong to the rows of their table. */
+  final Long2ObjectOpenHashMap<CatalogRows> relations;
 
-  private final Map<Long, Table> tablesByOid = new HashMap<>();
-  private final Map<TableName, Table> tablesByName = new HashMap<>();
-  private final Map<Long, String> rootNames;
-  private final Map<Long, TableName> relationNames;
-  private final Map<String, Tree> trees;
-  private final CatalogRows rows;
+  final Long2ObjectOpenHashMap<Table> tablesByOid;
+  final Object2ObjectOpenHashMap<TableName, Table> tablesByName;
+
+  /** The root name of each member of a partition or inheritance tree. */
+  final Map<Long, String> treeRootNames;
+
+  final Map<Long, DataType> types;
+
+  /** As of the last reload that compared all relations. */
+  final RelationVersions versions;
+
+  final int deferrableTableCount;
+  private final long objectNamesHash;
+
+  /** Built for the first analysis, so that a series of schema changes does not pay for it. */
+  private volatile @Nullable TableLinks links;
 
   Catalog(
-      List<Table> tables,
-      Map<Long, String> rootNames,
-      Map<Long, TableName> relationNames,
-      Map<String, Tree> trees,
-      CatalogRows rows) {
-    for (Table table : tables) {
-      tablesByOid.put(table.oid(), table);
-      tablesByName.put(table.name(), table);
-    }
-    this.rootNames = rootNames;
-    this.relationNames = relationNames;
-    this.trees = trees;
-    this.rows = rows;
-  }
-
-  CatalogRows getRows() {
-    return rows;
+      Long2ObjectOpenHashMap<CatalogRows> relations,
+      Long2ObjectOpenHashMap<Table> tablesByOid,
+      Object2ObjectOpenHashMap<TableName, Table> tablesByName,
+      Map<Long, String> treeRootNames,
+      Map<Long, DataType> types,
+      RelationVersions versions,
+      int deferrableTableCount,
+      long objectNamesHash) {
+    this.relations = relations;
+    this.tablesByOid = tablesByOid;
+    this.tablesByName = tablesByName;
+    this.treeRootNames = treeRootNames;
+    this.types = types;
+    this.versions = versions;
+    this.deferrableTableCount = deferrableTableCount;
+    this.objectNamesHash = objectNamesHash;
   }
 
   public Collection<Table> getTables() {
@@ -63,41 +69,116 @@ public final class Catalog {
     return tablesByName.get(name);
   }
 
-  /** Returns the name of any permanent relation but a sequence. */
+  /** Returns the name of any permanent relation but an index. */
   public @Nullable TableName findName(long oid) {
-    return relationNames.get(oid);
+    CatalogRows rows = relations.get(oid);
+    return rows == null ? null : rows.relation().name();
+  }
+
+  /** Returns the summary of any permanent relation but an index. */
+  public @Nullable RelationSummary findSummary(long oid) {
+    CatalogRows rows = relations.get(oid);
+    return rows == null ? null : rows.relation().summary();
   }
 
   /** Returns the {@code TableAccess} name of a table, partitioned or not, or null for others. */
   public @Nullable String findRootName(long oid) {
-    return rootNames.get(oid);
+    CatalogRows rows = relations.get(oid);
+    return rows == null ? null : rows.findRootName(treeRootNames);
+  }
+
+  /** Returns the relations that were created, dropped or read again for {@code newer}. */
+  public Set<Long> listChangedRelations(Catalog newer) {
+    Set<Long> oids = new HashSet<>();
+    addChangedKeys(relations, newer.relations, oids);
+    addChangedKeys(newer.relations, relations, oids);
+    return oids;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged relation keeps its object.
+  private static <T> void addChangedKeys(
+      Long2ObjectOpenHashMap<T> first, Long2ObjectOpenHashMap<T> second, Set<Long> keys) {
+    first
+        .long2ObjectEntrySet()
+        .fastForEach(
+            entry -> {
+              if (second.get(entry.getLongKey()) != entry.getValue()) {
+                keys.add(entry.getLongKey());
+              }
+            });
+  }
+
+  /** Returns the row types and array types of the relations {@code oids}. */
+  public List<Long> listRowTypes(Collection<Long> oids) {
+    List<Long> typeOids = new ArrayList<>();
+    for (long oid : oids) {
+      CatalogRows rows = relations.get(oid);
+      typeOids.addAll(rows == null ? List.of() : rows.relation().typeOids());
+    }
+    return typeOids;
+  }
+
+  /** Whether one of the relations {@code oids} has a rule, or user code in a row expression. */
+  public boolean hasUserCode(Collection<Long> oids) {
+    return oids.stream()
+        .map(oid -> relations.get(oid.longValue()))
+        .filter(Objects::nonNull)
+        .anyMatch(rows -> rows.relation().hasUserExpressions() || rows.relation().hasWriteRules());
   }
 
   /**
-   * Returns the root names, old and new, of the tables whose writesets would have other names or
-   * conflict keys under {@code newer}. Renaming a schema or an index does that without a table
-   * lock.
+   * Returns the root names of the tables whose older writesets are invalid under {@code newer}:
+   * their names or conflict keys differ, or their rows can hold a name that no longer exists.
+   * Renaming a schema, an index or an enum label does that without a table lock.
    */
-  public Set<String> listRenamedTables(Catalog newer) {
+  public Set<String> listInvalidatedTables(Catalog newer) {
     Set<String> names = new TreeSet<>();
-    for (Table table : getTables()) {
-      Table successor = newer.findTable(table.oid());
-      if (successor != null && !successor.listKeyNames().equals(table.listKeyNames())) {
+    Set<Long> oids = new HashSet<>();
+    addChangedKeys(tablesByOid, newer.tablesByOid, oids);
+    for (long oid : oids) {
+      Table table = tablesByOid.get(oid);
+      Table successor = newer.findTable(oid);
+      if (successor != null && !successor.acceptsWritesetsOf(table)) {
         names.add(table.rootName());
-        names.add(successor.rootName());
+        // The writers of a tree are not affected by a table that joins it.
+        if (!treeRootNames.containsValue(successor.rootName())) {
+          names.add(successor.rootName());
+        }
+      }
+    }
+    if (hasRemovedNames(newer)) {
+      for (Table table : getTables()) {
+        if (table.hasTextImages() && table.hasObjectReferences()) {
+          names.add(table.rootName());
+        }
       }
     }
     return names;
   }
 
-  /** Whether a constraint or trigger can be pending at the end of a transaction. */
-  public boolean hasDeferrableTriggers() {
-    return rows.hasDeferrableTriggers();
+  private boolean hasRemovedNames(Catalog newer) {
+    Set<Long> oids = new HashSet<>();
+    addChangedKeys(relations, newer.relations, oids);
+    for (long oid : oids) {
+      RelationSummary successor = newer.findSummary(oid);
+      if (successor == null
+          || !successor
+              .listNames()
+              .containsAll(relations.get(oid).relation().summary().listNames())) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** The result of {@code lazyrep_internal.hash_object_names()}. */
-  public String getObjectNamesHash() {
-    return rows.objectNamesHash();
+  /** Whether a constraint or trigger can be pending at the end of a transaction. */
+  public boolean hasDeferrableTriggers() {
+    return deferrableTableCount > 0;
+  }
+
+  /** The result of {@code lazyrep_internal.hash_schema_names()}. */
+  public long getObjectNamesHash() {
+    return objectNamesHash;
   }
 
   /**
@@ -107,24 +188,27 @@ public final class Catalog {
    * @param writes whether it writes one of them, and so fires triggers and foreign keys
    */
   public @Nullable List<String> findTableSet(Collection<Long> oids, boolean writes) {
-    if (!relationNames.keySet().containsAll(oids)) {
-      return null;
-    }
     Set<String> tableSet = new TreeSet<>();
-    oids.stream().map(rootNames::get).filter(Objects::nonNull).forEach(tableSet::add);
-    Set<String> visited = new HashSet<>();
-    Deque<String> written = new ArrayDeque<>(writes ? tableSet : Set.of());
-    while (!written.isEmpty()) {
-      String rootName = written.remove();
-      if (visited.add(rootName)) {
-        Tree tree = Objects.requireNonNull(trees.get(rootName));
-        if (tree.runsUserCode()) {
-          return null;
-        }
-        tableSet.addAll(tree.linkedRoots());
-        written.addAll(tree.cascadeRoots());
+    for (long oid : oids) {
+      CatalogRows rows = relations.get(oid);
+      // A sequence has no table version.
+      if (rows == null || rows.relation().kind().equals("S")) {
+        return null;
+      }
+      String rootName = rows.findRootName(treeRootNames);
+      if (rootName != null) {
+        tableSet.add(rootName);
       }
     }
-    return List.copyOf(tableSet);
+    return writes ? getLinks().expandWrite(tableSet) : List.copyOf(tableSet);
+  }
+
+  private TableLinks getLinks() {
+    TableLinks current = links;
+    if (current == null) {
+      current = new TableLinks(this);
+      links = current;
+    }
+    return current;
   }
 }

@@ -1,67 +1,43 @@
 package io.lazyrep.engine.postgres.catalog;
 
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.OidArrays;
 import io.lazyrep.engine.postgres.connection.Row;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of PostgreSQL's system catalogs from which a {@link Catalog} is built. The queries with
- * a parameter read only the relations that have changed, so {@link RelationVersions} must cover
- * every catalog row that their results depend on.
+ * The rows of PostgreSQL's system catalogs that describe one relation. {@link RelationVersions}
+ * must cover every catalog row that they depend on.
  */
 record CatalogRows(
-    RelationVersions versions,
-    List<Relation> relations,
+    Relation relation,
     List<Attribute> attributes,
-    List<Inheritance> inheritances,
     List<IndexColumn> indexColumns,
-    List<ForeignKey> foreignKeys,
-    List<DataType> types,
-    boolean hasDeferrableTriggers,
-    String objectNamesHash) {
-  static final CatalogRows NONE =
-      new CatalogRows(
-          RelationVersions.NONE,
-          List.of(),
-          List.of(),
-          List.of(),
-          List.of(),
-          List.of(),
-          List.of(),
-          false,
-          "");
-
-  private static final String SUMMARY_QUERY =
-      "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable"
-          + " AND tgrelid <> 'lazyrep_internal.trigger_markers'::regclass), lazyrep_internal.hash_object_names()";
-
+    List<ForeignKey> foreignKeys) {
   /** They name only system catalogs, so they can stay prepared across schema changes. */
   static final Set<String> QUERIES =
-      Set.of(
-          RelationVersions.QUERY,
-          Relation.QUERY,
-          Attribute.QUERY,
-          Inheritance.QUERY,
-          IndexColumn.QUERY,
-          ForeignKey.QUERY,
-          DataType.QUERY,
-          SUMMARY_QUERY);
+      Set.of(Relation.QUERY, Attribute.QUERY, IndexColumn.QUERY, ForeignKey.QUERY, DataType.QUERY);
 
   /**
    * @param kind the relkind
    * @param leadingNumbers the first attribute of each index, unique or not
+   * @param parentOids the tables that it inherits from or is a partition of
+   * @param typeOids its row type and the array of that
    */
   record Relation(
       long oid,
-      TableName name,
+      RelationSummary summary,
       String kind,
       long fileNode,
       boolean isUserTable,
@@ -69,7 +45,11 @@ record CatalogRows(
       boolean hasUserExpressions,
       boolean hasUserTriggers,
       boolean hasRules,
-      List<Long> leadingNumbers) {
+      List<Long> leadingNumbers,
+      boolean hasWriteRules,
+      boolean hasDeferrableTriggers,
+      List<Long> parentOids,
+      List<Long> typeOids) {
     private static final String QUERY =
         """
         WITH columns AS (
@@ -78,7 +58,7 @@ record CatalogRows(
         text_types AS MATERIALIZED (
           SELECT * FROM (SELECT DISTINCT atttypid FROM columns OFFSET 0) types
           WHERE NOT lazyrep_internal.has_portable_binary_form(atttypid))
-        SELECT c.oid::int8, nspname, relname, relkind, relfilenode::int8, is_user_table,
+        SELECT c.oid::int8, nspname, c.relname, relkind, relfilenode::int8, is_user_table,
           is_user_table AND c.oid IN (SELECT attrelid FROM columns WHERE atttypid IN (TABLE text_types)),
           c.oid IN (
             SELECT table_id FROM lazyrep_internal.row_expressions
@@ -93,17 +73,34 @@ record CatalogRows(
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_type <> '1'),
           relhasrules,
           array_to_string(ARRAY(
-            SELECT indkey[0] FROM pg_index WHERE is_user_table AND indrelid = c.oid), ' ')
+            SELECT indkey[0] FROM pg_index WHERE is_user_table AND indrelid = c.oid), ' '),
+          c.oid IN (SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_type <> '1'),
+          is_user_table AND c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgdeferrable),
+          array_to_string(ARRAY(
+            SELECT inhparent FROM pg_inherits WHERE is_user_table AND inhrelid = c.oid), ' '),
+          coalesce((SELECT concat_ws(' ', oid, nullif(typarray, 0)) FROM pg_type WHERE oid = reltype), ''),
+          lazyrep_internal.encode_fields(VARIADIC lazyrep_internal.list_part_names(c.oid)),
+          lazyrep_internal.hash_relation_names(c.oid)
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
           LATERAL (SELECT relkind IN ('r', 'p', 'm')
             AND n.oid IN (SELECT oid FROM lazyrep_internal.user_schemas)) flag (is_user_table)
-        WHERE c.oid = ANY ($1) AND relpersistence <> 't'
+        WHERE c.oid = ANY ($1) AND relpersistence <> 't' AND relkind NOT IN ('i', 'I')
         """;
 
+    TableName name() {
+      return summary.name();
+    }
+
     private static Relation read(Row row) {
+      byte[] partNames = row.getNullableBytes(15);
       return new Relation(
           row.getLong(0),
-          new TableName(row.getString(1), row.getString(2)),
+          new RelationSummary(
+              new TableName(row.getString(1), row.getString(2)),
+              partNames == null
+                  ? List.of()
+                  : List.of(new String(partNames, StandardCharsets.UTF_8).split("\0", -1)),
+              row.getLong(16)),
           row.getString(3),
           row.getLong(4),
           row.getBoolean(5),
@@ -111,7 +108,11 @@ record CatalogRows(
           row.getBoolean(7),
           row.getBoolean(8),
           row.getBoolean(9),
-          parseNumbers(row.getString(10)));
+          parseNumbers(row.getString(10)),
+          row.getBoolean(11),
+          row.getBoolean(12),
+          parseNumbers(row.getString(13)),
+          parseNumbers(row.getString(14)));
     }
   }
 
@@ -152,14 +153,6 @@ record CatalogRows(
           row.getBoolean(6),
           row.getBoolean(7),
           row.getBoolean(8));
-    }
-  }
-
-  record Inheritance(long childOid, long parentOid) {
-    private static final String QUERY = "SELECT inhrelid::int8, inhparent::int8 FROM pg_inherits";
-
-    private static Inheritance read(Row row) {
-      return new Inheritance(row.getLong(0), row.getLong(1));
     }
   }
 
@@ -253,13 +246,15 @@ record CatalogRows(
       long indexOid,
       List<Long> numbers,
       List<Long> parentNumbers,
-      boolean cascades) {
+      boolean cascades,
+      boolean setsDefault) {
     private static final String QUERY =
         """
         SELECT conrelid::int8, confrelid::int8, conindid::int8, array_to_string(conkey, ' '),
-          array_to_string(confkey, ' '), confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r')
-        FROM pg_constraint JOIN lazyrep_internal.user_relations r ON r.oid = conrelid
-        WHERE contype = 'f'
+          array_to_string(confkey, ' '), confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'),
+          NOT (confupdtype IN ('a', 'r', 'c', 'n') AND confdeltype IN ('a', 'r', 'c', 'n'))
+        FROM pg_constraint WHERE contype = 'f' AND conrelid = ANY ($1::oid[])
+        ORDER BY conrelid, conname
         """;
 
     private static ForeignKey read(Row row) {
@@ -269,7 +264,8 @@ record CatalogRows(
           row.getLong(2),
           parseNumbers(row.getString(3)),
           parseNumbers(row.getString(4)),
-          row.getBoolean(5));
+          row.getBoolean(5),
+          row.getBoolean(6));
     }
   }
 
@@ -278,6 +274,7 @@ record CatalogRows(
    *
    * @param kind the typtype
    * @param components the base, element, bound or attribute types
+   * @param labelHashes for an enum, a hash of each label with its OID
    */
   record DataType(
       long oid,
@@ -285,7 +282,8 @@ record CatalogRows(
       String kind,
       boolean isObjectReference,
       boolean hasHashFunction,
-      List<Long> components) {
+      List<Long> components,
+      List<Long> labelHashes) {
     private static final String QUERY =
         """
         WITH RECURSIVE key_types (type_id) AS (
@@ -297,7 +295,9 @@ record CatalogRows(
             SELECT opcintype FROM pg_opclass JOIN pg_am am ON am.oid = opcmethod
             JOIN pg_amproc ON amprocfamily = opcfamily AND amproclefttype = opcintype
             WHERE amname = 'hash' AND opcdefault AND amprocnum = 2),
-          array_to_string(lazyrep_internal.list_component_types(t.oid), ' ')
+          array_to_string(lazyrep_internal.list_component_types(t.oid), ' '),
+          array_to_string(ARRAY(SELECT hashnameextended(enumlabel, oid::int8) FROM pg_enum
+            WHERE enumtypid = t.oid ORDER BY oid), ' ')
         FROM key_types JOIN pg_type t ON t.oid = type_id
         """;
 
@@ -308,85 +308,96 @@ record CatalogRows(
           row.getString(2),
           row.getBoolean(3),
           row.getBoolean(4),
-          parseNumbers(row.getString(5)));
+          parseNumbers(row.getString(5)),
+          parseNumbers(row.getString(6)));
     }
   }
 
-  /**
-   * Reads the current rows, and reuses those of the relations that have not changed. Inside a
-   * transaction, it sees that transaction's DDL.
-   */
-  CompletableFuture<CatalogRows> reload(BackendConnection connection) {
-    connection.enqueue("SET enable_seqscan = on");
-    var newVersions = connection.enqueue(RelationVersions.QUERY).thenApply(RelationVersions::read);
-    var newInheritances = enqueueQuery(connection, Inheritance.QUERY, Inheritance::read);
-    var newForeignKeys = enqueueQuery(connection, ForeignKey.QUERY, ForeignKey::read);
-    var summary = connection.enqueue(SUMMARY_QUERY).thenApply(result -> result.getOnlyRow());
-    connection.enqueue("RESET enable_seqscan");
+  /** Returns the rows of those among {@code oids} that exist, are permanent and are no index. */
+  static CompletableFuture<List<CatalogRows>> read(
+      BackendConnection connection, Collection<Long> oids) {
+    String array = OidArrays.format(oids);
+    var relations = enqueueQuery(connection, Relation.QUERY, Relation::read, array);
+    var attributes =
+        enqueueQuery(connection, Attribute.QUERY, Attribute::read, array)
+            .thenApply(rows -> groupRows(rows, Attribute::tableOid));
+    var indexColumns =
+        enqueueQuery(connection, IndexColumn.QUERY, IndexColumn::read, array)
+            .thenApply(rows -> groupRows(rows, column -> column.index().tableOid()));
+    var foreignKeys =
+        enqueueQuery(connection, ForeignKey.QUERY, ForeignKey::read, array)
+            .thenApply(rows -> groupRows(rows, ForeignKey::tableOid));
     return connection
         .sync()
-        .thenCompose(
-            synced -> {
-              Set<Long> unchangedOids = newVersions.join().listUnchangedOids(versions);
-              String changedOids =
-                  formatArray(
-                      newVersions.join().hashes().keySet().stream()
-                          .filter(oid -> !unchangedOids.contains(oid)));
-              var newRelations =
-                  enqueueQuery(connection, Relation.QUERY, Relation::read, changedOids)
-                      .thenApply(rows -> mergeRows(rows, relations, Relation::oid, unchangedOids));
-              var newAttributes =
-                  enqueueQuery(connection, Attribute.QUERY, Attribute::read, changedOids)
-                      .thenApply(
-                          rows -> mergeRows(rows, attributes, Attribute::tableOid, unchangedOids));
-              var newIndexColumns =
-                  enqueueQuery(connection, IndexColumn.QUERY, IndexColumn::read, changedOids)
-                      .thenApply(
-                          rows ->
-                              mergeRows(
-                                  rows,
-                                  indexColumns,
-                                  column -> column.index().tableOid(),
-                                  unchangedOids));
-              return connection
-                  .sync()
-                  .thenCompose(
-                      done -> loadTypes(connection, newAttributes.join(), newIndexColumns.join()))
-                  .thenApply(
-                      newTypes ->
-                          new CatalogRows(
-                              newVersions.join(),
-                              newRelations.join(),
-                              newAttributes.join(),
-                              newInheritances.join(),
-                              newIndexColumns.join(),
-                              newForeignKeys.join(),
-                              newTypes,
-                              summary.join().getBoolean(0),
-                              summary.join().getString(1)));
-            });
+        .thenApply(
+            synced ->
+                relations.join().stream()
+                    .map(
+                        relation ->
+                            new CatalogRows(
+                                relation,
+                                attributes.join().getOrDefault(relation.oid(), List.of()),
+                                indexColumns.join().getOrDefault(relation.oid(), List.of()),
+                                foreignKeys.join().getOrDefault(relation.oid(), List.of())))
+                    .toList());
   }
 
-  private static CompletableFuture<List<DataType>> loadTypes(
-      BackendConnection connection, List<Attribute> attributes, List<IndexColumn> indexColumns) {
-    Stream<Long> oids =
-        Stream.concat(
-            attributes.stream().map(Attribute::typeOid),
-            indexColumns.stream()
-                .flatMap(column -> Stream.of(column.typeOid(), column.operandTypeOid())));
-    var types = enqueueQuery(connection, DataType.QUERY, DataType::read, formatArray(oids));
+  /** Returns the types {@code oids} and their components. */
+  static CompletableFuture<List<DataType>> readTypes(
+      BackendConnection connection, Collection<Long> oids) {
+    var types = enqueueQuery(connection, DataType.QUERY, DataType::read, OidArrays.format(oids));
     return connection.sync().thenCompose(synced -> types);
   }
 
-  private static <T> List<T> mergeRows(
-      List<T> changedRows,
-      List<T> previousRows,
-      ToLongFunction<T> getOid,
-      Set<Long> unchangedOids) {
-    List<T> rows = new ArrayList<>(previousRows);
-    rows.removeIf(row -> !unchangedOids.contains(getOid.applyAsLong(row)));
-    rows.addAll(changedRows);
-    return rows;
+  Stream<Long> streamTypeOids() {
+    return Stream.concat(
+        attributes.stream().map(Attribute::typeOid),
+        indexColumns.stream()
+            .flatMap(column -> Stream.of(column.typeOid(), column.operandTypeOid())));
+  }
+
+  /** Returns null unless it is a table. {@code treeRootNames} has the members of trees. */
+  @Nullable String findRootName(Map<Long, String> treeRootNames) {
+    String rootName = treeRootNames.get(relation.oid());
+    return rootName == null && relation.isUserTable() ? relation.name().toString() : rootName;
+  }
+
+  /** Returns the columns of each index, with the primary key first. */
+  Collection<List<IndexColumn>> listIndexes() {
+    return groupRows(indexColumns, column -> column.index().oid()).values();
+  }
+
+  List<IndexColumn> listIndexColumns(long indexOid) {
+    return indexColumns.stream().filter(column -> column.index().oid() == indexOid).toList();
+  }
+
+  /** Whether it inherits from or references one of the tables {@code oids}. */
+  boolean hasParentAmong(Set<Long> oids) {
+    return relation.parentOids().stream().anyMatch(oids::contains)
+        || foreignKeys.stream().anyMatch(key -> oids.contains(key.parentOid()));
+  }
+
+  /** Whether only the server can tell which row of {@code parent} its {@code key} references. */
+  boolean isCrossType(ForeignKey key, CatalogRows parent, KeyTypes keyTypes) {
+    return IntStream.range(0, key.numbers().size())
+        .anyMatch(
+            position ->
+                !keyTypes.areInterchangeable(
+                    getTypeOid(key.numbers().get(position)),
+                    parent.getTypeOid(key.parentNumbers().get(position))));
+  }
+
+  private long getTypeOid(long attributeNumber) {
+    return attributes.stream()
+        .filter(attribute -> attribute.number() == attributeNumber)
+        .findFirst()
+        .orElseThrow()
+        .typeOid();
+  }
+
+  private static <T> Map<Long, List<T>> groupRows(List<T> rows, Function<T, Long> getOid) {
+    return rows.stream()
+        .collect(Collectors.groupingBy(getOid, LinkedHashMap::new, Collectors.toList()));
   }
 
   private static <T> CompletableFuture<List<T>> enqueueQuery(
@@ -394,10 +405,6 @@ record CatalogRows(
     return connection
         .enqueue(sql, parameters)
         .thenApply(result -> result.rows().stream().map(reader).toList());
-  }
-
-  private static String formatArray(Stream<Long> oids) {
-    return oids.distinct().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }
 
   private static List<Long> parseNumbers(String text) {

@@ -2,7 +2,6 @@ package io.lazyrep.engine.postgres.catalog;
 
 import io.lazyrep.engine.postgres.catalog.CatalogRows.DataType;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,10 +31,10 @@ final class KeyTypes {
           "bool bytea \"char\" oid macaddr macaddr8 money date \"time\" \"timestamp\" timestamptz"
               + " \"bit\" varbit uuid pg_lsn");
 
-  private final Map<Long, DataType> types = new HashMap<>();
+  private final Map<Long, DataType> types;
 
-  KeyTypes(List<DataType> types) {
-    types.forEach(type -> this.types.put(type.oid(), type));
+  KeyTypes(Map<Long, DataType> types) {
+    this.types = types;
   }
 
   KeyForm chooseForm(IndexColumn column) {

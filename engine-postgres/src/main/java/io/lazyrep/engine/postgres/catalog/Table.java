@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.catalog;
 
 import io.lazyrep.sql.SqlText;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -12,7 +13,7 @@ import java.util.stream.Collectors;
  * @param fileNode changes when the table is rewritten
  * @param needsOwnerRights whether reading or storing a row image can run a client's code, or can
  *     fail where it succeeded on the origin
- * @param hasOnlyBuiltInTypes whether no column has a type that a client has defined
+ * @param enumLabelHashes identify the labels of its enum columns, which row images contain
  * @param supportsMerge whether {@code RowStatements} can update it with MERGE
  * @param identity the columns that identify a row; empty if only the whole image does
  * @param fixedFields the fields that an in-place update must not change, because they are part of a
@@ -25,7 +26,7 @@ public record Table(
     long fileNode,
     boolean hasTextImages,
     boolean needsOwnerRights,
-    boolean hasOnlyBuiltInTypes,
+    Set<Long> enumLabelHashes,
     boolean supportsMerge,
     List<Column> columns,
     List<IdentityColumn> identity,
@@ -34,11 +35,31 @@ public record Table(
     TableKeys keys) {
 
   /**
-   * Whether its row images depend on no other object. A schema change then affects them only if it
-   * locks the table or is listed by {@link Catalog#listRenamedTables}.
+   * Whether its row images depend on no other object than enums. A schema change then affects them
+   * only if it locks the table or is listed by {@link Catalog#listInvalidatedTables}.
    */
   public boolean isSelfContained() {
-    return hasOnlyBuiltInTypes && !needsOwnerRights;
+    return !needsOwnerRights;
+  }
+
+  boolean hasObjectReferences() {
+    return columns.stream().anyMatch(Column::hasObjectReferences);
+  }
+
+  /** Whether the writesets for {@code older} have the names, keys and labels of this definition. */
+  boolean acceptsWritesetsOf(Table older) {
+    return listKeyNames().equals(older.listKeyNames())
+        && enumLabelHashes.containsAll(older.enumLabelHashes);
+  }
+
+  /** Whether its writesets get the same names and conflict keys as those of {@code other}. */
+  public boolean hasSameKeys(Table other) {
+    return listKeyNames().equals(other.listKeyNames())
+        && listReferenceNames().equals(other.listReferenceNames());
+  }
+
+  private List<String> listReferenceNames() {
+    return keys.referenceKeys().stream().map(key -> key.seed() + key.rootName()).toList();
   }
 
   /** Whether equal rows can have different binary forms in storage. See {@code BinaryValues}. */
@@ -67,7 +88,7 @@ public record Table(
   }
 
   /** The names that its writesets and conflict keys are derived from. */
-  List<Object> listKeyNames() {
+  private List<Object> listKeyNames() {
     return List.of(
         name, rootName, keys.constraintKeys().stream().map(TableKeys.KeyDefinition::seed).toList());
   }

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,6 @@ final class TableBuilder {
       List<IndexColumn> parentColumns,
       String parentRootName,
       boolean isCrossType) {}
-
-  private static final long FIRST_USER_OID = 16_384;
 
   /** The operand types anyarray and oidvector. {@code ARRAY[key]} would add a dimension. */
   private static final Set<Long> ARRAY_OPERAND_OIDS = Set.of(2277L, 30L);
@@ -94,7 +93,9 @@ final class TableBuilder {
         relation.fileNode(),
         relation.hasTextImages(),
         needsOwnerRights,
-        attributes.stream().allMatch(attribute -> attribute.typeOid() < FIRST_USER_OID),
+        attributes.stream()
+            .flatMap(attribute -> keyTypes.getBaseType(attribute.typeOid()).labelHashes().stream())
+            .collect(Collectors.toUnmodifiableSet()),
         !needsOwnerRights && supportsMerge(identityIndex),
         attributes.stream().map(this::buildColumn).toList(),
         identity,

@@ -43,6 +43,11 @@ public record Changes(List<Step> steps) {
         : ByteBuffer.wrap(encoded).getLong(encoded.length - Long.BYTES);
   }
 
+  /** Whether it is a schema change that changes only the relations that it locks. */
+  public boolean isConfined() {
+    return !steps.isEmpty() && steps.get(0) instanceof Step.Confinement;
+  }
+
   /** Returns no bytes if there are no steps. */
   public byte[] encode() {
     if (steps.isEmpty()) {

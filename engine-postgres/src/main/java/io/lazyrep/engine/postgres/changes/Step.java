@@ -35,6 +35,10 @@ public sealed interface Step {
   @Tag(0x41a6)
   record AlignOids(long nextOid) implements Step {}
 
+  /** The first step of a schema change that changes only the relations that it locks. */
+  @Tag(0x7c0f)
+  record Confinement() implements Step {}
+
   /** SQL that the capture functions generated, which runs as the superuser. */
   @Tag(0x8292)
   record AgentStatement(String sql) implements Step {}

@@ -27,6 +27,7 @@ public final class SchemaInstaller {
           "collations.sql",
           "capture.sql",
           "roles.sql",
+          "footprint.sql",
           "ddl-checks.sql",
           "bulk-copy.sql",
           "side-effects.sql",

@@ -11,7 +11,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(row_xmin xid) RETURNS boo
 LANGUAGE sql STABLE AS 'SELECT true';
 
 SELECT lazyrep_internal.check_definitions('', ARRAY(SELECT oid FROM lazyrep_internal.user_relations));
-SELECT lazyrep_internal.check_final_definitions();
+SELECT lazyrep_internal.check_final_definitions(ARRAY(SELECT oid FROM lazyrep_internal.user_relations));
 SELECT lazyrep_internal.check_side_effects('');
 
 -- Only a superuser can create the following objects, so no check of a client's DDL covers them.

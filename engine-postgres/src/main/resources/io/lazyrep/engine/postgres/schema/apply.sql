@@ -209,6 +209,30 @@ BEGIN
     END IF;
 END $$;
 
+-- Runs DDL whose new relations get OIDs above first_id. A generated name, such as orders_pkey, gets a
+-- number if an uncommitted relation of a local transaction has it. Only then are those transactions
+-- aborted, and the DDL runs again.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_ddl_with_stable_names(
+    settings jsonb, statement text, is_trial boolean, first_id oid)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    last_id oid;
+BEGIN
+    PERFORM lazyrep_internal.run_ddl(settings, statement, is_trial);
+    last_id := lazyrep_internal.take_oid();
+    IF last_id < first_id OR EXISTS (
+        SELECT FROM pg_class
+        WHERE oid BETWEEN first_id AND last_id AND relname ~ '_(pkey|key|idx|seq|excl)\d+$'
+            AND lazyrep_internal.is_own_row(xmin) AND relname IS DISTINCT FROM
+                substring(statement FROM '(?i)^\s*create\s+(?:unique\s+)?index\s+(\w+)\s+on\s')::name)
+    THEN
+        RAISE undefined_object;
+    END IF;
+EXCEPTION WHEN undefined_object OR undefined_table THEN
+    LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS EXCLUSIVE MODE;
+    PERFORM lazyrep_internal.run_ddl(settings, statement, is_trial);
+END $$;
+
 -- Repeats a client's DDL. New tables without a fillfactor get one that leaves room for HOT
 -- updates, which make apply cheaper and keep reads of busy rows fast.
 CREATE OR REPLACE FUNCTION lazyrep_internal.apply_ddl(settings jsonb, statement text, is_trial boolean)
@@ -219,8 +243,8 @@ DECLARE
     fillfactor integer := current_setting('lazyrep_internal.fillfactor');
     table_id regclass;
 BEGIN
-    LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS EXCLUSIVE MODE;
-    PERFORM lazyrep_internal.run_ddl(settings || '{"enable_seqscan": "on"}', statement, is_trial);
+    PERFORM lazyrep_internal.run_ddl_with_stable_names(
+        settings || '{"enable_seqscan": "on"}', statement, is_trial, first_id);
     last_id := lazyrep_internal.take_oid();
     FOR table_id IN
         SELECT oid FROM pg_class WHERE oid BETWEEN first_id AND last_id AND relkind = 'r'
@@ -275,13 +299,25 @@ BEGIN
     END IF;
 END $$;
 
+-- The last step of a change that has touched only the relations that it has locked.
+CREATE OR REPLACE FUNCTION lazyrep_internal.finish_confined_change() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    relation_ids oid[] := ARRAY(SELECT relation_id FROM lazyrep_internal.own_locks WHERE blocks_writers);
+BEGIN
+    PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
+    PERFORM lazyrep_internal.prepare_runner(relowner)
+    FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations WHERE oid = ANY (relation_ids)) owners;
+    DELETE FROM lazyrep_internal.sequences s WHERE sequence_id = ANY (relation_ids)
+        AND (SELECT true FROM pg_sequence WHERE seqrelid = s.sequence_id) IS NULL;
+END $$;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.finish_schema_change() RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = on AS $$
 DECLARE
     runner regprocedure;
 BEGIN
-    PERFORM lazyrep_internal.install_capture_triggers(
-        ARRAY(SELECT relation_id FROM lazyrep_internal.own_locks WHERE blocks_writers));
+    PERFORM lazyrep_internal.finish_confined_change();
     FOR runner IN
         SELECT oid FROM pg_proc WHERE oid >= 16384 AND pronamespace = 'lazyrep_private'::regnamespace
             AND proowner NOT IN (SELECT oid FROM pg_authid)

@@ -34,7 +34,7 @@ CREATE INDEX IF NOT EXISTS events_index ON lazyrep_internal.events (transaction_
 CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.sealed_transactions (transaction_id xid8);
 
 -- A generated name, such as orders_pkey, avoids the uncommitted relations of other transactions too.
--- Client DDL therefore locks this table, and the applier excludes it before it repeats any DDL.
+-- Client DDL therefore locks this table, and the applier excludes it if such a name has a number.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.name_generation_lock ();
 
 CREATE OR REPLACE VIEW lazyrep_internal.own_events AS

@@ -119,6 +119,11 @@ BEGIN
         RETURN;
     END IF;
     PERFORM lazyrep_internal.require_agent_session();
+    -- The tuple counters of this transaction must not be taken for those of the backend's next one.
+    PERFORM pg_stat_force_next_flush();
+    IF NOT lazyrep_internal.is_relation_command(TG_TAG) THEN
+        INSERT INTO lazyrep_internal.events (kind) VALUES ('G');
+    END IF;
     IF lazyrep_internal.get_ddl_depth() > 0 THEN
         INSERT INTO lazyrep_internal.events (kind) VALUES ('(');
         RETURN;
@@ -144,6 +149,12 @@ BEGIN
             (is_temporary OR address_names[1] ~ '^pg_temp(_\d+)?$' IS TRUE)::text, 'UTF8')
         FROM pg_event_trigger_dropped_objects() WHERE original;
     END IF;
+    -- The drop of a table can cascade to a domain over its row type.
+    INSERT INTO lazyrep_internal.events (kind) SELECT 'G' WHERE EXISTS (
+        SELECT schema_name, ltrim(object_name, '_') FROM pg_event_trigger_dropped_objects()
+        WHERE classid = 'pg_type'::regclass
+        EXCEPT SELECT schema_name, ltrim(object_name, '_') FROM pg_event_trigger_dropped_objects()
+        WHERE classid = 'pg_class'::regclass AND object_type <> 'composite type');
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.on_table_rewrite() RETURNS event_trigger
@@ -311,5 +322,5 @@ BEGIN
     END IF;
     PERFORM lazyrep_internal.record_ddl_start(settings, false, statement);
     INSERT INTO lazyrep_internal.events (kind, first_value)
-    VALUES (']', lazyrep_internal.encode_fields('repeat', '', 'REASSIGN OWNED'));
+    VALUES (']', lazyrep_internal.encode_fields('repeat', '', 'REASSIGN OWNED')), ('G', NULL);
 END $$;

@@ -55,7 +55,14 @@ END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.check_definitions(command_tag text, relation_ids oid[])
 RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    changes_used_function boolean := false;
 BEGIN
+    IF command_tag ~ '^(CREATE|ALTER) (FUNCTION|ROUTINE)' THEN
+        changes_used_function := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() command,
+            LATERAL (SELECT FROM pg_depend WHERE refclassid = command.classid AND refobjid = command.objid
+                AND classid IN ('pg_constraint'::regclass, 'pg_operator'::regclass) LIMIT 1) dependent);
+    END IF;
     PERFORM lazyrep_internal.refuse(
         format('%s relation %s cannot be replicated',
             CASE relkind WHEN 'f' THEN 'foreign' ELSE 'unlogged' END, r.oid::regclass),
@@ -68,8 +75,10 @@ BEGIN
             conname),
         'Use only immutable functions in CHECK, or test the condition in a trigger.')
     FROM pg_constraint c
-    WHERE c.oid >= 16384 AND contype = 'c' AND connamespace <> pg_my_temp_schema()
-        AND CASE WHEN lazyrep_internal.is_own_row(c.xmin) OR command_tag ~ 'FUNCTION|ROUTINE'
+    WHERE conrelid = ANY (0::oid || CASE WHEN changes_used_function
+            THEN ARRAY(SELECT oid FROM lazyrep_internal.user_relations) ELSE relation_ids END)
+        AND c.oid::bigint >= 16384 AND contype = 'c' AND connamespace <> pg_my_temp_schema()
+        AND CASE WHEN lazyrep_internal.is_own_row(c.xmin) OR changes_used_function
             THEN NOT lazyrep_internal.is_immutable(conbin) END;
 
     PERFORM lazyrep_internal.refuse(
@@ -88,7 +97,7 @@ BEGIN
             partrelid::regclass),
         'Use LIST partitioning for an enum or reg* type.')
     FROM pg_partitioned_table p
-    WHERE partstrat = 'h' AND lazyrep_internal.is_own_row(p.xmin) AND EXISTS (
+    WHERE partrelid = ANY (relation_ids) AND partstrat = 'h' AND lazyrep_internal.is_own_row(p.xmin) AND EXISTS (
         SELECT FROM (
             SELECT atttypid FROM pg_attribute WHERE attrelid = partrelid AND attnum = ANY (partattrs)
             UNION ALL SELECT match[1]::oid
@@ -102,14 +111,14 @@ BEGIN
 END $$;
 
 -- The checks that a later statement of the same transaction may still satisfy.
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_final_definitions() RETURNS void
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_final_definitions(relation_ids oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lazyrep_internal.refuse(
         format('domain constraint %I is NOT VALID, so a replica could reject a stored value',
             conname),
         'Correct the stored values, and add the constraint without NOT VALID.')
-    FROM pg_constraint WHERE oid >= 16384 AND contypid <> 0 AND NOT convalidated;
+    FROM pg_constraint WHERE conrelid = 0 AND contypid >= 16384 AND NOT convalidated;
 
     PERFORM lazyrep_internal.refuse(
         format('the owner of table %s cannot execute %s, which its constraints or indexes call',
@@ -118,28 +127,10 @@ BEGIN
     FROM lazyrep_internal.row_expressions
     JOIN lazyrep_internal.user_relations r ON r.oid = table_id,
         lazyrep_internal.list_called_functions(expression) function_id
-    WHERE NOT has_function_privilege(relowner, function_id, 'EXECUTE');
+    WHERE table_id = ANY (relation_ids) AND NOT has_function_privilege(relowner, function_id, 'EXECUTE');
 END $$;
 
--- A hash of the names and owners of the schema's objects. A sum needs no sort.
-CREATE OR REPLACE FUNCTION lazyrep_internal.hash_object_names() RETURNS text
-LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$
-BEGIN
-    RETURN (
-        WITH schemas AS MATERIALIZED (
-            SELECT oid, nspowner, hashnameextended(nspname, 0) AS seed FROM lazyrep_internal.user_schemas)
-        SELECT coalesce(sum(hashnameextended(pg_get_userbyid(owner_id), name_hash)), 0) || ' ' FROM (
-            SELECT nspowner, seed FROM schemas
-            UNION ALL SELECT relowner, hashnameextended(relname, seed # relkind::integer)
-                FROM pg_class c JOIN schemas n ON n.oid = relnamespace WHERE c.oid >= 16384
-            UNION ALL SELECT proowner, hashtextextended(p.oid::regprocedure::text, seed # 1)
-                FROM pg_proc p JOIN schemas n ON n.oid = pronamespace WHERE p.oid >= 16384
-            UNION ALL SELECT typowner, hashnameextended(typname, seed # 2)
-                FROM pg_type t JOIN schemas n ON n.oid = typnamespace WHERE t.oid >= 16384
-        ) objects (owner_id, name_hash));
-END $$;
-
--- Whether this transaction has written a catalog row that hash_object_names reads.
+-- Whether this transaction has written a catalog row that hash_schema_names reads.
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_own_object_names() RETURNS boolean
 LANGUAGE plpgsql SET enable_seqscan = on AS $$
 BEGIN
@@ -150,41 +141,46 @@ BEGIN
 END $$;
 
 -- The expressions that this transaction has stored after the command start_id, with their constants
--- evaluated.
-CREATE OR REPLACE FUNCTION lazyrep_internal.describe_new_expressions(start_id bigint) RETURNS text
-LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$
+-- evaluated. A command locks the relations whose expressions it stores.
+CREATE OR REPLACE FUNCTION lazyrep_internal.describe_new_expressions(start_id bigint, is_confined boolean)
+RETURNS text LANGUAGE plpgsql @OUTPUT_SETTINGS@ AS $$
+DECLARE
+    table_ids oid[] := ARRAY(SELECT oid FROM lazyrep_internal.user_relations
+        WHERE oid = ANY (lazyrep_internal.list_own_changed_relations()));
 BEGIN
     RETURN (SELECT coalesce(string_agg(line, ' ' ORDER BY line COLLATE "C"), '') FROM (
-        SELECT adrelid, cmin, pg_get_expr(adbin, adrelid) FROM pg_attrdef
-            WHERE lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT conrelid, cmin, pg_get_constraintdef(oid) FROM pg_constraint
-            WHERE contype = 'c' AND lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT indrelid, cmin, pg_get_indexdef(indexrelid) FROM pg_index
-            WHERE lazyrep_internal.is_own_row(xmin) AND coalesce(indexprs, indpred) IS NOT NULL
-        UNION ALL SELECT ev_class, cmin, pg_get_ruledef(oid) FROM pg_rewrite
-            WHERE lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT polrelid, cmin,
-                concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
-            FROM pg_policy WHERE lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT 0, cmin, typdefault FROM pg_type
-            WHERE typdefault IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT tgrelid, cmin, pg_get_triggerdef(oid) FROM pg_trigger
-            WHERE tgqual IS NOT NULL AND NOT tgisinternal AND lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT partrelid, cmin, pg_get_partkeydef(partrelid) FROM pg_partitioned_table
-            WHERE partexprs IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
-        UNION ALL SELECT 0, cmin, concat(pg_get_expr(proargdefaults, 0), pg_get_function_sqlbody(oid))
+        SELECT cmin, pg_get_expr(adbin, adrelid) FROM pg_attrdef
+            WHERE adrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, pg_get_constraintdef(oid) FROM pg_constraint
+            WHERE conrelid = ANY (CASE WHEN is_confined THEN table_ids ELSE table_ids || 0::oid END)
+                AND contype = 'c' AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, pg_get_indexdef(indexrelid) FROM pg_index
+            WHERE indrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+                AND coalesce(indexprs, indpred) IS NOT NULL
+        UNION ALL SELECT cmin, pg_get_ruledef(oid) FROM pg_rewrite
+            WHERE ev_class = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
+            FROM pg_policy WHERE polrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, pg_get_triggerdef(oid) FROM pg_trigger
+            WHERE tgrelid = ANY (table_ids) AND tgqual IS NOT NULL AND NOT tgisinternal
+                AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, pg_get_partkeydef(partrelid) FROM pg_partitioned_table
+            WHERE partrelid = ANY (table_ids) AND partexprs IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, (SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE oid = inhrelid)
+            FROM pg_inherits
+            WHERE start_id < 0 AND inhrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, typdefault FROM pg_type
+            WHERE NOT is_confined AND typdefault IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+        UNION ALL SELECT cmin, concat(pg_get_expr(proargdefaults, 0), pg_get_function_sqlbody(oid))
             FROM pg_proc
-            WHERE oid >= 16384 AND coalesce(proargdefaults, prosqlbody) IS NOT NULL
+            WHERE NOT is_confined AND oid >= 16384 AND coalesce(proargdefaults, prosqlbody) IS NOT NULL
                 AND lazyrep_internal.is_own_row(xmin) AND pronamespace <> pg_my_temp_schema()
-        UNION ALL SELECT oid, cmin, pg_get_expr(relpartbound, 0) FROM pg_class
-            WHERE relpartbound IS NOT NULL AND start_id < 0
-    ) lines (table_id, command_id, line)
-    WHERE command_id::text::bigint > start_id
-        AND (table_id = 0 OR table_id IN (SELECT oid FROM lazyrep_internal.user_relations)));
+    ) lines (command_id, line)
+    WHERE command_id::text::bigint > start_id);
 END $$;
 
-CREATE OR REPLACE FUNCTION lazyrep_internal.hash_own_expressions() RETURNS text
-LANGUAGE sql AS 'SELECT pg_catalog.md5(lazyrep_internal.describe_new_expressions(-1))';
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_own_expressions(is_confined boolean) RETURNS text
+LANGUAGE sql AS 'SELECT pg_catalog.md5(lazyrep_internal.describe_new_expressions(-1, is_confined))';
 
 -- PostgreSQL turns 'now' and 'today' into constants. The trial apply finds those that change at once.
 -- This finds the others: a stored date that is near the current one and is not in the statement.
@@ -199,7 +195,8 @@ BEGIN
     PERFORM lazyrep_internal.refuse(
         'the definition would store the current date as a constant, which replicas cannot repeat',
         format('Use current_date or now(), or write the date as the literal %L.', day))
-    FROM lazyrep_internal.describe_new_expressions(start_id) expressions,
+    FROM lazyrep_internal.describe_new_expressions(
+            start_id, NOT EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'G')) expressions,
         LATERAL (SELECT (current_date + days)::text FROM generate_series(-2, 2) days) near (day)
     WHERE strpos(expressions, day) > 0 AND strpos(statement, day) = 0;
 END $$;

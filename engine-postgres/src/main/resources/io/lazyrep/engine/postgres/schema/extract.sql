@@ -23,6 +23,7 @@ DECLARE
     last_command CONSTANT cid := '2147483647';
     has_ddl boolean := false;
     changes_schema boolean := false;
+    is_confined boolean := false;
     is_writer boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
 BEGIN
     IF is_writer THEN
@@ -42,11 +43,17 @@ BEGIN
         IF current_setting('lazyrep_internal.transaction_tables', true) <> '' THEN
             PERFORM lazyrep_internal.drop_transaction_tables();
         END IF;
-        PERFORM lazyrep_internal.check_final_definitions();
         IF NOT current_setting('transaction_read_only')::boolean THEN
             PERFORM lazyrep_internal.check_dropped_references();
             PERFORM lazyrep_internal.record_table_names();
         END IF;
+        PERFORM pg_stat_force_next_flush();
+        RETURN QUERY SELECT f.kind, f.relation_id, last_command, f.first_value, NULL::bytea
+        FROM lazyrep_internal.describe_footprint() f;
+        is_confined := FOUND;
+        PERFORM lazyrep_internal.check_final_definitions(CASE WHEN is_confined
+            THEN lazyrep_internal.list_own_changed_relations()
+            ELSE ARRAY(SELECT oid FROM lazyrep_internal.user_relations) END);
     END IF;
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, NULL::bytea, NULL::bytea
@@ -58,7 +65,7 @@ BEGIN
         WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
             AND l.mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock');
     END IF;
-    IF changes_schema AND EXISTS (
+    IF changes_schema AND NOT is_confined AND EXISTS (
         SELECT FROM pg_type t JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
         LEFT JOIN pg_class c ON c.oid = typrelid
         WHERE t.oid >= 16384 AND lazyrep_internal.is_own_row(t.xmin) AND typarray <> 0
@@ -78,8 +85,9 @@ BEGIN
         AND lazyrep_internal.has_own_object_names())
     THEN
         RETURN QUERY SELECT 'F'::"char", 0::oid, last_command,
-            convert_to(lazyrep_internal.hash_object_names(), 'UTF8'),
-            CASE WHEN changes_schema THEN convert_to(lazyrep_internal.hash_own_expressions(), 'UTF8') END;
+            CASE WHEN NOT is_confined THEN convert_to(lazyrep_internal.hash_schema_names()::text, 'UTF8') END,
+            CASE WHEN changes_schema
+                THEN convert_to(lazyrep_internal.hash_own_expressions(is_confined), 'UTF8') END;
     END IF;
 END $$;
 

@@ -73,7 +73,14 @@ BEGIN
     RETURN QUERY SELECT DISTINCT unnest(table_ids)
     FROM (
         SELECT atttypid, array_agg(attrelid) AS table_ids FROM pg_attribute
-        WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped GROUP BY atttypid OFFSET 0) types
+        WHERE attnum > 0 AND NOT attisdropped AND attrelid = ANY (ARRAY(
+            -- Other tables have a capture trigger that checks no value.
+            SELECT (SELECT tgrelid FROM pg_trigger WHERE oid = objid) FROM pg_depend
+            WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'lazyrep_internal.capture_text_row'::regproc
+                AND classid = 'pg_trigger'::regclass
+            UNION SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384
+                AND (SELECT relkind FROM pg_class WHERE oid = ev_class) = 'm'))
+        GROUP BY atttypid OFFSET 0) types
     WHERE EXISTS (SELECT FROM lazyrep_internal.expand_type(atttypid)
         WHERE oid < 10000 AND typname ~ '^(reg|aclitem)');
 END $$;

@@ -388,8 +388,6 @@ RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- setval alone would outlast the rollback of a trial.
   PERFORM lazyrep_internal.replace_storage(sequence);
-  DELETE FROM lazyrep_internal.sequences s
-  WHERE NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = s.sequence_id);
   PERFORM lazyrep_setval(sequence, value, is_called);
   INSERT INTO lazyrep_internal.sequences
   SELECT sequence, pg_relation_filenode(sequence), counter, value, is_called, coalesce(key, counter),

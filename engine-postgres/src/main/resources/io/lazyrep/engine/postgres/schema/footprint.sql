@@ -1,0 +1,128 @@
+-- The relations that a schema change touches. A change is confined if it is known to have changed
+-- nothing else. See journal/confined-schema-changes.md.
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_relation_command(command_tag text) RETURNS boolean
+LANGUAGE sql IMMUTABLE
+RETURN command_tag ~ '^(CREATE|ALTER|DROP|REFRESH) (TABLE|INDEX|SEQUENCE|(MATERIALIZED )?VIEW|TRIGGER|POLICY|RULE)$'
+    OR command_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'COMMENT');
+
+-- The relations that this transaction has locked, dropped ones included. An index counts as its table.
+CREATE OR REPLACE VIEW lazyrep_internal.own_relations AS
+    SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = l.relation_id), l.relation_id) AS relation_id,
+        bool_or(blocks_writers OR blocks_maintenance) AS is_changed
+    FROM lazyrep_internal.own_locks l GROUP BY 1;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_own_changed_relations() RETURNS oid[]
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN ARRAY(SELECT relation_id FROM lazyrep_internal.own_relations WHERE is_changed);
+END $$;
+
+-- The names that a relation occupies in its schema, besides its own. The name of a constraint matters
+-- only to the generated names of others.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_part_names(table_id oid) RETURNS text[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT (SELECT relname FROM pg_class WHERE oid = indexrelid) FROM pg_index WHERE indrelid = table_id
+        UNION SELECT conname FROM pg_constraint
+            WHERE conrelid = table_id AND conname ~ '_(fkey|check|not_null)\d*$'
+        ORDER BY 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_name(
+    schema_name name, object_name name, kind "char", owner_id oid)
+RETURNS bigint LANGUAGE sql STABLE
+RETURN hashnameextended(pg_get_userbyid(owner_id),
+    hashnameextended(object_name, hashnameextended(schema_name, kind::integer)));
+
+-- The terms of a relation and its indexes in hash_schema_names.
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_relation_names(table_id oid) RETURNS bigint
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(bit_xor(lazyrep_internal.hash_name(nspname, relname, relkind, relowner)), 0)
+        FROM lazyrep_internal.user_relations
+        WHERE oid = ANY (table_id || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_id)));
+END $$;
+
+-- A hash of the names and owners of the schema's objects. Its terms are combined by XOR, so that a
+-- confined change can replace those of its relations.
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_schema_names() RETURNS bigint
+LANGUAGE plpgsql @OUTPUT_SETTINGS@ SET enable_seqscan = on AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(bit_xor(lazyrep_internal.hash_name(nspname, object_name, kind, owner_id)), 0)
+        FROM (
+            SELECT oid, nspname, 'N'::"char", nspowner FROM pg_namespace
+            UNION ALL SELECT relnamespace, relname, relkind, relowner FROM pg_class WHERE oid >= 16384
+            UNION ALL SELECT pronamespace, md5(oid::regprocedure::text), 'F', proowner FROM pg_proc
+                WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
+            UNION ALL SELECT typnamespace, typname, 'T', typowner FROM pg_type
+                WHERE oid >= 16384 AND typrelid = 0 AND typarray <> 0
+        ) objects (schema_id, object_name, kind, owner_id)
+        JOIN lazyrep_internal.user_schemas n ON n.oid = schema_id);
+END $$;
+
+-- Whether this transaction has changed only relation_ids, and no other object depends on how.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_confined(relation_ids oid[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN NOT EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'G')
+        -- These counters show what no event trigger reports, such as a role or a dropped function.
+        AND NOT EXISTS (
+            SELECT FROM pg_class
+            WHERE oid < 10000 AND relkind = 'r' AND relname NOT IN ('pg_class', 'pg_attribute',
+                    'pg_attrdef', 'pg_constraint', 'pg_index', 'pg_inherits', 'pg_partitioned_table',
+                    'pg_trigger', 'pg_rewrite', 'pg_policy', 'pg_sequence', 'pg_type', 'pg_depend',
+                    'pg_shdepend', 'pg_description', 'pg_statistic', 'pg_statistic_ext_data')
+                AND pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
+                    + pg_stat_get_xact_tuples_deleted(oid) > 0)
+        -- REASSIGN OWNED in a routine can change a type alone.
+        AND (pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass) = 0 OR NOT EXISTS (
+            SELECT FROM pg_shdepend, LATERAL (SELECT xmin FROM pg_type WHERE oid = objid OFFSET 0) t
+            WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+                AND classid = 'pg_type'::regclass AND lazyrep_internal.is_own_row(t.xmin)))
+        AND NOT EXISTS (
+            SELECT FROM pg_class c, LATERAL (SELECT xmin, * FROM pg_type WHERE oid = reltype OFFSET 0) t
+            WHERE c.oid = ANY (relation_ids) AND (
+                -- The columns and functions of its row type change with it.
+                EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass
+                    AND refobjid = ANY (ARRAY[t.oid, t.typarray]) AND deptype <> 'i' OFFSET 0)
+                -- A new name can hide a type from a statement, or rename an array type.
+                OR (lazyrep_internal.is_own_row(t.xmin) AND (t.typname ~ '^_' OR EXISTS (
+                    SELECT FROM pg_type WHERE typname = t.typname AND typrelid = 0 OFFSET 0)))));
+END $$;
+
+-- The events that SchemaFootprint.java reads, or none if the change is not confined.
+CREATE OR REPLACE FUNCTION lazyrep_internal.describe_footprint()
+RETURNS TABLE (kind "char", relation_id oid, first_value bytea) LANGUAGE plpgsql AS $$
+#variable_conflict use_column
+DECLARE
+    changed_ids oid[];
+    locked_ids oid[];
+BEGIN
+    SELECT array_agg(DISTINCT relation_id) FILTER (WHERE is_changed), array_agg(DISTINCT relation_id)
+    INTO changed_ids, locked_ids
+    FROM (TABLE lazyrep_internal.own_relations
+        UNION ALL SELECT relation_id, true FROM lazyrep_internal.own_events e
+        WHERE kind = 'L' AND (SELECT true FROM pg_index WHERE indexrelid = e.relation_id) IS NULL) relations;
+    IF NOT lazyrep_internal.is_confined(changed_ids) THEN
+        RETURN;
+    END IF;
+    RETURN QUERY
+    SELECT 'P'::"char", id, (
+        SELECT lazyrep_internal.encode_fields(VARIADIC
+            ARRAY[lazyrep_internal.hash_relation_names(id)::text, nspname::text, relname::text]
+                || lazyrep_internal.list_part_names(id))
+        FROM lazyrep_internal.user_relations WHERE oid = id)
+    FROM unnest(changed_ids) id
+    UNION ALL SELECT 'p', id, NULL FROM unnest(locked_ids) id;
+    RETURN QUERY
+    SELECT 'H'::"char", 0::oid, lazyrep_internal.encode_fields(VARIADIC 'pg_catalog'::text || ARRAY(
+        SELECT DISTINCT CASE WHEN match[1] IN ('$user', '"$user"') THEN settings ->> 'role' ELSE match[1] END
+        FROM (SELECT DISTINCT convert_from(substr(first_value, 1,
+                position(decode('00', 'hex') IN first_value) - 1), 'UTF8')::jsonb
+            FROM lazyrep_internal.own_events WHERE kind = '[') starts (settings),
+            regexp_matches(settings ->> 'search_path', '(?:"[^"]*")+|[^,\s]+', 'g') match));
+END $$;
