@@ -2,24 +2,16 @@ package io.lazyrep.cli;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
-import io.lazyrep.cli.transfer.BlockingReactor;
-import io.lazyrep.cli.transfer.ClusterSeeder;
-import io.lazyrep.cli.transfer.ProgressReporter;
-import io.lazyrep.cli.transfer.StagingEngine;
-import io.lazyrep.cli.transfer.WorkDirectory;
+import io.lazyrep.cli.transfer.ImportOptions;
+import io.lazyrep.cli.transfer.OfflineImport;
+import io.lazyrep.cli.transfer.OnlineImport;
+import io.lazyrep.cli.transfer.SourceCheck;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.core.storage.RecordFiles;
-import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.engine.postgres.migration.SourceDatabase;
-import io.lazyrep.engine.postgres.migration.SourceLocale;
-import io.lazyrep.engine.postgres.migration.StagingDatabase;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,14 +22,10 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "import",
-    description =
-        "Copies a PostgreSQL database into a running cluster that has committed nothing. It only reads the source.")
+    description = "Copies a PostgreSQL database into a running cluster that has committed nothing.")
 final class ImportCommand implements Callable<Integer> {
   private static final Pattern EMBEDDED_PASSWORD =
       Pattern.compile("password\\s*=|://[^/@]*:[^/]*@");
-
-  /** Version 1 is absent from the log, so an empty replica finds it truncated and is rebuilt. */
-  private static final long IMPORTED_VERSION = 2;
 
   @ArgGroup(multiplicity = "1")
   private ClusterLocation location = new ClusterLocation();
@@ -78,6 +66,29 @@ final class ImportCommand implements Callable<Integer> {
       description = "Leaves out large objects, which cannot be replicated.")
   private boolean excludesLargeObjects;
 
+  @Option(
+      names = "--online",
+      description =
+          "Copies a running source, and then follows its changes until the cutover. Repeat the command to resume.")
+  private boolean isOnline;
+
+  @Option(
+      names = "--cutover",
+      description =
+          "Closes the source and opens the cluster, once the online import has caught up. It starts or resumes that import unless it is running.")
+  private boolean isCutover;
+
+  @Option(
+      names = "--cutover-timeout",
+      paramLabel = "SECONDS",
+      description = "Opens the source again if a cutover takes longer. Default: ${DEFAULT-VALUE}.")
+  private int cutoverTimeoutSeconds = 8;
+
+  @Option(
+      names = "--abort",
+      description = "Removes the slot and the other objects of an online import from the source.")
+  private boolean isAbort;
+
   @Override
   public Integer call() throws IOException {
     ClusterConfig cluster = location.readConfig();
@@ -87,20 +98,22 @@ final class ImportCommand implements Callable<Integer> {
                 excludedTables.stream().map(pattern -> "--exclude-table=" + pattern),
                 excludedSchemas.stream().map(pattern -> "--exclude-schema=" + pattern))
             .toList();
-    try (BlockingReactor loop = new BlockingReactor(cluster);
-        WorkDirectory work = WorkDirectory.create(staging.workParent);
-        SourceDatabase source = new SourceDatabase(cluster, connectionString, exclusions)) {
-      ClusterSeeder seeder = isCheckOnly ? null : new ClusterSeeder(loop);
-      SourceLocale locale = source.fetchLocale();
-      checkSource(cluster, loop, source, locale, work.path());
-      if (seeder != null) {
-        try (StagingEngine engine =
-            new StagingEngine(
-                loop, locale.locale().applyTo(cluster), work.path().resolve("engine"))) {
-          copySource(cluster, engine, source, work.path());
-          seeder.seedCluster(engine, Map.of(), false);
-        }
-      }
+    ImportOptions options =
+        new ImportOptions(
+            cluster,
+            connectionString,
+            exclusions,
+            excludesLargeObjects,
+            jobCount,
+            staging.workParent);
+    if (isCheckOnly) {
+      SourceCheck.runAlone(options, isOnline);
+    } else if (isAbort) {
+      OnlineImport.abortImport(options);
+    } else if (isOnline || isCutover) {
+      OnlineImport.runImport(options, isCutover, Duration.ofSeconds(cutoverTimeoutSeconds));
+    } else {
+      OfflineImport.runImport(options);
     }
     return 0;
   }
@@ -113,81 +126,12 @@ final class ImportCommand implements Callable<Integer> {
           "--from contains a password, which other users can read in the process list; use PGPASSWORD or ~/.pgpass");
     } else if (jobCount < 1) {
       throw new CommandException("--jobs: expected at least 1, got " + jobCount);
+    } else if (cutoverTimeoutSeconds < 1) {
+      throw new CommandException(
+          "--cutover-timeout: expected at least 1, got " + cutoverTimeoutSeconds);
+    } else if (Stream.of(isCheckOnly, isCutover, isAbort).filter(isSet -> isSet).count() > 1) {
+      throw new CommandException("expected at most one of --check, --cutover and --abort");
     }
     Roles.checkEngineInstalled(cluster);
-  }
-
-  /** Restores the schema alone in an engine of its own, where the checks of DDL can see it. */
-  private void checkSource(
-      ClusterConfig cluster,
-      BlockingReactor loop,
-      SourceDatabase source,
-      SourceLocale locale,
-      Path work)
-      throws IOException {
-    System.out.println(
-        "Checking the schema of the source (" + (source.fetchSizeBytes() >> 20) + " MB)");
-    List<String> refusals = new ArrayList<>(source.listRefusals());
-    List<String> differences = new ArrayList<>(source.listDifferences());
-    long largeObjectCount = source.countLargeObjects();
-    if (largeObjectCount > 0 && !excludesLargeObjects) {
-      refusals.add(
-          largeObjectCount
-              + " large objects cannot be replicated. Move them to bytea columns, or add --exclude-large-objects.");
-    }
-    source.dumpSchema(work.resolve("schema"));
-    System.out.println("The copy needs the source's locale: " + locale.locale());
-    try (StagingEngine engine =
-        new StagingEngine(loop, locale.locale().applyTo(cluster), work.resolve("check"))) {
-      engine.start();
-      StagingDatabase database = new StagingDatabase(cluster, work.resolve("check"));
-      database
-          .listOmittedExtensions(source)
-          .forEach(
-              name ->
-                  differences.add(
-                      "extension "
-                          + name
-                          + " is left out, because it is not trusted or not installed here"));
-      refusals.addAll(locale.listRefusals(cluster, database.fetchLocale()));
-      refusals.addAll(database.checkSchema(source, work.resolve("schema")));
-    }
-    differences.forEach(difference -> System.out.println("  differs: " + difference));
-    refusals.forEach(refusal -> System.out.println("  cannot be replicated: " + refusal));
-    if (!refusals.isEmpty()) {
-      throw new CommandException(
-          "nothing was imported. Change or exclude what cannot be replicated ("
-              + refusals.size()
-              + " findings).");
-    }
-    System.out.println("Everything else can be replicated");
-  }
-
-  private void copySource(
-      ClusterConfig cluster, StagingEngine engine, SourceDatabase source, Path work)
-      throws IOException {
-    Path archive = work.resolve("dump");
-    try (var ignored =
-        ProgressReporter.watchDirectory(
-            "Dumping one snapshot of the source to " + archive, archive)) {
-      source.dumpDatabase(archive, jobCount);
-    }
-    engine.start();
-    StagingDatabase database = new StagingDatabase(cluster, work.resolve("engine"));
-    try (var ignored =
-        ProgressReporter.watchDirectory(
-            "Loading the rows, building the indexes and validating the constraints",
-            work.resolve("engine"))) {
-      database.restoreDatabase(source, archive, jobCount);
-      RecordFiles.deleteTree(archive);
-      database.activateReplication(
-          new LogPosition(IMPORTED_VERSION, new SecureRandom().nextLong()));
-    }
-    System.out.println("Comparing the copy with the source");
-    if (!database.compareWithSource(source, System.out::println)) {
-      throw new CommandException("nothing was imported, because the copy differs from the source");
-    }
-    source.releaseSnapshot();
-    engine.start();
   }
 }

@@ -54,6 +54,15 @@ public final class ReplicaVerifier {
     return new ReplicaVerifier(client, timeout).run();
   }
 
+  /**
+   * Compares the replicas at {@code version}, which none may have passed.
+   *
+   * @param timeout for the commit of that version
+   */
+  public static ChecksumComparison compareAt(ClusterClient client, long version, Duration timeout) {
+    return new ReplicaVerifier(client, timeout).attempt(version, timeout.dividedBy(2));
+  }
+
   private ChecksumComparison run() {
     // Without a quorum, fail now instead of waiting for replicas that cannot catch up.
     fetchCommittedVersion();

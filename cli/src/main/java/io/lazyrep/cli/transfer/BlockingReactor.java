@@ -6,9 +6,13 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NettyTransport;
 import java.time.Duration;
@@ -76,6 +80,12 @@ public final class BlockingReactor implements AutoCloseable {
 
   CompletableFuture<CommandResult> submitCommand(Command command) {
     return callQuorum(callback -> certifier.submit(command, callback));
+  }
+
+  Verdict certifyWriteset(TransactionId id, Writeset writeset) {
+    SessionId session = new SessionId(id.issuer(), 0);
+    return waitForResult(
+        callQuorum(callback -> certifier.certify(id, writeset, session, List.of(), callback)));
   }
 
   private <T> CompletableFuture<T> callQuorum(Consumer<Consumer<T>> call) {

@@ -1,10 +1,7 @@
 package io.lazyrep.cli.transfer;
 
-import io.lazyrep.cli.admin.ChecksumComparison;
 import io.lazyrep.cli.admin.ClusterClient;
 import io.lazyrep.cli.admin.ClusterStatus;
-import io.lazyrep.cli.admin.Polling;
-import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.backup.BlockLayout;
@@ -23,14 +20,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 
 /**
  * Makes the state of a {@link StagingEngine} the first state of a running, empty cluster.
@@ -43,15 +37,11 @@ public final class ClusterSeeder {
   private static final int BLOCKS_IN_FLIGHT = 16;
   private static final int BLOCKS_PER_SYNC = 128;
   private static final int COUNTERS_IN_FLIGHT = 1000;
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CERTIFIER_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
-  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(1);
 
   private final BlockingReactor loop;
   private final List<ImageClient> certifiers = new ArrayList<>();
   private final AtomicLong uploadedBytes = new AtomicLong();
-  private volatile String replicaProgress = "";
 
   /** Throws unless every certifier runs and the cluster is empty. */
   public ClusterSeeder(BlockingReactor loop) {
@@ -112,19 +102,7 @@ public final class ClusterSeeder {
       throw new CommandException(
           "a client committed to the cluster meanwhile, so the image was not installed; use a new cluster");
     }
-    try (ClusterClient client = new ClusterClient(loop.getCluster())) {
-      try (var ignored =
-          new ProgressReporter(
-              "The cluster is at version "
-                  + position.version()
-                  + ". Waiting for the replicas to copy the image",
-              () -> replicaProgress)) {
-        while (!haveReplicasReached(client, position.version())) {
-          Polling.sleep(STATUS_INTERVAL);
-        }
-      }
-      compareReplicas(client, position.version(), checksums);
-    }
+    ReplicaComparison.compareImage(loop.getCluster(), position.version(), checksums);
   }
 
   private ImageManifest uploadImage(EngineImage image, LogPosition position) throws IOException {
@@ -198,38 +176,5 @@ public final class ClusterSeeder {
           }
         });
     results.forEach(BlockingReactor::waitForResult);
-  }
-
-  private boolean haveReplicasReached(ClusterClient client, long version) {
-    replicaProgress =
-        ClusterStatus.collect(client, STATUS_TIMEOUT, node -> node.role() == Role.REPLICA)
-            .nodes()
-            .stream()
-            .filter(node -> node.config().role() == Role.REPLICA)
-            .filter(
-                node ->
-                    !node.status().isUp()
-                        || Objects.requireNonNullElse(node.status().appliedVersion(), 0L) < version)
-            .map(node -> node.config().id() + ": " + node.status().detail())
-            .collect(Collectors.joining("; "));
-    return replicaProgress.isEmpty();
-  }
-
-  private static void compareReplicas(
-      ClusterClient client, long version, Map<String, String> expectedChecksums) {
-    ChecksumComparison replicas = ReplicaVerifier.compare(client, VERIFY_TIMEOUT);
-    Map<String, Map<String, String>> checksums = new LinkedHashMap<>(replicas.checksumsByReplica());
-    boolean isUnchanged = replicas.version() == version;
-    if (isUnchanged) {
-      checksums.put("the copy", expectedChecksums);
-    }
-    ChecksumComparison comparison =
-        new ChecksumComparison(replicas.version(), checksums, replicas.failuresByReplica());
-    if (!comparison.isIdentical()) {
-      throw new CommandException(String.join("\n", comparison.describe()));
-    }
-    System.out.println(
-        replicas.describe().get(0)
-            + (isUnchanged ? ", and equal to the copy" : "; clients have already changed them"));
   }
 }

@@ -26,49 +26,60 @@ final class PsqlSession implements AutoCloseable {
   private static final String ROW_PREFIX = "row:";
   private static final String END_MARKER = "end-of-output";
 
+  static final List<String> ARGUMENTS =
+      List.of(
+          "--no-psqlrc",
+          "--quiet",
+          "--no-align",
+          "--tuples-only",
+          "--set=ON_ERROR_STOP=1",
+          "--set=VERBOSITY=terse");
+
   private final Process process;
   private final Writer input;
   private final BufferedReader output;
 
   PsqlSession(ClientPrograms programs) throws IOException {
-    process =
-        programs
-            .createProcess(
-                "psql",
-                List.of(
-                    "--no-psqlrc",
-                    "--quiet",
-                    "--no-align",
-                    "--tuples-only",
-                    "--set=ON_ERROR_STOP=1",
-                    "--set=VERBOSITY=terse"))
-            .start();
+    process = programs.createProcess("psql", ARGUMENTS).start();
     input = process.outputWriter(StandardCharsets.UTF_8);
     output = process.inputReader(StandardCharsets.UTF_8);
+    executeScript(formatSettings());
+  }
+
+  /** Returns the statements that fix the text form of values, and turn the timeouts off. */
+  static String formatSettings() {
     Map<String, String> settings = new TreeMap<>(SessionSettings.OUTPUT);
     settings.putAll(
-        Map.of(
-            "search_path",
-            "pg_catalog",
-            "row_security",
-            "off",
-            "client_min_messages",
-            "error",
-            "statement_timeout",
-            "0",
-            "idle_in_transaction_session_timeout",
-            "0"));
-    executeScript(
-        settings.entrySet().stream()
+        Map.of("search_path", "pg_catalog", "row_security", "off", "client_min_messages", "error"));
+    return settings.entrySet().stream()
             .map(entry -> "SET " + entry.getKey() + " = " + SqlText.quoteLiteral(entry.getValue()))
-            .collect(Collectors.joining(";\n")));
+            .collect(Collectors.joining(";\n"))
+        + """
+        ;
+        DO $$ BEGIN
+          PERFORM set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
+            'transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout');
+        END $$""";
+  }
+
+  boolean isOpen() {
+    return process.isAlive();
   }
 
   /** Returns the values of a query with one text column that is never null. */
   List<String> queryColumn(String query) throws IOException {
+    return queryColumns(List.of(query));
+  }
+
+  /** Concatenates the results of {@link #queryColumn}, in one round trip. */
+  List<String> queryColumns(List<String> queries) throws IOException {
     return executeScript(
-        "SELECT '%s' || encode(convert_to(value, 'UTF8'), 'hex') FROM (\n%s\n) AS result (value)"
-            .formatted(ROW_PREFIX, query));
+        queries.stream()
+            .map(
+                query ->
+                    "SELECT '%s' || encode(convert_to(value, 'UTF8'), 'hex') FROM (\n%s\n) AS result (value)"
+                        .formatted(ROW_PREFIX, query))
+            .collect(Collectors.joining("\\;\n")));
   }
 
   String queryValue(String query) throws IOException {
@@ -93,6 +104,7 @@ final class PsqlSession implements AutoCloseable {
         messages.append(line).append('\n');
       }
     }
+    close();
     throw new IOException(messages.toString().strip());
   }
 

@@ -8,8 +8,14 @@ import io.lazyrep.sql.SqlText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One read-only snapshot of the database that is imported. The methods block. */
 public final class SourceDatabase implements AutoCloseable {
@@ -18,7 +24,12 @@ public final class SourceDatabase implements AutoCloseable {
       """
       (lower(setting_name) !~ '^(lazyrep|local_preload_libraries|transaction_timeout|default_table|temp_tablespaces)'
         AND coalesce((SELECT context = 'user' FROM pg_settings WHERE lower(name) = lower(setting_name)),
-          setting_name LIKE '%.%'))""";
+          setting_name LIKE '%.%')
+        AND (setrole, setting_name) <> (0, 'default_transaction_read_only'))""";
+
+  private static final int MAX_LOCK_ATTEMPTS = 60;
+
+  private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
   private static final String HAS_PASSWORD_ACCESS =
       "SELECT has_table_privilege('pg_authid', 'SELECT')::text";
@@ -27,24 +38,49 @@ public final class SourceDatabase implements AutoCloseable {
   private final ClientPrograms programs;
   private final List<String> dumpOptions;
   private final PsqlSession session;
+  private final String snapshotId;
 
   /** {@code exclusions} are options of pg_dump, such as {@code --exclude-table=logs}. */
   public SourceDatabase(ClusterConfig cluster, String connectionString, List<String> exclusions)
       throws IOException {
+    this(cluster, connectionString, exclusions, BEGIN);
+  }
+
+  private SourceDatabase(
+      ClusterConfig cluster, String connectionString, List<String> exclusions, String beginScript)
+      throws IOException {
     this.cluster = cluster;
     programs = new ClientPrograms(PostgresInstallation.locate(cluster), connectionString, Map.of());
     session = new PsqlSession(programs);
-    session.executeScript("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    session.executeScript(beginScript);
+    snapshotId = session.queryValue("SELECT pg_export_snapshot()");
     dumpOptions = new ArrayList<>(exclusions);
     dumpOptions.addAll(
         List.of(
-            "--snapshot=" + session.queryValue("SELECT pg_export_snapshot()"),
-            "--format=directory",
-            "--compress=1",
-            "--no-sync",
+            "--snapshot=" + snapshotId,
+            "--exclude-schema=" + SourcePublication.NAME,
             "--no-blobs",
             "--no-publications",
             "--no-subscriptions"));
+  }
+
+  /**
+   * Creates a logical replication slot, which waits for the running transactions. The snapshot has
+   * exactly the commits that the slot will not send.
+   */
+  public static SourceDatabase createSlot(
+      ClusterConfig cluster, String connectionString, List<String> exclusions, String slotName)
+      throws IOException {
+    return new SourceDatabase(
+        cluster,
+        connectionString,
+        exclusions,
+        """
+        \\connect -reuse-previous=on replication=database
+        %s;
+        %s;
+        CREATE_REPLICATION_SLOT %s LOGICAL pgoutput USE_SNAPSHOT"""
+            .formatted(PsqlSession.formatSettings(), BEGIN, slotName));
   }
 
   public long fetchSizeBytes() throws IOException {
@@ -90,22 +126,71 @@ public final class SourceDatabase implements AutoCloseable {
   /** The result contains password verifiers. */
   List<String> listRoleStatements() throws IOException {
     List<String> statements = new ArrayList<>(session.queryColumn(readQuery("source-roles.sql")));
-    if (canReadPasswords()) {
-      statements.addAll(
-          session.queryColumn(
-              "SELECT format('ALTER ROLE %I PASSWORD %L', rolname, rolpassword) FROM pg_authid"
-                  + " WHERE rolpassword ~ '^SCRAM-SHA-256' AND rolname <> "
-                  + SqlText.quoteLiteral(cluster.owner())));
-    }
+    statements.addAll(listPasswordStatements());
     return statements;
   }
 
+  /** Returns the statements that give each role its SCRAM verifier, or else no password. */
+  public List<String> listPasswordStatements() throws IOException {
+    return canReadPasswords()
+        ? session.queryColumn(
+            """
+            SELECT format('ALTER ROLE %I PASSWORD %L', rolname, substring(rolpassword FROM '^SCRAM-SHA-256.*'))
+            FROM pg_authid WHERE rolname !~ '^pg_' AND rolname <>\s"""
+                + SqlText.quoteLiteral(cluster.owner()))
+        : List.of();
+  }
+
+  /** Returns the tags of {@code pg_restore --list} for privileges on {@code extensions}. */
+  List<String> listPrivilegeTags(List<String> extensions) throws IOException {
+    return session.queryColumn(
+        PsqlSession.readScript("omitted-privileges.sql")
+            .replace(
+                "@EXTENSIONS@",
+                extensions.stream()
+                    .map(SqlText::quoteLiteral)
+                    .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"))));
+  }
+
+  public SchemaFingerprint fetchFingerprint(boolean excludesLargeObjects) throws IOException {
+    return SchemaFingerprint.computeHashes(
+        runSchemaDump("--schema-only"),
+        session.queryColumn(readQuery("source-roles.sql")),
+        !excludesLargeObjects && countLargeObjects() > 0);
+  }
+
   public void dumpSchema(Path archive) throws IOException {
-    runDump(archive, "--schema-only");
+    runSchemaDump("--format=custom", "--file=" + archive, "--schema-only");
+  }
+
+  /** Like {@link #dumpSchema}, with the commands that refresh the materialized views. */
+  public void dumpDefinitions(Path archive) throws IOException {
+    runSchemaDump(
+        "--format=custom", "--file=" + archive, "--section=pre-data", "--section=post-data");
   }
 
   public void dumpDatabase(Path archive, int jobCount) throws IOException {
-    runDump(archive, "--jobs=" + jobCount);
+    programs.runSuccessfully(
+        "pg_dump",
+        listDumpArguments(
+            "--format=directory",
+            "--file=" + archive,
+            "--compress=1",
+            "--no-sync",
+            "--jobs=" + jobCount));
+  }
+
+  /** Reads only the objects of {@code importedNames}, as {@link ContentSummary} names them. */
+  public ContentSummary summarizeContent(Collection<String> importedNames, int jobCount)
+      throws IOException {
+    return ContentSummary.summarizeObjects(
+        () -> {
+          PsqlSession reader = new PsqlSession(programs);
+          reader.executeScript(getSnapshotImport());
+          return reader;
+        },
+        Set.copyOf(importedNames)::contains,
+        jobCount);
   }
 
   /** An open snapshot keeps the source from removing dead rows. No query may follow. */
@@ -113,14 +198,38 @@ public final class SourceDatabase implements AutoCloseable {
     session.close();
   }
 
-  PsqlSession getSession() {
-    return session;
+  ClientPrograms getPrograms() {
+    return programs;
   }
 
-  private void runDump(Path archive, String option) throws IOException {
-    List<String> arguments = new ArrayList<>(dumpOptions);
-    arguments.addAll(List.of(option, "--file=" + archive));
-    programs.runSuccessfully("pg_dump", arguments);
+  /** Returns the statements with which another session starts a transaction in the snapshot. */
+  String getSnapshotImport() {
+    return BEGIN + "; SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(snapshotId);
+  }
+
+  /**
+   * pg_dump locks one table after another. It times out early and starts again, because in a
+   * deadlock the source could abort the transaction of a client instead.
+   */
+  private String runSchemaDump(String... options) throws IOException {
+    List<String> arguments = listDumpArguments(options);
+    arguments.add("--lock-wait-timeout=300ms");
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return programs.runSuccessfully("pg_dump", arguments);
+      } catch (IOException failure) {
+        if (attempt == MAX_LOCK_ATTEMPTS
+            || !String.valueOf(failure.getMessage()).contains("IN ACCESS SHARE MODE")) {
+          throw failure;
+        }
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+      }
+    }
+  }
+
+  private List<String> listDumpArguments(String... options) {
+    return Stream.concat(dumpOptions.stream(), Stream.of(options))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private boolean canReadPasswords() throws IOException {

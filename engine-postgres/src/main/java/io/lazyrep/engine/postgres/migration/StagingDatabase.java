@@ -8,6 +8,7 @@ import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.analysis.NotifyRewriter;
 import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterFile;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,6 +31,12 @@ public final class StagingDatabase {
   /** An entry of {@code pg_restore --list} that creates or comments on an extension. */
   private static final Pattern EXTENSION_ENTRY =
       Pattern.compile("\\d+; \\d+ \\d+ (?:EXTENSION -|COMMENT - EXTENSION) \"?([^\" ]+).*");
+
+  /** An entry for privileges. It ends with the schema, the tag and the owner. */
+  private static final Pattern PRIVILEGE_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ ACL (.*)");
+
+  private static final Pattern IMPORT_TRIGGER_ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ EVENT TRIGGER - " + SourcePublication.NAME + " .*");
 
   private static final Pattern RESTORE_ERROR =
       Pattern.compile("could not execute query: ERROR: +(.*)(?s:.*?)Command was: (.*)");
@@ -124,6 +130,23 @@ public final class StagingDatabase {
   /** Loads the rows before it builds the indexes and validates the constraints. */
   public void restoreDatabase(SourceDatabase source, Path archive, int jobCount)
       throws IOException {
+    List<String> arguments = createTables(source, archive);
+    restoreSections(arguments, "--section=data", "--section=post-data", "--jobs=" + jobCount);
+    rewriteNotifyStatements();
+  }
+
+  /** Like the other overload, for an {@code archive} without rows. It releases the snapshot. */
+  public void restoreDatabase(SourceDatabase source, Path archive, TableFiles rows, int jobCount)
+      throws IOException {
+    List<String> arguments = createTables(source, archive);
+    source.releaseSnapshot();
+    rows.loadTables(programs, jobCount);
+    restoreSections(arguments, "--section=post-data", "--jobs=" + jobCount);
+    rewriteNotifyStatements();
+  }
+
+  /** Returns the arguments of pg_restore. */
+  private List<String> createTables(SourceDatabase source, Path archive) throws IOException {
     List<String> arguments = prepareRestore(source, archive);
     restoreSections(arguments, "--section=pre-data");
     int fillfactor = cluster.get(PostgresSettings.FILLFACTOR);
@@ -133,8 +156,42 @@ public final class StagingDatabase {
         FROM lazyrep_internal.user_relations JOIN pg_class c USING (oid)
         WHERE c.relkind = 'r' AND coalesce(reloptions::text, '') !~ 'fillfactor=' AND %1$d < 100 \\gexec"""
             .formatted(fillfactor));
-    restoreSections(arguments, "--section=data", "--section=post-data", "--jobs=" + jobCount);
-    rewriteNotifyStatements();
+    return arguments;
+  }
+
+  /** Returns the SQL names of the tables that store rows. */
+  public List<String> listTables() throws IOException {
+    return listRelations('r');
+  }
+
+  public List<String> listMaterializedViews() throws IOException {
+    return listRelations('m');
+  }
+
+  public SequenceStates readSequences() throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      return SequenceStates.readStates(session, listRelations('S'));
+    }
+  }
+
+  private List<String> listRelations(char kind) throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      return session.queryColumn(
+          "SELECT oid::regclass::text FROM lazyrep_internal.user_relations WHERE relkind = '%c'"
+              .formatted(kind));
+    }
+  }
+
+  /** Stops logins, and writes of the owner. Returns the statements that allow them again. */
+  public String holdClients() throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      List<String> scripts =
+          session.queryColumn(
+              "SELECT unnest(ARRAY[hold_sql, release_sql]) FROM (%s) scripts"
+                  .formatted(PsqlSession.readScript("hold-clients.sql")));
+      session.executeScript(scripts.get(0));
+      return scripts.get(1);
+    }
   }
 
   private void rewriteNotifyStatements() throws IOException {
@@ -156,12 +213,28 @@ public final class StagingDatabase {
                 .formatted(position.version(), position.hash()));
   }
 
-  /** Reports one line for each table and sequence, and returns whether all tables are equal. */
-  public boolean compareWithSource(SourceDatabase source, Consumer<String> report)
-      throws IOException {
+  /** Returns the names under which {@link #summarizeContent} lists the tables and sequences. */
+  public List<String> listSummaryNames() throws IOException {
+    return List.copyOf(ContentSummary.listQueries(() -> new PsqlSession(programs)).keySet());
+  }
+
+  /** Returns those of {@link #listSummaryNames} that stand for {@code tables}. */
+  public List<String> getSummaryNames(List<SourceTable> tables) throws IOException {
     try (PsqlSession session = new PsqlSession(programs)) {
-      return ContentSummary.compareDatabases(source.getSession(), session, report);
+      return session
+          .queryColumns(
+              tables.stream()
+                  .map(table -> SqlText.quoteLiteral(table.name().toSql()))
+                  .map("SELECT to_json('table ' || %s::regclass)::text"::formatted)
+                  .toList())
+          .stream()
+          .map(ContentSummary::decodeName)
+          .toList();
     }
+  }
+
+  public ContentSummary summarizeContent(int jobCount) throws IOException {
+    return ContentSummary.summarizeObjects(() -> new PsqlSession(programs), name -> true, jobCount);
   }
 
   /** Creates the roles, suspends the capture of DDL, and returns the arguments of pg_restore. */
@@ -170,18 +243,24 @@ public final class StagingDatabase {
         "SELECT format('ALTER EVENT TRIGGER %I DISABLE', evtname) FROM pg_event_trigger WHERE evtenabled = 'O' \\gexec\n"
             + String.join(";\n", source.listRoleStatements()));
     List<String> omittedExtensions = listOmittedExtensions(source);
+    List<String> omittedTags = source.listPrivilegeTags(omittedExtensions);
     List<String> entries =
         programs
             .runSuccessfully("pg_restore", List.of("--list", archive.toString()))
             .lines()
-            .filter(
-                line -> {
-                  Matcher extension = EXTENSION_ENTRY.matcher(line);
-                  return !extension.matches() || !omittedExtensions.contains(extension.group(1));
-                })
+            .filter(entry -> !isOmitted(entry, omittedExtensions, omittedTags))
             .toList();
     Path list = Files.write(archive.resolveSibling(archive.getFileName() + ".list"), entries);
     return List.of("--no-tablespaces", "--use-list=" + list, archive.toString());
+  }
+
+  private static boolean isOmitted(String entry, List<String> extensions, List<String> tags) {
+    Matcher extension = EXTENSION_ENTRY.matcher(entry);
+    Matcher privileges = PRIVILEGE_ENTRY.matcher(entry);
+    return (extension.matches() && extensions.contains(extension.group(1)))
+        || (privileges.matches()
+            && tags.stream().anyMatch(tag -> privileges.group(1).startsWith(tag + " ")))
+        || IMPORT_TRIGGER_ENTRY.matcher(entry).matches();
   }
 
   private void restoreSections(List<String> commonArguments, String... options) throws IOException {

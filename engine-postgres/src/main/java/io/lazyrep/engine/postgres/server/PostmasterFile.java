@@ -26,7 +26,7 @@ public record PostmasterFile(long processId, String port, String socketDirectory
     }
   }
 
-  Path getSocket() {
+  public Path getSocket() {
     return Path.of(socketDirectory, ".s.PGSQL." + port);
   }
 }

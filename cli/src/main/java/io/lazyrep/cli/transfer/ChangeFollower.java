@@ -1,0 +1,133 @@
+package io.lazyrep.cli.transfer;
+
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.migration.ChangeTranslator;
+import io.lazyrep.engine.postgres.migration.SourcePublication;
+import io.lazyrep.engine.postgres.migration.UnresumableImportException;
+import io.lazyrep.engine.postgres.migration.decoding.ChangeBatch;
+import io.lazyrep.engine.postgres.migration.decoding.ChangeId;
+import io.lazyrep.engine.postgres.migration.decoding.SourceMessage;
+import io.lazyrep.engine.postgres.migration.decoding.SpoolPosition;
+import io.lazyrep.engine.postgres.migration.decoding.SpoolReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Commits the source's changes to the cluster in batches. A batch can end inside a transaction of
+ * the source, because the cluster has no clients yet.
+ */
+final class ChangeFollower {
+  private static final int MAX_BATCH_CHANGES = 1 << 16;
+  private static final long MAX_BATCH_BYTES = 16 << 20;
+  private static final long MAX_IMAGE_BYTES = 64 << 20;
+
+  private final SourcePublication publication;
+  private final SourceStream stream;
+  private final Path spoolDirectory;
+  private final Map<Long, ChangeId> truncations;
+  private final ChangeTranslator translator;
+  private final ImportCommitter committer;
+  private final AtomicLong appliedCount = new AtomicLong();
+
+  /** Adapts to the size of the row images, which is known only after their translation. */
+  private int batchLimit = 256;
+
+  /** Every earlier commit of the source has been applied. It is 0 before the first marker. */
+  private volatile long caughtUpNanos;
+
+  ChangeFollower(
+      SourcePublication publication,
+      SourceStream stream,
+      Path spoolDirectory,
+      Map<Long, ChangeId> truncations,
+      ChangeTranslator translator,
+      ImportCommitter committer) {
+    this.publication = publication;
+    this.stream = stream;
+    this.spoolDirectory = spoolDirectory;
+    this.truncations = truncations;
+    this.translator = translator;
+    this.committer = committer;
+  }
+
+  /** Any thread may call it. */
+  String describeProgress() {
+    String progress = appliedCount + " changes applied, ";
+    try {
+      progress +=
+          (SpoolReader.countBytesAfter(spoolDirectory, committer.getPosition()) >> 20)
+              + " MB waiting, ";
+    } catch (IOException exception) {
+      progress += exception + ", ";
+    }
+    return progress
+        + (caughtUpNanos == 0
+            ? "catching up"
+            : "at most %.1f s behind"
+                .formatted(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - caughtUpNanos) / 1e3));
+  }
+
+  /** Applies everything that the source has committed so far, and returns how long that took. */
+  Duration catchUp() throws IOException {
+    long startNanos = System.nanoTime();
+    String marker = publication.emitMarker();
+    boolean isAtMarker = false;
+    while (!isAtMarker) {
+      isAtMarker = applyBatch(marker);
+    }
+    caughtUpNanos = startNanos;
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Returns whether it has reached {@code marker}. */
+  private boolean applyBatch(String marker) throws IOException {
+    SpoolPosition start = stream.getPosition();
+    ChangeBatch batch = new ChangeBatch();
+    boolean isAtMarker = fillBatch(batch, marker);
+    int changeCount = batch.getChangeCount();
+    if (changeCount == 0) {
+      return isAtMarker;
+    }
+    byte[] changes =
+        translator
+            .translateBatch(batch, batchLimit == 1 ? Writeset.MAX_BYTES / 2 : MAX_IMAGE_BYTES)
+            .orElse(null);
+    if (changes == null && batchLimit == 1) {
+      throw new UnresumableImportException(
+          "the old and new values of a changed row exceed " + (Writeset.MAX_BYTES >> 21) + " MB");
+    } else if (changes == null) {
+      batchLimit = Math.max(1, changeCount / 8);
+      stream.seekTo(start);
+      return false;
+    }
+    if (changeCount >= batchLimit && changes.length < MAX_BATCH_BYTES) {
+      batchLimit = Math.min(2 * batchLimit, MAX_BATCH_CHANGES);
+    }
+    committer.commitChanges(stream.getPosition(), changes);
+    appliedCount.addAndGet(changeCount);
+    SpoolReader.deleteFilesBefore(spoolDirectory, stream.getPosition());
+    return isAtMarker;
+  }
+
+  /** Returns whether it has reached {@code marker}. */
+  private boolean fillBatch(ChangeBatch batch, String marker) throws IOException {
+    while (batch.getChangeCount() < batchLimit && batch.getByteCount() < MAX_BATCH_BYTES) {
+      SourceMessage message = stream.readBeforeMarker(marker);
+      if (message == null) {
+        return true;
+      } else if (message instanceof SourceMessage.Truncate truncate) {
+        truncate.oids().forEach(oid -> batch.addTruncation(stream.getTable(oid)));
+      } else if (message instanceof SourceMessage.RowChange change) {
+        ChangeId truncation = truncations.get(change.oid());
+        if (truncation == null || stream.getPosition().delivered().isAfter(truncation)) {
+          batch.addRowChange(stream.getTable(change.oid()), change);
+        }
+      }
+    }
+    return false;
+  }
+}

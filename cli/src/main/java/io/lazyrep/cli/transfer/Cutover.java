@@ -1,0 +1,161 @@
+package io.lazyrep.cli.transfer;
+
+import io.lazyrep.cli.admin.ChecksumComparison;
+import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.cli.admin.ReplicaVerifier;
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.engine.postgres.migration.SequenceStates;
+import io.lazyrep.engine.postgres.migration.SourceDatabase;
+import io.lazyrep.engine.postgres.migration.SourcePublication;
+import io.lazyrep.engine.postgres.migration.UnresumableImportException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Follows the source until a cutover succeeds. That closes the source, applies its last changes,
+ * and commits one writeset that sets the sequences and admits clients to the cluster.
+ *
+ * @param sequences those of the copy
+ */
+record Cutover(
+    ImportOptions options,
+    ImportState state,
+    SourcePublication publication,
+    BlockingReactor loop,
+    ClusterClient client,
+    ChangeFollower follower,
+    ImportCommitter committer,
+    SequenceStates sequences,
+    Duration timeout) {
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
+  private static final Duration SCHEMA_CHECK_INTERVAL = Duration.ofSeconds(30);
+
+  /**
+   * Returns the replicas' checksums at the cutover, which they compute while they serve clients.
+   *
+   * @param isRequested whether to cut over without a {@code request}
+   */
+  CompletableFuture<ChecksumComparison> followUntilCutover(
+      CutoverRequest request, boolean isRequested) throws IOException {
+    try (var ignored =
+        new ProgressReporter(
+            "Following the changes of the source"
+                + (isRequested ? "" : ". To cut over, run this command again with --cutover"),
+            follower::describeProgress)) {
+      long checkedNanos = System.nanoTime();
+      while (true) {
+        Duration lag = follower.catchUp();
+        boolean isPending = isRequested || request.isPending();
+        if (isPending && lag.compareTo(getMaxLag()) < 0) {
+          try {
+            return cutOver(request);
+          } catch (CancelledException cancellation) {
+            String message = "no cutover, and the source is open: " + cancellation.getMessage();
+            if (isRequested) {
+              throw new CommandException(message, cancellation);
+            }
+            System.out.println(message);
+            request.reportOutcome(false, message);
+          }
+        } else if (System.nanoTime() - checkedNanos > SCHEMA_CHECK_INTERVAL.toNanos()) {
+          state.schema().requireUnchanged(options, publication);
+          checkedNanos = System.nanoTime();
+        } else if (!isPending) {
+          Polling.sleep(ROUND_INTERVAL.minus(lag));
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<ChecksumComparison> cutOver(CutoverRequest request) throws IOException {
+    prepareCutover();
+    System.out.println("Closing the source");
+    long startNanos = System.nanoTime();
+    CompletableFuture<ChecksumComparison> checksums;
+    byte[] changes;
+    try (SourceClosure closure = new SourceClosure(publication, timeout)) {
+      closure.closeSource();
+      requireNoWriters();
+      follower.catchUp();
+      long version = loop.fetchCommittedVersion() + 1;
+      checksums =
+          CompletableFuture.supplyAsync(
+              () -> ReplicaVerifier.compareAt(client, version, timeout.multipliedBy(4)),
+              task -> new Thread(task).start());
+      changes = prepareLastChanges();
+      if (!closure.makePermanent()) {
+        throw new CancelledException(
+            "it took longer than --cutover-timeout, " + timeout.toSeconds() + " s");
+      }
+    }
+    try {
+      committer.openCluster(committer.getPosition(), changes);
+    } catch (UnresumableImportException abort) {
+      publication.reopenDatabase();
+      throw abort;
+    }
+    String message =
+        "The cluster accepts writes, %.1f s after the source was closed. Move the clients to it now"
+            .formatted((System.nanoTime() - startNanos) / 1e9);
+    System.out.println(message);
+    request.reportOutcome(true, message);
+    return checksums;
+  }
+
+  /** Returns what logical decoding omits, and the statements that admit clients. */
+  private byte[] prepareLastChanges() throws IOException {
+    try (SourceDatabase source = options.openSnapshot()) {
+      state.schema().requireUnchanged(options, publication, source);
+      List<String> statements = new ArrayList<>(source.listPasswordStatements());
+      statements.add(state.openingSql());
+      return publication.readSequences(sequences.names()).encodeChanges(sequences, statements);
+    }
+  }
+
+  /** The cutover starts only if catching up takes less than this. */
+  private Duration getMaxLag() {
+    return timeout.dividedBy(4);
+  }
+
+  /** Finds what would make the cutover fail or wait, while the source is still open. */
+  private void prepareCutover() throws IOException {
+    state.schema().requireUnchanged(options, publication);
+    requireNoWriters();
+    // It fails if a client has written to the cluster.
+    committer.commitChanges(committer.getPosition(), new byte[0]);
+    long deadlineNanos = System.nanoTime() + ReplicaComparison.VERIFY_TIMEOUT.toNanos();
+    while (true) {
+      long version = committer.getVersion();
+      Duration lag = follower.catchUp();
+      String replicas = ReplicaComparison.describeLaggingReplicas(client, version);
+      if (replicas.isEmpty() && lag.compareTo(getMaxLag()) < 0) {
+        return;
+      } else if (System.nanoTime() - deadlineNanos > 0) {
+        throw new CancelledException(
+            "the cluster has not stayed within %d ms of the source. %s"
+                .formatted(getMaxLag().toMillis(), replicas));
+      }
+    }
+  }
+
+  private void requireNoWriters() throws IOException {
+    List<String> writers = publication.listRemainingWriters();
+    if (!writers.isEmpty()) {
+      throw new CancelledException(
+          String.join(" and ", writers) + " could write to the source afterwards");
+    }
+  }
+
+  /** The cutover has not happened, and can be tried again. */
+  private static final class CancelledException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CancelledException(String message) {
+      super(message);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.lazyrep.cli.transfer;
+
+import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.engine.postgres.migration.SourceDatabase;
+import io.lazyrep.engine.postgres.migration.StagingDatabase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Imports one snapshot of a source, which it only reads. */
+public final class OfflineImport {
+  private OfflineImport() {}
+
+  public static void runImport(ImportOptions options) throws IOException {
+    try (BlockingReactor loop = new BlockingReactor(options.cluster());
+        WorkDirectory work = WorkDirectory.create(options.workParent());
+        SourceDatabase source = options.openSnapshot()) {
+      ClusterSeeder seeder = new ClusterSeeder(loop);
+      SourceCheck check = SourceCheck.checkSource(options, loop, source, null, work.path());
+      try (StagingEngine engine =
+          new StagingEngine(
+              loop, check.locale().applyTo(options.cluster()), work.path().resolve("engine"))) {
+        copySource(options, check, engine, source, work.path());
+        seeder.seedCluster(engine, Map.of(), false);
+      }
+    }
+  }
+
+  private static void copySource(
+      ImportOptions options,
+      SourceCheck check,
+      StagingEngine engine,
+      SourceDatabase source,
+      Path work)
+      throws IOException {
+    Path archive = work.resolve("dump");
+    int jobCount = options.jobCount();
+    try (var ignored =
+        ProgressReporter.watchDirectory(
+            "Dumping one snapshot of the source to " + archive, archive)) {
+      source.dumpDatabase(archive, jobCount);
+    }
+    engine.start();
+    StagingDatabase database = new StagingDatabase(options.cluster(), work.resolve("engine"));
+    try (var ignored =
+        ProgressReporter.watchDirectory(
+            "Loading the rows, building the indexes and validating the constraints",
+            work.resolve("engine"))) {
+      database.restoreDatabase(source, archive, jobCount);
+      RecordFiles.deleteTree(archive);
+      database.activateReplication(ImportOptions.createImportedPosition());
+    }
+    System.out.println("Comparing the copy with the source");
+    if (!database
+        .summarizeContent(jobCount)
+        .compareWithSource(
+            source.summarizeContent(check.summaryNames(), jobCount), System.out::println)) {
+      throw new CommandException("nothing was imported, because the copy differs from the source");
+    }
+    source.releaseSnapshot();
+    engine.start();
+  }
+}

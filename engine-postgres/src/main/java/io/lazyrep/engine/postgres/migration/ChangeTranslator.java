@@ -1,0 +1,216 @@
+package io.lazyrep.engine.postgres.migration;
+
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.CatalogLoader;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableName;
+import io.lazyrep.engine.postgres.changes.ByteString;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.RowImage;
+import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.engine.postgres.migration.decoding.ChangeBatch;
+import io.lazyrep.engine.postgres.migration.decoding.NetChanges;
+import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.engine.postgres.server.PostmasterFile;
+import io.lazyrep.transport.NettyReactor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Turns the source's changes into those of a writeset, by reading a staging engine that has applied
+ * all earlier ones. Replicas apply a writeset without firing triggers or referential actions, whose
+ * effects the source has already sent as rows. The methods block.
+ */
+public final class ChangeTranslator implements AutoCloseable {
+  /** pgoutput lists only the partitions, but a foreign key also names a partitioned table. */
+  private static final String TRUNCATED_PARENTS_QUERY =
+      """
+      WITH RECURSIVE truncated (oid) AS (
+        SELECT unnest($1::text::oid[])
+        UNION SELECT conrelid FROM truncated t JOIN pg_constraint ON confrelid = t.oid
+          JOIN pg_class c ON c.oid = conrelid WHERE relkind = 'p')
+      SELECT nspname::text, relname::text FROM truncated JOIN pg_class USING (oid)
+      JOIN pg_namespace n ON n.oid = relnamespace""";
+
+  private final NettyReactor reactor;
+  private final BackendConnection connection;
+  private final Catalog catalog;
+  private final Map<Long, String> imageQueries = new HashMap<>();
+  private long imageBytes;
+
+  /** The engine in {@code engineDirectory} must run. */
+  public ChangeTranslator(NettyReactor reactor, ClusterConfig cluster, Path engineDirectory)
+      throws IOException {
+    this.reactor = reactor;
+    Path socket =
+        PostmasterFile.read(engineDirectory.resolve(PostgresServer.DATA)).orElseThrow().getSocket();
+    Map<String, String> settings = SessionSettings.createAgentSettings();
+    settings.put("synchronous_commit", "on");
+    settings.put("enable_seqscan", "off");
+    connection =
+        runStep(
+            () ->
+                new Connector(
+                        reactor.getEventLoop(),
+                        reactor.getUnixChannelType(),
+                        socket,
+                        cluster.database())
+                    .connectAsSuperuser(settings));
+    catalog = runStep(() -> CatalogLoader.load(connection));
+  }
+
+  /** Returns every table, under its name in {@code TableAccess}. */
+  public List<String> listRootNames() {
+    return catalog.getTables().stream().map(Table::rootName).distinct().toList();
+  }
+
+  /** Makes everything durable that the engine has applied, which it commits asynchronously. */
+  public void flushEngine() throws IOException {
+    runStep(() -> connection.query("SELECT pg_logical_emit_message(true, 'lazyrep', ''::text)"));
+  }
+
+  /**
+   * Returns {@code Writeset.changes}, or nothing if the row images exceed {@code maxBytes}. They
+   * can be far larger than the batch, which lacks the old rows and the unchanged values.
+   */
+  public Optional<byte[]> translateBatch(ChangeBatch batch, long maxBytes) throws IOException {
+    List<Step> steps = new ArrayList<>();
+    if (!batch.getTruncatedTables().isEmpty()) {
+      steps.add(translateTruncation(batch));
+    }
+    imageBytes = 0;
+    for (NetChanges changes : batch.getRowChanges()) {
+      steps.add(translateRows(changes, maxBytes));
+      if (imageBytes > maxBytes) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(new Changes(steps).encode());
+  }
+
+  private Step translateTruncation(ChangeBatch batch) throws IOException {
+    String oids =
+        batch.getTruncatedTables().stream()
+            .map(table -> Long.toString(getTable(table).oid()))
+            .collect(Collectors.joining(",", "{", "}"));
+    return new Step.Truncate(
+        runStep(() -> connection.query(TRUNCATED_PARENTS_QUERY, oids)).rows().stream()
+            .map(row -> new TableName(row.getString(0), row.getString(1)))
+            .toList());
+  }
+
+  private Step translateRows(NetChanges changes, long maxBytes) throws IOException {
+    Table table = getTable(changes.getTable());
+    String sql = prepareImageQuery(changes.getTable());
+    byte[] input = ImageQuery.encodeRows(changes.listRows());
+    List<Row> rows = new ArrayList<>();
+    runStep(
+        () -> {
+          CompletableFuture<QueryResult> result =
+              connection.enqueueStreaming(
+                  sql,
+                  row -> {
+                    imageBytes += getLength(row, 0) + getLength(row, 1);
+                    if (imageBytes <= maxBytes) {
+                      rows.add(row);
+                    }
+                  },
+                  (Object) input);
+          return connection.sync().thenCompose(synced -> result);
+        });
+    Step.Rows step =
+        new Step.Rows(table.name(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (Row row : rows) {
+      if (row.getBoolean(2)) {
+        throw new UnresumableImportException(
+            "the source has changed a row of table " + table.name() + " that the copy lacks");
+      }
+      addImages(table, row, step);
+    }
+    return step;
+  }
+
+  private static void addImages(Table table, Row row, Step.Rows step) {
+    byte[] oldImage = row.getNullableBytes(0);
+    byte[] newImage = row.getNullableBytes(1);
+    for (int column = 0; column < 2; column++) {
+      if (!row.isNull(column) && !table.hasTextImages()) {
+        RowImage.normalizeImage(row.getBytes(column));
+      }
+    }
+    if (oldImage != null
+        && newImage != null
+        && !table.identity().isEmpty()
+        && selectFixedFields(table, oldImage).equals(selectFixedFields(table, newImage))) {
+      step.updated().add(newImage);
+      return;
+    }
+    if (oldImage != null) {
+      step.deleted().add(oldImage);
+    }
+    if (newImage != null) {
+      step.inserted().add(newImage);
+    }
+  }
+
+  private static ByteString selectFixedFields(Table table, byte[] image) {
+    return RowImage.parse(image, table.hasTextImages(), table.columns().size())
+        .selectFields(table.fixedFields());
+  }
+
+  private static long getLength(Row row, int column) {
+    return row.isNull(column) ? 0 : row.getBytes(column).length;
+  }
+
+  private String prepareImageQuery(SourceTable source) throws IOException {
+    String sql = imageQueries.get(source.oid());
+    if (sql == null) {
+      long oid = getTable(source).oid();
+      List<Row> columns = runStep(() -> connection.query(ImageQuery.COLUMNS_QUERY, oid)).rows();
+      QueryResult expression =
+          runStep(
+              () ->
+                  connection.query(
+                      "SELECT lazyrep_internal.get_image_expression($1::int8::oid)", oid));
+      sql = new ImageQuery(source, columns, expression.getOnlyRow().getString(0)).buildSql();
+      imageQueries.put(source.oid(), sql);
+    }
+    return sql;
+  }
+
+  private Table getTable(SourceTable source) {
+    return Objects.requireNonNull(catalog.findTable(source.name()), source.name()::toString);
+  }
+
+  private <T> T runStep(Supplier<CompletableFuture<T>> step) throws IOException {
+    try {
+      return CompletableFuture.supplyAsync(step, reactor).thenCompose(result -> result).join();
+    } catch (CompletionException failure) {
+      throw new IOException(
+          "a query of the local copy failed: " + Futures.unwrap(failure).getMessage(), failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    reactor.execute(connection::close);
+  }
+}

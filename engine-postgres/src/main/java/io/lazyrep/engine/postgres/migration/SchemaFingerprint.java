@@ -1,0 +1,54 @@
+package io.lazyrep.engine.postgres.migration;
+
+import io.lazyrep.core.Hashing;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A hash of each definition that an import copies, which logical decoding does not follow. */
+public record SchemaFingerprint(Map<String, Long> hashesByObject) {
+  private static final Pattern ENTRY_HEADER =
+      Pattern.compile("-- Name: (.*); Type: (.*?); Schema: (.*?); Owner: .*");
+
+  /** What differs between dumps of one schema, and the identities that the import itself sets. */
+  private static final Pattern IGNORED_LINE =
+      Pattern.compile(
+          "|--|-- (Dumped|PostgreSQL database dump) .*|\\\\(un)?restrict \\w+"
+              + "|ALTER TABLE ONLY .* REPLICA IDENTITY .*;");
+
+  /** {@code script} is the plain output of pg_dump. */
+  static SchemaFingerprint computeHashes(
+      String script, List<String> roleStatements, boolean hasLargeObjects) {
+    Map<String, Long> hashes = new TreeMap<>();
+    String object = "the settings of pg_dump";
+    for (String line : script.lines().toList()) {
+      Matcher header = ENTRY_HEADER.matcher(line);
+      if (header.matches()) {
+        String schema = header.group(3).equals("-") ? "" : " in schema " + header.group(3);
+        object = header.group(2) + " " + header.group(1) + schema;
+      }
+      if (!IGNORED_LINE.matcher(line).matches()) {
+        hashes.put(object, Hashing.hash(hashes.getOrDefault(object, 0L), line));
+      }
+    }
+    hashes.remove("EVENT TRIGGER " + SourcePublication.NAME);
+    hashes.put(
+        "the roles or their settings",
+        Hashing.hash(0, String.join(";", roleStatements.stream().sorted().toList())));
+    hashes.put("large objects", hasLargeObjects ? 1L : 0L);
+    return new SchemaFingerprint(hashes);
+  }
+
+  /** Returns the objects that were created, changed or dropped. */
+  public List<String> listChangedObjects(SchemaFingerprint later) {
+    return Stream.concat(hashesByObject.keySet().stream(), later.hashesByObject.keySet().stream())
+        .distinct()
+        .filter(name -> !Objects.equals(hashesByObject.get(name), later.hashesByObject.get(name)))
+        .sorted()
+        .toList();
+  }
+}
