@@ -100,6 +100,14 @@ public final class Certifier implements RunningNode {
     Gauge.builder(
             "lazyrep.certifier.low_disks", () -> service.getView().storage().lowDiskNodes().size())
         .register(context.metrics());
+    Gauge.builder(
+            "lazyrep.certifier.disk_low",
+            () -> service.getView().storage().lowDiskNodes().contains(node.id()) ? 1 : 0)
+        .register(context.metrics());
+    Gauge.builder(
+            "lazyrep.certifier.refusing_updates",
+            () -> service.getView().storage().isRefusingUpdates() ? 1 : 0)
+        .register(context.metrics());
     Gauge.builder("lazyrep.certifier.writeset_log_bytes", stream::getStoredBytes)
         .register(context.metrics());
   }

@@ -3,14 +3,13 @@ package io.lazyrep.cli;
 import io.lazyrep.bench.BenchCommand;
 import io.lazyrep.check.CheckCommand;
 import io.lazyrep.cli.error.CommandException;
-import io.lazyrep.core.FormatVersion;
-import io.lazyrep.transport.MessageVersion;
+import io.lazyrep.cli.node.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -49,6 +48,9 @@ public final class Main {
     if (!name.equals("node")) {
       // A command prints its own results, and logs only the causes of failed connections.
       System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
+    }
+    if (name.equals("status")) {
+      StatusPreloader.start(Arrays.stream(arguments).anyMatch(text -> text.startsWith("--config")));
     }
     System.exit(createCommandLine(name).execute(arguments));
   }
@@ -98,14 +100,7 @@ public final class Main {
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {
-        "lazyrep %s (format version %d, message version %d)"
-            .formatted(
-                Objects.requireNonNullElse(version, "unpackaged"),
-                FormatVersion.CURRENT,
-                MessageVersion.CURRENT)
-      };
+      return new String[] {"lazyrep " + Release.describe()};
     }
   }
 }

@@ -1,8 +1,12 @@
 package io.lazyrep.cli;
 
 import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.admin.ClusterHealth;
 import io.lazyrep.cli.admin.ClusterStatus;
+import io.lazyrep.cli.admin.ClusterTraffic;
+import io.lazyrep.cli.admin.Traffic;
 import io.lazyrep.cli.local.LocalCluster;
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import java.io.IOException;
@@ -19,11 +23,10 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Shows every node, within 3 s whatever is down.")
 final class StatusCommand implements Callable<Integer> {
-  /** Counted from the start of this JVM. The remainder of the 3 s is for printing and exiting. */
-  private static final long DEADLINE_MS = 2600;
-
-  /** The first handshakes load many classes, so a shorter timeout would miss live nodes. */
-  private static final long MIN_TIMEOUT_MS = 1000;
+  /**
+   * Counted from the start of this JVM. The remainder of the 3 s is for the launcher and output.
+   */
+  private static final long DEADLINE_MS = 2000;
 
   private static final String ROW_FORMAT = "%-14s %-12s %-8s %-22s %-10s %s";
 
@@ -36,27 +39,41 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     LocalCluster local = location.openLocalCluster().orElse(null);
-    ClusterStatus status;
-    try (ClusterClient client =
-        new ClusterClient(local == null ? location.readConfig() : local.getConfig())) {
-      Duration timeout = computeTimeout(ManagementFactory.getRuntimeMXBean().getUptime());
-      status =
+    ClusterConfig config = local == null ? location.readConfig() : local.getConfig();
+    StatusPreloader.waitForEventLoop();
+    try (ClusterClient client = new ClusterClient(config)) {
+      Duration timeout =
+          Duration.ofMillis(DEADLINE_MS - ManagementFactory.getRuntimeMXBean().getUptime());
+      ClusterStatus status =
           local == null
               ? ClusterStatus.collect(client, timeout, node -> true)
               : local.collectStatus(client, timeout);
+      System.out.println(isJson ? status.toJson().toPrettyString() : formatTable(status));
     }
-    System.out.println(isJson ? status.toJson().toPrettyString() : formatTable(status));
     return 0;
   }
 
-  /** On a machine that is too overloaded to meet the deadline, the answer is late but right. */
-  private static Duration computeTimeout(long uptimeMs) {
-    long remainingMs = DEADLINE_MS - uptimeMs;
-    return Duration.ofMillis(remainingMs >= MIN_TIMEOUT_MS ? remainingMs : uptimeMs);
+  private static String formatTraffic(Traffic.Interval latest, List<String> missingIds) {
+    Double p99Ms = latest.findP99Ms();
+    return "last %d s: %s commits/s, %s errors/s%s%s"
+        .formatted(
+            Traffic.INTERVAL_SECONDS,
+            Traffic.roundRate(latest.rates().commits()),
+            Traffic.roundRate(latest.rates().sumErrors()),
+            p99Ms == null ? "" : ", p99 up to " + p99Ms + " ms",
+            missingIds.isEmpty()
+                ? ""
+                : " (partial: without " + String.join(", ", missingIds) + ")");
   }
 
   private static String formatTable(ClusterStatus status) {
-    List<String> lines = new ArrayList<>();
+    ClusterTraffic traffic = ClusterTraffic.sum(status);
+    ClusterHealth health = ClusterHealth.assess(status, traffic);
+    List<String> lines = new ArrayList<>(List.of("health: " + health.getLevel()));
+    health.listProblems().forEach(problem -> lines.add("  " + problem));
+    traffic
+        .findLatest()
+        .ifPresent(latest -> lines.add(formatTraffic(latest, traffic.missingIds())));
     lines.add(
         "committed version: "
             + Objects.toString(status.committedVersion(), "unknown (no certifier quorum)"));

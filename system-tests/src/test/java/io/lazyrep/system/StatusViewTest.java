@@ -38,7 +38,7 @@ class StatusViewTest {
                 queryColumn(first, "SELECT lag_versions FROM lazyrep.nodes WHERE role = 'replica'")
                     .equals(List.of("0", "2")));
       }
-      checkThroughputInBinaryFormat(cluster, second);
+      checkThroughputInBinaryFormat(cluster, first, second);
       Sql.assertFails(first, "SELECT count(*) FROM lazyrep.nodes", "0A000");
       Sql.assertFails(first, "SELECT age FROM lazyrep.nodes", "42703");
 
@@ -57,7 +57,8 @@ class StatusViewTest {
     }
   }
 
-  private static void checkThroughputInBinaryFormat(TestCluster cluster, Connection busyConnection)
+  private static void checkThroughputInBinaryFormat(
+      TestCluster cluster, Connection idleConnection, Connection busyConnection)
       throws SQLException {
     AtomicBoolean isDone = new AtomicBoolean();
     CompletableFuture<Void> load =
@@ -67,6 +68,14 @@ class StatusViewTest {
                 queryColumn(busyConnection, "SELECT id FROM seats");
               }
             });
+    cluster.waitUntil(
+        "the view shows the load",
+        () ->
+            queryColumn(
+                    idleConnection,
+                    "SELECT commits_per_second FROM lazyrep.throughput WHERE dispatcher = 'dispatcher-2'")
+                .stream()
+                .anyMatch(rate -> Double.parseDouble(rate) >= 5));
     try (Connection connection =
             DriverManager.getConnection(
                 cluster.getJdbcUrl(1) + "?prepareThreshold=-1",
@@ -77,8 +86,8 @@ class StatusViewTest {
                 "SELECT * FROM lazyrep.throughput WHERE dispatcher = 'dispatcher-2'");
         ResultSet row = statement.executeQuery()) {
       assertThat(row.next()).isTrue();
-      assertThat(row.getLong("transactions")).isBetween(2L, 10_000_000L);
-      assertThat(row.getDouble("transactions_per_second")).isBetween(1.0, 1e7);
+      assertThat(row.getDouble("commits_per_second")).isBetween(0.1, 1e7);
+      assertThat(row.getDouble("p99_ms")).isBetween(0.5, 1e5);
       assertThat(row.getDouble("start_delay_ms")).isBetween(0.001, 1e5);
       assertThat(row.next()).isFalse();
     } finally {

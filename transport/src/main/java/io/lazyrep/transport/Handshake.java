@@ -48,17 +48,21 @@ sealed interface Handshake {
   /** What both proofs cover. */
   record Transcript(Hello hello, Challenge challenge, boolean isFromServer) {
     Proof sign(String secret) {
-      try {
-        Mac mac = Mac.getInstance("HmacSHA256");
-        mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), "HmacSHA256"));
-        return new Proof(mac.doFinal(Codec.of(Transcript.class).encode(this)));
-      } catch (GeneralSecurityException exception) {
-        throw new IllegalStateException("HMAC-SHA-256 is unavailable", exception);
-      }
+      return new Proof(computeMac(secret, Codec.of(Transcript.class).encode(this)));
     }
 
     boolean isSignedBy(String secret, Proof proof) {
       return MessageDigest.isEqual(sign(secret).mac(), proof.mac());
+    }
+  }
+
+  static byte[] computeMac(String secret, byte[] message) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), "HmacSHA256"));
+      return mac.doFinal(message);
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("HMAC-SHA-256 is unavailable", exception);
     }
   }
 

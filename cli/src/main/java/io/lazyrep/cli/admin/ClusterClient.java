@@ -12,6 +12,8 @@ import io.lazyrep.core.runtime.Protocol;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.Transport;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -92,6 +94,13 @@ public final class ClusterClient implements AutoCloseable {
           }
         };
     runUntilDone(lifetime, () -> reactor.connect(protocol, nodeId, handler));
+  }
+
+  /** Blocks until all {@code replies} have come, or as long as {@link ReplyWaiter} decides. */
+  void waitForReplies(Duration timeout, List<? extends CompletableFuture<?>> replies) {
+    // The event loop may be closed meanwhile, and then runs no timer.
+    Polling.waitForAll(
+        timeout.plusMinutes(1), List.of(ReplyWaiter.awaitReplies(reactor, timeout, replies)));
   }
 
   @Override

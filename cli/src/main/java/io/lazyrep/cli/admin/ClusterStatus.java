@@ -1,10 +1,6 @@
 package io.lazyrep.cli.admin;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.lazyrep.cli.config.NodeIds;
-import io.lazyrep.cli.config.NodePorts;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -41,17 +37,26 @@ public record ClusterStatus(@Nullable Long committedVersion, List<Node> nodes) {
    * One node.
    *
    * @param pid null if the node is not known to run
-   * @param traffic the totals of a reachable dispatcher
+   * @param report null if it is unreachable
    */
   public record Node(
       NodeConfig config,
       State state,
       @Nullable Long pid,
       NodeStatus status,
-      NodeReport.@Nullable Traffic traffic) {
+      @Nullable NodeReport report) {
     static Node fromReport(NodeConfig config, NodeReport report) {
       State state = report.status().isUp() ? State.UP : State.RECOVERING;
-      return new Node(config, state, report.pid(), report.status(), report.traffic());
+      return new Node(config, state, report.pid(), report.status(), report);
+    }
+
+    public @Nullable Traffic findTraffic() {
+      return report == null ? null : report.traffic();
+    }
+
+    /** Reports no problem for a node that is unreachable. */
+    NodeReport.Storage findStorage() {
+      return report == null ? new NodeReport.Storage(false, false) : report.storage();
     }
 
     public static Node createUnreachable(
@@ -83,7 +88,7 @@ public record ClusterStatus(@Nullable Long committedVersion, List<Node> nodes) {
     if (certifiers.stream().filter(isExpected).count() > certifiers.size() / 2) {
       expected.add(committedVersion);
     }
-    Polling.waitForAll(timeout, expected);
+    client.waitForReplies(timeout, expected);
     List<Node> nodes = new ArrayList<>();
     reports.forEach(
         (node, report) ->
@@ -98,40 +103,12 @@ public record ClusterStatus(@Nullable Long committedVersion, List<Node> nodes) {
     return nodes.stream().filter(node -> node.config().id().equals(nodeId)).findAny().orElseThrow();
   }
 
-  /** The format of {@code status --json}. */
-  public ObjectNode toJson() {
-    ObjectNode root = JsonNodeFactory.instance.objectNode();
-    root.put("committed_version", committedVersion);
-    ArrayNode array = root.putArray("nodes");
-    nodes.forEach(node -> writeNode(node, array.addObject()));
-    return root;
+  public List<Node> getNodes(Role role) {
+    return nodes.stream().filter(node -> node.config().role() == role).toList();
   }
 
-  private static void writeNode(Node node, ObjectNode json) {
-    NodeConfig config = node.config();
-    json.put("id", config.id())
-        .put("role", NodeIds.formatRole(config.role()))
-        .put("state", node.state().toString())
-        .put("detail", node.status().detail())
-        .put("pid", node.pid())
-        .put("data_directory", config.dataDirectory().toString())
-        .put("host", config.host());
-    NodePorts.list(config).forEach(json::put);
-    if (config.role() == Role.CERTIFIER) {
-      json.put("leader", node.status().isLeader());
-    }
-    if (config.role() != Role.DISPATCHER) {
-      json.put("applied_version", node.status().appliedVersion());
-    }
-    if (config.role() == Role.REPLICA) {
-      json.put("engine_pid", node.status().enginePid());
-    }
-    NodeReport.Traffic traffic = node.traffic();
-    if (traffic != null) {
-      json.put("transaction_count", traffic.transactionCount())
-          .put("start_count", traffic.startCount())
-          .put("start_delay_seconds", traffic.startDelaySeconds());
-      traffic.conflictsByTable().forEach(json.putObject("conflicts_by_table")::put);
-    }
+  /** The format of {@code status --json}. */
+  public ObjectNode toJson() {
+    return StatusJson.format(this, false);
   }
 }

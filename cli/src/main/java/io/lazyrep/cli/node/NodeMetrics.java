@@ -6,24 +6,17 @@ import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.memory.MemoryBudget;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
-import java.util.Collection;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** The meters that every role has, and the summary of a dispatcher's meters. */
+/** The meters that every role has. */
 final class NodeMetrics {
   private static final String PREFIX = "lazyrep.";
 
@@ -65,18 +58,14 @@ final class NodeMetrics {
         .register(registry);
   }
 
-  static NodeReport.Traffic summarizeTraffic(MeterRegistry registry) {
-    Collection<Counter> transactions = registry.find("lazyrep.dispatcher.transactions").counters();
-    Collection<Timer> startDelays = registry.find("lazyrep.dispatcher.start_delay").timers();
-    Map<String, Long> conflictsByTable = new TreeMap<>();
-    for (Counter counter : registry.find("lazyrep.dispatcher.conflicts").counters()) {
-      String table = Objects.requireNonNullElse(counter.getId().getTag("table"), "");
-      conflictsByTable.merge(table, (long) counter.count(), Long::sum);
-    }
-    return new NodeReport.Traffic(
-        (long) transactions.stream().mapToDouble(Counter::count).sum(),
-        startDelays.stream().mapToLong(Timer::count).sum(),
-        startDelays.stream().mapToDouble(timer -> timer.totalTime(TimeUnit.SECONDS)).sum(),
-        conflictsByTable);
+  static NodeReport.Storage readStorage(MeterRegistry registry) {
+    return new NodeReport.Storage(
+        isSet(registry, "lazyrep.certifier.disk_low"),
+        isSet(registry, "lazyrep.certifier.refusing_updates"));
+  }
+
+  private static boolean isSet(MeterRegistry registry, String gaugeName) {
+    Gauge gauge = registry.find(gaugeName).gauge();
+    return gauge != null && gauge.value() > 0;
   }
 }

@@ -45,6 +45,7 @@ public final class NodeServer {
 
   private final Path configFile;
   private final NodeConfig node;
+  private final String release = Release.describe();
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
@@ -114,7 +115,23 @@ public final class NodeServer {
   }
 
   private void serveReports(Reactor reactor) {
-    reactor.serve(NodeReport.PROTOCOL, () -> (link, request) -> link.send(createReport()));
+    TrafficRecorder traffic =
+        node.role() == Role.DISPATCHER ? new TrafficRecorder(metrics, reactor.getNanoTime()) : null;
+    if (traffic != null) {
+      reactor.scheduleRepeating(
+          TrafficRecorder.SAMPLE_INTERVAL, () -> traffic.recordSample(reactor.getNanoTime()));
+    }
+    reactor.serve(
+        NodeReport.PROTOCOL,
+        () ->
+            (link, request) ->
+                link.send(
+                    new NodeReport(
+                        getStatus(),
+                        ProcessHandle.current().pid(),
+                        release,
+                        NodeMetrics.readStorage(metrics),
+                        traffic == null ? null : traffic.summarize(reactor.getNanoTime()))));
   }
 
   private HttpEndpoint serveHttp(StatusSampler sampler, Optional<NodeCertificate> certificate)
@@ -141,13 +158,6 @@ public final class NodeServer {
     }
     RunningNode current = role;
     return current == null ? STARTING : current.getStatus();
-  }
-
-  private NodeReport createReport() {
-    return new NodeReport(
-        getStatus(),
-        ProcessHandle.current().pid(),
-        node.role() == Role.DISPATCHER ? NodeMetrics.summarizeTraffic(metrics) : null);
   }
 
   private Response createHealthResponse(Function<NodeStatus, String> describer) {

@@ -1,14 +1,15 @@
 package io.lazyrep.cli.node;
 
+import io.lazyrep.cli.admin.ClusterStatus;
+import io.lazyrep.cli.admin.StatusJson;
 import io.lazyrep.cli.node.HttpEndpoint.Response;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
-/** The read-only status page. Its script polls {@code /status.json} and computes the rates. */
+/** The read-only status page. Its script polls {@code /status.json}. */
 final class StatusPage {
   private StatusPage() {}
 
@@ -29,9 +30,7 @@ final class StatusPage {
     }
   }
 
-  private static Response formatSample(StatusSampler.Sample sample) {
-    long timeMs = TimeUnit.NANOSECONDS.toMillis(sample.nanoTime());
-    return new Response(
-        200, "application/json", sample.status().toJson().put("sample_time_ms", timeMs).toString());
+  private static Response formatSample(ClusterStatus status) {
+    return new Response(200, "application/json", StatusJson.format(status, true).toString());
   }
 }

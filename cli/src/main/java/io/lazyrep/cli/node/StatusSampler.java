@@ -13,15 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** Collects the cluster's status for the status page and the SQL views. Thread-safe. */
 final class StatusSampler implements AutoCloseable {
   /** However many clients poll, the cluster gets at most one round of requests in this time. */
-  static final Duration MIN_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(500);
 
   private static final Duration NODE_TIMEOUT = Duration.ofMillis(900);
 
-  record Sample(ClusterStatus status, long nanoTime) {}
-
   private final Supplier<ClusterConfig> clusterSupplier;
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
-  private @Nullable CompletableFuture<Sample> sample;
+  private @Nullable CompletableFuture<ClusterStatus> sample;
   private long sampleStartNanos;
 
   /** Belongs to {@code executor}. A node that nobody watches creates none. */
@@ -31,7 +29,7 @@ final class StatusSampler implements AutoCloseable {
     this.clusterSupplier = clusterSupplier;
   }
 
-  synchronized CompletableFuture<Sample> requestSample() {
+  synchronized CompletableFuture<ClusterStatus> requestSample() {
     long now = System.nanoTime();
     if (sample == null || (sample.isDone() && now - sampleStartNanos >= MIN_INTERVAL.toNanos())) {
       sampleStartNanos = now;
@@ -46,14 +44,13 @@ final class StatusSampler implements AutoCloseable {
     executor.shutdown();
   }
 
-  private Sample collectSample() {
+  private ClusterStatus collectSample() {
     ClusterConfig cluster = clusterSupplier.get();
     if (client == null || !client.getCluster().equals(cluster)) {
       closeClient();
       client = new ClusterClient(cluster);
     }
-    long nanoTime = System.nanoTime();
-    return new Sample(ClusterStatus.collect(client, NODE_TIMEOUT, node -> true), nanoTime);
+    return ClusterStatus.collect(client, NODE_TIMEOUT, node -> true);
   }
 
   private void closeClient() {

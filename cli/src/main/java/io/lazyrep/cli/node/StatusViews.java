@@ -1,9 +1,9 @@
 package io.lazyrep.cli.node;
 
 import io.lazyrep.cli.admin.ClusterStatus;
-import io.lazyrep.cli.admin.NodeReport.Traffic;
+import io.lazyrep.cli.admin.ClusterTraffic;
+import io.lazyrep.cli.admin.Traffic;
 import io.lazyrep.cli.config.NodeIds;
-import io.lazyrep.cli.node.StatusSampler.Sample;
 import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -11,24 +11,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The rows of the SQL views, from the same samples as the status page. */
 record StatusViews(StatusSampler sampler) implements StatusView.Source {
   @Override
   public CompletableFuture<List<Map<String, Object>>> fetchRows(StatusView view) {
-    CompletableFuture<Sample> sample = sampler.requestSample();
+    CompletableFuture<ClusterStatus> status = sampler.requestSample();
     return switch (view) {
-      case NODES -> sample.thenApply(latest -> listNodes(latest.status()));
-      case CONFLICTS -> sample.thenApply(latest -> listConflicts(latest.status()));
-      case THROUGHPUT ->
-          sample.thenComposeAsync(
-              earlier -> sampler.requestSample().thenApply(later -> listThroughput(earlier, later)),
-              CompletableFuture.delayedExecutor(
-                  StatusSampler.MIN_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+      case NODES -> status.thenApply(StatusViews::listNodes);
+      case CONFLICTS -> status.thenApply(StatusViews::listConflicts);
+      case THROUGHPUT -> status.thenApply(StatusViews::listThroughput);
     };
   }
 
@@ -65,58 +58,31 @@ record StatusViews(StatusSampler sampler) implements StatusView.Source {
   }
 
   private static List<Map<String, Object>> listConflicts(ClusterStatus status) {
-    Map<String, Long> totals = new TreeMap<>();
-    for (ClusterStatus.Node node : status.nodes()) {
-      if (node.traffic() != null) {
-        node.traffic()
-            .conflictsByTable()
-            .forEach((table, count) -> totals.merge(table, count, Long::sum));
-      }
-    }
-    return totals.entrySet().stream()
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+    return ClusterTraffic.sum(status).conflicts().stream()
         .map(
-            total ->
-                Map.<String, Object>of("table_name", total.getKey(), "conflicts", total.getValue()))
+            entry ->
+                Map.<String, Object>of(
+                    "table_name", entry.getKey(),
+                    "conflicts", entry.getValue().totalCount(),
+                    "conflicts_last_minute", entry.getValue().recentCount(),
+                    "retried_last_minute", entry.getValue().recentRetryCount()))
         .toList();
   }
 
-  private static List<Map<String, Object>> listThroughput(Sample earlier, Sample later) {
-    double elapsedSeconds = (later.nanoTime() - earlier.nanoTime()) / 1e9;
+  private static List<Map<String, Object>> listThroughput(ClusterStatus status) {
     List<Map<String, Object>> rows = new ArrayList<>();
-    for (ClusterStatus.Node node : later.status().nodes()) {
-      if (node.config().role() != Role.DISPATCHER) {
-        continue;
-      }
+    for (ClusterStatus.Node node : status.getNodes(Role.DISPATCHER)) {
       Map<String, Object> row = new HashMap<>(Map.of("dispatcher", node.config().id()));
       rows.add(row);
-      Traffic after = node.traffic();
-      if (after != null) {
-        row.put("transactions", after.transactionCount());
-        // A dispatcher that restarted between the samples has another process id, and no rates.
-        earlier.status().nodes().stream()
-            .filter(
-                other ->
-                    other.config().equals(node.config()) && Objects.equals(other.pid(), node.pid()))
-            .map(ClusterStatus.Node::traffic)
-            .filter(Objects::nonNull)
-            .forEach(before -> addRates(row, before, after, elapsedSeconds));
+      Traffic traffic = node.findTraffic();
+      if (traffic != null) {
+        Traffic.Interval latest = traffic.intervals().get(0);
+        row.put("commits_per_second", Traffic.roundRate(latest.rates().commits()));
+        row.put("errors_per_second", Traffic.roundRate(latest.rates().sumErrors()));
+        row.computeIfAbsent("p99_ms", column -> latest.findP99Ms());
+        row.computeIfAbsent("start_delay_ms", column -> latest.findMeanStartDelayMs());
       }
     }
     return rows;
-  }
-
-  private static void addRates(
-      Map<String, Object> row, Traffic before, Traffic after, double elapsedSeconds) {
-    row.put(
-        "transactions_per_second",
-        Math.rint((after.transactionCount() - before.transactionCount()) / elapsedSeconds));
-    long startCount = after.startCount() - before.startCount();
-    if (startCount > 0) {
-      row.put(
-          "start_delay_ms",
-          Math.rint(1e6 * (after.startDelaySeconds() - before.startDelaySeconds()) / startCount)
-              / 1000);
-    }
   }
 }

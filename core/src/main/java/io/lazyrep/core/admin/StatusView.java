@@ -47,11 +47,16 @@ public enum StatusView {
       case THROUGHPUT ->
           List.of(
               new Column("dispatcher", Type.TEXT),
-              new Column("transactions", Type.BIGINT),
-              new Column("transactions_per_second", Type.DOUBLE),
+              new Column("commits_per_second", Type.DOUBLE),
+              new Column("errors_per_second", Type.DOUBLE),
+              new Column("p99_ms", Type.DOUBLE),
               new Column("start_delay_ms", Type.DOUBLE));
       case CONFLICTS ->
-          List.of(new Column("table_name", Type.TEXT), new Column("conflicts", Type.BIGINT));
+          List.of(
+              new Column("table_name", Type.TEXT),
+              new Column("conflicts", Type.BIGINT),
+              new Column("conflicts_last_minute", Type.BIGINT),
+              new Column("retried_last_minute", Type.BIGINT));
     };
   }
 }

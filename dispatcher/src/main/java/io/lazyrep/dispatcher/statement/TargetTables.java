@@ -20,10 +20,7 @@ public final class TargetTables {
     while (!cursor.isAtEnd()) {
       if (acceptLockingClause(cursor)) {
         targets.addAll(sources);
-      } else if (cursor.accept("update", "set")) {
-        // ON CONFLICT DO UPDATE and MERGE have named their target before.
-        continue;
-      } else if (cursor.accept("update")
+      } else if ((!cursor.isAt("update", "set") && cursor.accept("update"))
           || cursor.accept("delete", "from")
           || cursor.accept("insert", "into")
           || cursor.accept("merge", "into")) {
