@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.scope.ScopeChanges;
+import io.lazyrep.core.writeset.ChangeGroup;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TableAccess.Mode;
 import io.lazyrep.core.writeset.Writeset;
@@ -33,6 +34,7 @@ final class ConflictDetector {
 
   private final ConflictWindow window;
   private final Map<String, TableVersions> tables = new LinkedHashMap<>();
+  private final ChangeGroups groups = new ChangeGroups(tables);
 
   /** The tables written since the last schema change, in ascending order of version. */
   private final Object2LongLinkedOpenHashMap<String> writtenTables =
@@ -62,13 +64,15 @@ final class ConflictDetector {
     }
     for (TableAccess access : writeset.tables()) {
       TableVersions versions = getVersions(access.table());
-      if (versions.access() <= snapshotVersion) {
+      if (versions.access() <= snapshotVersion || ChangeGroup.isGroupAccess(access)) {
         continue;
       }
-      if (versions.exclusive() > snapshotVersion) {
+      if (versions.exclusive() > snapshotVersion && !groups.isExempt(writeset, access, versions)) {
         return new Aborted(Cause.CONFLICT, versions.exclusive(), access.table(), 0);
       }
-      if (access.mode() == Mode.EXCLUSIVE && versions.access() > access.stableSinceVersion()) {
+      if (access.mode() == Mode.EXCLUSIVE
+          && groups.findConflictingAccess(writeset, access, versions)
+              > Math.max(snapshotVersion, access.stableSinceVersion())) {
         return new Aborted(Cause.CONFLICT, versions.access(), access.table(), 0);
       }
       long keyVersion =
@@ -109,6 +113,9 @@ final class ConflictDetector {
   void recordCommit(Writeset writeset, long version) {
     long remainingKeys = window.getMaxWritesetKeys();
     for (TableAccess access : writeset.tables()) {
+      if (ChangeGroup.isGroupAccess(access)) {
+        continue;
+      }
       long keyCount = (long) access.exclusiveKeys().length + access.sharedKeys().length;
       // A coarser conflict is safe, and costs no memory.
       boolean isExclusive = access.mode() == Mode.EXCLUSIVE || keyCount > remainingKeys;
@@ -122,6 +129,9 @@ final class ConflictDetector {
         }
       }
       TableVersions previous = getVersions(access.table());
+      if (isExclusive == (access.mode() == Mode.EXCLUSIVE)) {
+        groups.recordAccess(writeset, access, previous, version);
+      }
       boolean isWrite = access.mode() != Mode.REFERENCE;
       tables.put(
           access.table(),

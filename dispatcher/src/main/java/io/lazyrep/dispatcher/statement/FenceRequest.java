@@ -72,6 +72,9 @@ public record FenceRequest(Set<String> tables, boolean waits) {
         addTable(cursor, tables);
       }
     }
+    if (tokens.get(0).isWord("alter") && acceptValidations(cursor)) {
+      return NONE;
+    }
     // Writers hold ROW EXCLUSIVE, which does not conflict with these modes.
     if (kind == StatementKind.LOCK
         && (cursor.accept("in", "access", "share")
@@ -87,6 +90,19 @@ public record FenceRequest(Set<String> tables, boolean waits) {
       }
     }
     return new FenceRequest(Set.copyOf(tables), !cursor.skipPast("nowait"));
+  }
+
+  /**
+   * Whether the rest of an {@code ALTER TABLE} only validates constraints, which stops no writer.
+   */
+  private static boolean acceptValidations(CommandCursor cursor) {
+    do {
+      if (!cursor.accept("validate", "constraint") || cursor.acceptIdentifier() == null) {
+        return false;
+      }
+    } while (cursor.accept(","));
+    cursor.accept(";");
+    return cursor.isAtEnd();
   }
 
   /** Returns a request for the tables of both. */

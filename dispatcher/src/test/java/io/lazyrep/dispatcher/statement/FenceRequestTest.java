@@ -17,6 +17,7 @@ class FenceRequestTest {
             "CREATE UNIQUE INDEX CONCURRENTLY i ON ONLY public.Seats (a)", Set.of("seats"),
             "CREATE OR REPLACE TRIGGER t BEFORE UPDATE ON a EXECUTE FUNCTION f()", Set.of("a"),
             "CREATE TABLE p1 PARTITION OF p DEFAULT", Set.of("p"),
+            "ALTER TABLE a VALIDATE CONSTRAINT b, ALTER c SET NOT NULL", Set.of("a"),
             "DROP TABLE IF EXISTS a, b CASCADE", Set.of("a", "b"),
             "TRUNCATE TABLE a *, ONLY b", Set.of("a", "b"),
             "DO $$ BEGIN IF true THEN ALTER TABLE a ADD b int; END IF; LOCK c NOWAIT; END $$",
@@ -34,6 +35,7 @@ class FenceRequestTest {
         List.of(
             "LOCK TABLE a IN ACCESS SHARE MODE",
             "LOCK a IN ROW EXCLUSIVE MODE",
+            "ALTER TABLE ONLY s.a VALIDATE CONSTRAINT b, VALIDATE CONSTRAINT c;",
             "CREATE TABLE a (b int)",
             "UPDATE a SET b = 1")) {
       assertThat(parse(text).tables()).as(text).isEmpty();
