@@ -185,6 +185,25 @@ class HistoryCheckTest {
   }
 
   @Test
+  void flagsLostLocksAndStaleStatements() throws Exception {
+    assertThat(
+            findAnomalyKinds(
+                ModelKind.ROW_LOCKS,
+                () -> {
+                  POSTGRES.execute("DELETE FROM history_check_mutexes");
+                  POSTGRES.createTrigger(
+                      "BEFORE UPDATE ON history_check_counters",
+                      "IF NEW.sign = 1 THEN NEW := OLD; END IF");
+                }))
+        .contains(
+            "shared_lock",
+            "lost_update",
+            "wrong_counter",
+            "stale_statement",
+            "fractured_statement");
+  }
+
+  @Test
   void flagsUnexpectedErrorsAndCommitGaps() throws Exception {
     settings.maxCommitGapMs = 100;
     assertThat(

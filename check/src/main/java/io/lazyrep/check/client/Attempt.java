@@ -63,6 +63,12 @@ public final class Attempt {
     return rowCount;
   }
 
+  /** Must be the first statement of an interactive transaction. */
+  public void requestReadCommitted() throws SQLException {
+    String sql = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
+    recordExchange(sql, new Object[0], () -> session.update(sql));
+  }
+
   private <T> T recordExchange(String sql, Object[] parameters, Session.Work<T> work)
       throws SQLException {
     T result = null;

@@ -72,11 +72,13 @@ final class ForeignKeyModel implements Model {
               client.runWrite(
                   "insert child",
                   form,
-                  attempt ->
-                      attempt.update(
-                          "INSERT INTO history_check_children VALUES (?, ?)",
-                          attempt.getId(),
-                          parent)),
+                  attempt -> {
+                    Models.drawIsolationLevel(attempt, form);
+                    attempt.update(
+                        "INSERT INTO history_check_children VALUES (?, ?)",
+                        attempt.getId(),
+                        parent);
+                  }),
               parent));
     } else {
       parentDeletes.add(
@@ -84,8 +86,10 @@ final class ForeignKeyModel implements Model {
               client.runWrite(
                   "delete parent",
                   form,
-                  attempt ->
-                      attempt.update("DELETE FROM history_check_parents WHERE id=?", parent)),
+                  attempt -> {
+                    Models.drawIsolationLevel(attempt, form);
+                    attempt.update("DELETE FROM history_check_parents WHERE id=?", parent);
+                  }),
               parent));
     }
     client.runRead(

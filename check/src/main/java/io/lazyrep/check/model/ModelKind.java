@@ -9,7 +9,8 @@ public enum ModelKind {
   BANK(1),
   SEATS(1),
   UNIQUE(1),
-  FOREIGN_KEY(1);
+  FOREIGN_KEY(1),
+  ROW_LOCKS(2);
 
   private final int weight;
 
@@ -28,6 +29,7 @@ public enum ModelKind {
       case BANK -> new BankModel(checks);
       case SEATS -> new SeatsModel(checks);
       case UNIQUE -> new UniqueModel(checks);
+      case ROW_LOCKS -> new RowLockModel(checks);
       case FOREIGN_KEY -> new ForeignKeyModel(checks);
     };
   }

@@ -4,6 +4,7 @@ import io.lazyrep.bench.client.Session;
 import io.lazyrep.bench.workload.Checks;
 import io.lazyrep.check.client.Attempt;
 import io.lazyrep.check.client.Client;
+import io.lazyrep.check.client.Client.Form;
 import io.lazyrep.check.history.Outcome;
 import java.sql.SQLException;
 import java.util.Map;
@@ -16,6 +17,13 @@ final class Models {
 
   static int drawIndex(int bound) {
     return ThreadLocalRandom.current().nextInt(bound);
+  }
+
+  /** Runs half of the interactive transactions at READ COMMITTED. Must be their first statement. */
+  static void drawIsolationLevel(Attempt attempt, Form form) throws SQLException {
+    if (form == Form.INTERACTIVE && drawIndex(2) == 0) {
+      attempt.requestReadCommitted();
+    }
   }
 
   static void recreateTable(Session session, String table, String columns) throws SQLException {

@@ -43,6 +43,7 @@ final class UniqueModel implements Model {
             "claim name",
             form,
             attempt -> {
+              Models.drawIsolationLevel(attempt, form);
               attempt.update(
                   "INSERT INTO history_check_users VALUES (?, ?)",
                   attempt.getId(),

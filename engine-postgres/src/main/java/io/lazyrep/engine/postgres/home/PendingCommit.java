@@ -21,7 +21,9 @@ public final class PendingCommit {
     /** Whether the events table can have rows of the transaction. */
     boolean hasEvents();
 
-    /** The transaction is about to commit. Nothing but {@link #end} may interrupt it. */
+    /**
+     * The transaction is about to commit. Nothing but {@link #endCommitInPlace} may interrupt it.
+     */
     void beginCommitInPlace();
 
     /** Releases the backend, after a rollback unless it has committed. */
