@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * so that none of them queues behind the transfer.
  */
 public final class LargeUpload {
-  /** The limit of the changes of one transaction, before any compression. */
-  public static final long MAX_BYTES = 64L << 30;
+  /** The limit of the row events of one transaction. Engines refuse more with 54000. */
+  public static final long MAX_BYTES = 16L << 30;
 
   private static final int PART_BYTES = 128 << 10;
   private static final int KEYS_PER_COMMAND = 4096;
@@ -230,11 +230,7 @@ public final class LargeUpload {
     if (known != null && known.mode().compareTo(access.mode()) >= 0) {
       return false;
     }
-    long[] noKeys = {};
-    tables.put(
-        access.table(),
-        new TableAccess(
-            access.table(), access.mode(), access.stableSinceVersion(), noKeys, noKeys));
+    tables.put(access.table(), access.withoutKeys());
     return true;
   }
 

@@ -33,6 +33,11 @@ public record TableAccess(
     this(table, mode, stableSinceVersion, exclusiveKeys, sharedKeys, null);
   }
 
+  /** Returns this access with no conflict keys, and for any scope. */
+  public TableAccess withoutKeys() {
+    return new TableAccess(table, mode, stableSinceVersion, new long[0], new long[0]);
+  }
+
   /** How the whole table was accessed. */
   public enum Mode {
     /** Only foreign-key references to its rows. Does not raise the table's version. */
