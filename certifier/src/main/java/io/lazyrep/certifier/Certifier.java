@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,7 @@ public final class Certifier implements RunningNode {
                 () ->
                     new CertifierService(
                         reactor,
+                        InstantSource.system(),
                         cluster,
                         node,
                         machine -> RaftConsensus.start(context, reactor, machine),

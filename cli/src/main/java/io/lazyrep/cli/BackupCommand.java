@@ -28,11 +28,12 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (BlockingReactor loop = new BlockingReactor(location.readConfig())) {
-      BackupDirectory.Manifest manifest =
-          new BackupWriter(loop, new BackupDirectory(path)).writeBackup();
+      BackupDirectory backup = new BackupDirectory(path);
+      BackupDirectory.Manifest manifest = new BackupWriter(loop, backup).writeBackup();
       System.out.printf(
-          "%s holds versions %d to %d%n",
-          path, manifest.getFirstVersion(), manifest.end().version());
+          "%s holds %s%n",
+          path,
+          backup.readTimes().describeRange(manifest.getFirstVersion(), manifest.end().version()));
     }
     return 0;
   }

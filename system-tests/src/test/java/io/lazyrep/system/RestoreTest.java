@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -22,10 +24,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RestoreTest {
   @ParameterizedTest
   @EnumSource
-  void restoresAChosenVersionFromTheLogAndThenFromAnImage(
+  void restoresAChosenVersionOrTimeFromTheLogAndThenFromAnImage(
       EngineKind engine, @TempDir Path directory) throws Exception {
     Path firstBackup = directory.resolve("first");
     long versionBeforeMistake;
+    Instant mistakeTime;
     try (TestCluster original = startCluster(engine)) {
       original.execute(
           "CREATE TABLE fans (id serial PRIMARY KEY, name text)",
@@ -41,6 +44,8 @@ class RestoreTest {
               engine == EngineKind.POSTGRES ? "old" : TestCluster.PASSWORD)) {
         Sql.execute(connection, "INSERT INTO fans (name) VALUES ('c')");
         versionBeforeMistake = Objects.requireNonNull(original.getStatus().committedVersion());
+        mistakeTime = Instant.now().plusSeconds(1).truncatedTo(ChronoUnit.SECONDS);
+        original.waitUntil("the next second begins", () -> Instant.now().isAfter(mistakeTime));
         // The restored sequence must ignore a later setval.
         Sql.execute(
             connection,
@@ -53,8 +58,8 @@ class RestoreTest {
           .contains("expected a new cluster");
     }
     assertThat(Programs.runLazyrep("restore", "--list", "--from=" + firstBackup).stdout())
-        .contains(
-            versionBeforeMistake + " rows public.fans", (versionBeforeMistake + 1) + " schema");
+        .containsPattern(versionBeforeMistake + " \\S+Z rows public.fans")
+        .containsPattern((versionBeforeMistake + 1) + " \\S+Z schema");
 
     Path secondBackup = directory.resolve("second");
     try (TestCluster restored = startCluster(engine)) {
@@ -62,7 +67,15 @@ class RestoreTest {
               restored.runOnDirectory("restore", "--from=" + firstBackup, "--version=99").stderr())
           .contains("expected 1 to " + (versionBeforeMistake + 1));
       restored
-          .runOnDirectory("restore", "--from=" + firstBackup, "--version=" + versionBeforeMistake)
+          .runOnDirectory("restore", "--from=" + firstBackup, "--time=2999-01-01 00:00:00+01")
+          .requireFailure("2998-12-31T23:00:00Z is after the backup");
+      restored
+          .runOnDirectory(
+              "restore",
+              "--from=" + firstBackup,
+              engine == EngineKind.POSTGRES
+                  ? "--time=" + mistakeTime
+                  : "--version=" + versionBeforeMistake)
           .requireSuccess();
       assertThat(restored.getStatus().committedVersion()).isEqualTo(versionBeforeMistake);
       restored.execute("INSERT INTO fans (name) VALUES ('d')");

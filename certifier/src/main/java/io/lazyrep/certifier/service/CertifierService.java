@@ -21,6 +21,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,7 @@ public final class CertifierService implements StateMachine {
   /** Must be called on {@code reactor}. {@code consensusFactory} calls back in later tasks only. */
   public CertifierService(
       Reactor reactor,
+      InstantSource clock,
       ClusterConfig cluster,
       NodeConfig node,
       Function<StateMachine, Consensus> consensusFactory,
@@ -78,7 +80,7 @@ public final class CertifierService implements StateMachine {
     metrics = new CertifierMetrics(registry);
     snapshotIntervalBytes = cluster.get(CertifierSettings.SNAPSHOT_INTERVAL_KB) * 1024L;
     consensus = consensusFactory.apply(this);
-    clients = new ClientService(reactor, cluster, consensus, () -> state, metrics);
+    clients = new ClientService(reactor, clock, cluster, consensus, () -> state, metrics);
     clients.start();
     // The nodes take their snapshots in turn, so that a quorum's disks are never busy with one.
     List<NodeConfig> certifiers = cluster.getNodes(Role.CERTIFIER);

@@ -16,6 +16,7 @@ import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Reactor;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ final class ClientService {
   private static final class Leadership {
     final long term;
     final ProposalQueue proposals;
+    long recordedSecond = Long.MIN_VALUE;
     final HomeTable homes = new HomeTable(HOME_LEASE.dividedBy(LEASE_TICK));
 
     /** The ticks for which each holder of a lease has sent nothing. */
@@ -48,6 +50,7 @@ final class ClientService {
   }
 
   private final Reactor reactor;
+  private final InstantSource clock;
   private final ClusterConfig cluster;
   private final Consensus consensus;
   private final Supplier<CertifierState> state;
@@ -58,11 +61,13 @@ final class ClientService {
 
   ClientService(
       Reactor reactor,
+      InstantSource clock,
       ClusterConfig cluster,
       Consensus consensus,
       Supplier<CertifierState> state,
       CertifierMetrics metrics) {
     this.reactor = reactor;
+    this.clock = clock;
     this.cluster = cluster;
     this.consensus = consensus;
     this.state = state;
@@ -121,6 +126,14 @@ final class ClientService {
   private void proposeCommand(Command command) {
     if (leadership != null) {
       leadership.proposals.addRequest(new LogEntry.Request(LogEntry.NO_CLIENT, 0, command));
+    }
+  }
+
+  private void recordTime(Leadership current) {
+    long second = Math.floorDiv(clock.millis(), 1000);
+    if (second != current.recordedSecond) {
+      current.recordedSecond = second;
+      proposeCommand(new Command.RecordTime(second));
     }
   }
 

@@ -41,6 +41,14 @@ public final class CertifierState {
       Map<String, Long> counters,
       StorageState storage) {}
 
+  /** What is known about past commits. No verdict of a writeset depends on it. */
+  record History(CommittedIds.Image ids, CommitTimes.Image times) {
+    /** Knows nothing about the commits up to {@code version}. */
+    static History startAfter(long version) {
+      return new History(new CommittedIds.Image(version, List.of()), CommitTimes.Image.EMPTY);
+    }
+  }
+
   private static final CommandResult DONE = new CommandResult.Done();
 
   /** The outcome of an abort is the negative of its cause's index here, counted from 1. */
@@ -53,6 +61,8 @@ public final class CertifierState {
   private final LockCommitVersions lockCommits;
   private final UploadTable uploads;
   private final CounterTable counters;
+  private final CommittedIds committedIds;
+  private final CommitTimes commitTimes;
   private final LargeTransactions largeTransactions;
   private final LargeCertification large;
   private List<CommittedWriteset> newCommits = new ArrayList<>();
@@ -73,10 +83,15 @@ public final class CertifierState {
             Map.of(),
             StorageState.INITIAL),
         LargeTransactions.Image.EMPTY,
+        History.startAfter(0),
         List.of());
   }
 
-  CertifierState(Image image, LargeTransactions.Image largeImage, List<Generation> generations) {
+  CertifierState(
+      Image image,
+      LargeTransactions.Image largeImage,
+      History history,
+      List<Generation> generations) {
     position = image.position();
     logBytes = image.logBytes();
     window = new ConflictWindow(image.window(), generations);
@@ -87,6 +102,8 @@ public final class CertifierState {
     uploads = new UploadTable(image.uploads());
     counters = new CounterTable(image.counters());
     storage = image.storage();
+    committedIds = new CommittedIds(history.ids());
+    commitTimes = new CommitTimes(history.times());
     largeTransactions = new LargeTransactions(largeImage);
     large = new LargeCertification(largeTransactions, conflicts, window, new LargeLog());
   }
@@ -135,6 +152,11 @@ public final class CertifierState {
       counters.dropCounters(drop.counterNames());
     } else if (command instanceof Command.Seed seed) {
       return new CommandResult.Value(adoptBackup(seed.backup()) ? 1 : 0);
+    } else if (command instanceof Command.RecordTime time) {
+      commitTimes.recordTime(time.epochSecond(), position.version());
+    } else if (command instanceof Command.ReadTimes read) {
+      return new CommandResult.Times(
+          commitTimes.listSeconds(read.firstVersion(), position.version()));
     } else if (command instanceof Command.ReadCounters) {
       return new CommandResult.Counters(counters.exportImage());
     } else if (command instanceof Command.RaiseCounter raise) {
@@ -224,6 +246,7 @@ public final class CertifierState {
       lockCommits.recordCommit(name, !isExclusive, version);
     }
     recordOutcome(command.id(), version);
+    committedIds.recordCommit(command.id(), version);
     if (largeId != null) {
       large.recordCommit(largeId, version);
     }
@@ -252,7 +275,9 @@ public final class CertifierState {
   private Verdict abortTransaction(Command.Abort command) {
     uploads.removeUpload(command.id());
     Verdict known = findVerdict(command.id());
-    if (known != null) {
+    if (known instanceof Verdict.Expired && command.cause() == Cause.RESOLVED) {
+      return committedIds.findVerdict(command.id(), createAbort(Cause.RESOLVED, ""));
+    } else if (known != null) {
       return known;
     }
     recordOutcome(command.id(), encodeCause(command.cause()));
@@ -379,7 +404,11 @@ public final class CertifierState {
             uploads.exportImage(),
             counters.exportImage(),
             storage);
-    return new StateSnapshot(image, largeTransactions.exportImage(), window.captureGenerations());
+    return new StateSnapshot(
+        image,
+        largeTransactions.exportImage(),
+        new History(committedIds.exportImage(), commitTimes.exportImage()),
+        window.captureGenerations());
   }
 
   private final class LargeLog implements LargeCertification.Log {

@@ -15,18 +15,24 @@ public final class StateSnapshot {
   /** Snapshots of formats 1 and 2 lack it. */
   private static final String LARGE_FILE = "large-transactions";
 
+  /** Snapshots of formats 1 and 2 lack it. */
+  private static final String HISTORY_FILE = "history";
+
   private static final String GENERATION_PREFIX = "generation-";
 
   private final CertifierState.Image image;
   private final LargeTransactions.Image largeImage;
+  private final CertifierState.History history;
   private final List<Supplier<Generation.Image>> generations;
 
   StateSnapshot(
       CertifierState.Image image,
       LargeTransactions.Image largeImage,
+      CertifierState.History history,
       List<Supplier<Generation.Image>> generations) {
     this.image = image;
     this.largeImage = largeImage;
+    this.history = history;
     this.generations = generations;
   }
 
@@ -35,6 +41,7 @@ public final class StateSnapshot {
     RecordFiles.writeRecord(directory.resolve(STATE_FILE), CertifierState.Image.class, image);
     RecordFiles.writeRecord(
         directory.resolve(LARGE_FILE), LargeTransactions.Image.class, largeImage);
+    RecordFiles.writeRecord(directory.resolve(HISTORY_FILE), CertifierState.History.class, history);
     for (int index = 0; index < generations.size(); index++) {
       RecordFiles.writeRecord(
           directory.resolve(GENERATION_PREFIX + index),
@@ -50,11 +57,17 @@ public final class StateSnapshot {
       generations.add(new Generation(RecordFiles.readRecord(file, Generation.Image.class)));
     }
     Path largeFile = directory.resolve(LARGE_FILE);
+    Path historyFile = directory.resolve(HISTORY_FILE);
+    CertifierState.Image image =
+        RecordFiles.readRecord(directory.resolve(STATE_FILE), CertifierState.Image.class);
     return new CertifierState(
-        RecordFiles.readRecord(directory.resolve(STATE_FILE), CertifierState.Image.class),
+        image,
         Files.exists(largeFile)
             ? RecordFiles.readRecord(largeFile, LargeTransactions.Image.class)
             : LargeTransactions.Image.EMPTY,
+        Files.exists(historyFile)
+            ? RecordFiles.readRecord(historyFile, CertifierState.History.class)
+            : CertifierState.History.startAfter(image.position().version()),
         generations);
   }
 }

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +88,7 @@ public final class SimulatedCertifiers {
       CertifierService service =
           new CertifierService(
               reactor,
+              () -> Instant.EPOCH.plusNanos(reactor.getNanoTime()),
               cluster,
               node,
               machine -> consensus.join(reactor, machine, () -> recordSyncedLengths(nodeId)),

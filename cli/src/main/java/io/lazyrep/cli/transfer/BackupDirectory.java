@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 
 /**
  * A backup outside the cluster: an optional base image in {@code image}, the later writesets in
- * {@code log}, and {@code manifest}, which is replaced last and so lists only durable files.
+ * {@code log}, their {@code times}, and {@code manifest}, which is replaced last and so lists only
+ * durable files.
  */
 public record BackupDirectory(Path path) {
   /**
@@ -44,6 +45,17 @@ public record BackupDirectory(Path path) {
 
   Path getManifestFile() {
     return path.resolve("manifest");
+  }
+
+  Path getTimesFile() {
+    return path.resolve("times");
+  }
+
+  /** A backup of format 1 or 2 has none. */
+  public BackupTimes readTimes() throws IOException {
+    return Files.exists(getTimesFile())
+        ? RecordFiles.readRecord(getTimesFile(), BackupTimes.class)
+        : BackupTimes.EMPTY;
   }
 
   Path getImageDirectory() {

@@ -66,9 +66,10 @@ public final class BackupWriter {
       }
       Files.createDirectories(directory.getLogDirectory());
       RecordFiles.syncPath(directory.path().toAbsolutePath().resolve(".."));
-      Manifest manifest =
-          appendLog(
-              Files.exists(directory.getManifestFile()) ? directory.readManifest() : copyBase());
+      Manifest earlier =
+          Files.exists(directory.getManifestFile()) ? directory.readManifest() : copyBase();
+      Manifest manifest = appendLog(earlier);
+      appendTimes(earlier.end().version());
       RecordFiles.writeRecord(directory.getManifestFile(), Manifest.class, manifest);
       return manifest;
     }
@@ -167,6 +168,14 @@ public final class BackupWriter {
         copy.position,
         copy.fileNames,
         allCounters);
+  }
+
+  private void appendTimes(long firstVersion) throws IOException {
+    var times =
+        (CommandResult.Times)
+            BlockingReactor.waitForResult(loop.submitCommand(new Command.ReadTimes(firstVersion)));
+    RecordFiles.writeRecord(
+        directory.getTimesFile(), BackupTimes.class, directory.readTimes().append(times.seconds()));
   }
 
   /** Writes on the event loop, which bounds the memory by keeping the stream from running ahead. */

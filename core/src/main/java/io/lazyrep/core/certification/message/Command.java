@@ -130,6 +130,14 @@ public sealed interface Command {
   @Tag(0x5e06)
   record ResumeCounters() implements Command {}
 
+  /** Gives the later commits their time. A leader issues it once in each second with requests. */
+  @Tag(0x7101)
+  record RecordTime(long epochSecond) implements Command {}
+
+  /** Returns the {@link CommandResult.Times} from {@code firstVersion} on. */
+  @Tag(0x7102)
+  record ReadTimes(long firstVersion) implements Command {}
+
   /**
    * Homes {@code tables} for a few seconds. The leader logs a command without effect instead.
    *

@@ -17,6 +17,9 @@ public sealed interface CommandResult {
   /** The fragment was dropped, and the upload must start again at offset 0. */
   record UploadRejected() implements CommandResult {}
 
+  /** In the order of their versions. The last second is the current one, and may be empty. */
+  record Times(List<CommitSecond> seconds) implements CommandResult {}
+
   /** The fields of all sequence counters, by key. */
   record Counters(Map<String, Long> values) implements CommandResult {}
 
