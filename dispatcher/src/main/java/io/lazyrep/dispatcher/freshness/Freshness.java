@@ -361,6 +361,31 @@ public final class Freshness {
   }
 
   /**
+   * Whether a query of {@code batch} may have read one of {@code tables} without a key.
+   *
+   * @param tables null for any table
+   */
+  public boolean mayScan(Batch batch, @Nullable List<String> tables) {
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (statement.kind() != StatementKind.QUERY
+          || statement.locksRows()
+          || !statement.takesSnapshot()) {
+        continue;
+      }
+      Analysis analysis = findAnalysis(statement);
+      if (analysis == null
+          || (analysis.tables() != null
+              && listDependencies(batch, statement, analysis).stream()
+                  .anyMatch(
+                      rows ->
+                          !rows.isScope() && (tables == null || tables.contains(rows.table()))))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Whether the analyses name every table of {@code batch}, which then changes no name's meaning.
    */
   public boolean hasKnownTables(Batch batch) {

@@ -31,6 +31,7 @@ import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ public final class BatchExecution
    * @param error what the client gets if the transaction cannot run again
    */
   private record Loss(String table, long rowKey, SqlError error) {}
+
+  /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
+  private static final long IDLE_WRITER_NANOS = 150_000_000;
 
   private final ClusterAccess cluster;
   private final SessionContext session;
@@ -109,6 +113,8 @@ public final class BatchExecution
                 && ReadCommitted.canRunOptimistically(cluster, session, batch));
     arrivalNanos = cluster.getNanoTime();
     lastBlockerRequestNanos = arrivalNanos;
+    transaction.wasIdleAfterWrite |=
+        arrivalNanos - transaction.writerIdleSinceNanos.orElse(arrivalNanos) > IDLE_WRITER_NANOS;
     machine = new ExecutionStateMachine(cluster.scheduler(), cluster.metrics());
     preconditions =
         new Preconditions(
@@ -569,6 +575,9 @@ public final class BatchExecution
       if (outcome instanceof Outcome.Open) {
         transaction.history.addBatch(
             batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
+        if (batch.isUpdate() || transaction.writerIdleSinceNanos.isPresent()) {
+          transaction.writerIdleSinceNanos = OptionalLong.of(cluster.getNanoTime());
+        }
       } else {
         transaction.history.discard();
       }
@@ -585,7 +594,9 @@ public final class BatchExecution
           recordLoss(
               failure.errorResponse(), isDeadlock ? 0 : getFreshness().hashTargetRow(batch), null);
       // The client of an open transaction must learn of a deadlock, which its next run may repeat.
-      if ((isFirstBatch || !isDeadlock) && retryAfterLoss(null)) {
+      if ((isFirstBatch
+              || (!isDeadlock && !lost.table().isEmpty() && !hasScanned(findBatchTables())))
+          && retryAfterLoss(null)) {
         return;
       }
       recordFailure(lost);
@@ -620,11 +631,14 @@ public final class BatchExecution
 
   private void onReplicaAbort(Attempt source, SqlError error) {
     avoidedReplica = source.getReplica();
-    if (error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
-        && (isFirstBatch || source.getReplica().isHealthy(cluster.getNanoTime()))) {
+    if (error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)) {
       String table = transaction.meter.takeConflictTable(encodeError(error), cluster.versions());
       loss = new Loss(table, 0, error);
-      if (retryAfterLoss(null)) {
+      boolean isRepeatable =
+          isFirstBatch
+              || !table.isEmpty()
+              || (source.isReadCommitted() && source.getReplica().isHealthy(cluster.getNanoTime()));
+      if (isRepeatable && !mustRemainLoser(null) && retryAfterLoss(null)) {
         return;
       }
     }
@@ -740,6 +754,9 @@ public final class BatchExecution
     } else if (abort.cause() == Verdict.Cause.FENCED && canRetry()) {
       preconditions.renewStartDeadline();
       retry(retryPolicy.recordWait());
+    } else if (mustRemainLoser(List.of(abort.table()))) {
+      recordFailure(loss);
+      fail(error);
     } else {
       retryOrFail(getFinished().writeset());
     }
@@ -814,6 +831,26 @@ public final class BatchExecution
       preconditions.awaitAfter(delay);
     }
     return true;
+  }
+
+  /**
+   * Whether an open transaction whose earlier write has lost in one of {@code tables} gets 40001
+   * even if a replay would give the same results. A null {@code tables} means any.
+   */
+  private boolean mustRemainLoser(@Nullable List<String> tables) {
+    return !isFirstBatch
+        && ((transaction.wasIdleAfterWrite && !transaction.home.hasClaims()) || hasScanned(tables));
+  }
+
+  /** A scan at snapshot isolation has seen the row before its change, whatever it has returned. */
+  private boolean hasScanned(@Nullable List<String> tables) {
+    return !transaction.runsAtReadCommitted()
+        && transaction.history.listBatches().stream()
+            .anyMatch(earlier -> getFreshness().mayScan(earlier, tables));
+  }
+
+  private @Nullable List<String> findBatchTables() {
+    return getFreshness().hasKnownTables(batch) ? getFreshness().findKnownTables(batch) : null;
   }
 
   /** Returns whether the next attempt runs at READ COMMITTED, and the last one did not. */

@@ -131,6 +131,11 @@ public final class HomeRouting {
     return Requirement.NONE;
   }
 
+  /** Whether it has homed a table itself. */
+  boolean hasClaims() {
+    return claimedTables != null;
+  }
+
   /** The tables to claim after {@link Requirement#CLAIM}. */
   Set<String> getClaimedTables() {
     return claimedTables == null ? Set.of() : claimedTables;

@@ -13,6 +13,7 @@ import io.lazyrep.dispatcher.statement.ReadAddresses;
 import io.lazyrep.dispatcher.statement.RowAddressUse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client transaction, which can span several attempts. */
@@ -57,6 +58,13 @@ public final class Transaction {
   boolean needsReplay;
 
   boolean hasEffects;
+
+  /** When its last batch ended, if it has written rows. */
+  OptionalLong writerIdleSinceNanos = OptionalLong.empty();
+
+  /** Whether its client has paused after a write, whose row locks held on one replica only. */
+  boolean wasIdleAfterWrite;
+
   public boolean isAdmitted;
 
   /** The time that its completed Runs took. */

@@ -112,6 +112,10 @@ final class TransactionHistory {
                     || (statement.kind() != StatementKind.LOCK && !statement.takesSnapshot()));
   }
 
+  List<Batch> listBatches() {
+    return entries.stream().map(Entry::batch).toList();
+  }
+
   Set<String> listFencedTables() {
     return entries.stream()
         .flatMap(entry -> entry.batch().getFences().tables().stream())

@@ -111,7 +111,7 @@ class ContentionTest {
   @Test
   void aTransactionWhoseResultsDifferFailsWithTheTableInItsMessage() {
     TestClient client = clients.get(0);
-    client.query("BEGIN; SELECT seats; UPDATE seats");
+    client.query("BEGIN; SELECT fans; UPDATE seats");
     clients.get(1).query("UPDATE seats");
     assertThat(client.query("COMMIT")).isEqualTo("E:40001 Z:I");
     assertThat(client.lastError.message()).contains("public.seats");
@@ -135,6 +135,18 @@ class ContentionTest {
             request ->
                 request instanceof ReplicaRequest.ReleasePermit release
                     && release.version() == cluster.certifier.committedVersion);
+  }
+
+  @Test
+  void aTransactionThatHasScannedTheTableOrWasIdleAfterItsWriteDoesNotMove() {
+    clients.get(0).query("BEGIN; SELECT seats; UPDATE seats");
+    clients.get(1).query("UPDATE seats");
+    assertThat(clients.get(0).query("COMMIT")).isEqualTo("E:40001 Z:I");
+    clients.get(2).query("BEGIN; UPDATE seats");
+    clients.get(1).query("UPDATE seats");
+    cluster.runForMillis(200);
+    assertThat(clients.get(2).query("COMMIT")).isEqualTo("E:40001 Z:I");
+    assertThat(cluster.getCount("moves")).isZero();
   }
 
   private void causeContention() {

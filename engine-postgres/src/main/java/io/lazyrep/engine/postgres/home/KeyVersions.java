@@ -70,13 +70,12 @@ final class KeyVersions {
   /**
    * Skipping a holder also skips the applied writesets before it. They preceded this transaction's
    * lock if that waited for the holder, which two different values with one lossy key do not. At
-   * snapshot isolation they conflict even so, and PostgreSQL cannot see an update that changed no
-   * value.
+   * snapshot isolation a holder conflicts even so, because the snapshot lacks its other writes.
    */
   private boolean canSkipHolders(TableAccess access, long baseVersion) {
     return access.mode() != TableAccess.Mode.EXCLUSIVE
         && !access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)
-        && (isReadCommitted || history.getAppliedWriteVersion(access.table()) <= baseVersion)
+        && isReadCommitted
         && (history.getLastAppliedVersion() <= baseVersion
             || !lossyTables.contains(access.table()));
   }
