@@ -25,21 +25,6 @@ public final class CertifierSettings {
           3000,
           "How long a dispatcher may be silent before its sessions lose their locks.");
 
-  public static final Setting<Integer> ENTRIES_IN_FLIGHT =
-      Setting.ofInt(
-          "certifier.entries_in_flight",
-          8,
-          1,
-          "How many batches of commands the leader replicates at once, at most.");
-
-  public static final Setting<Integer> ENTRY_INTERVAL_MICROS =
-      Setting.ofInt(
-          "certifier.entry_interval_us",
-          2000,
-          0,
-          "The least interval between batches of commands that the leader replicates at once. A shorter"
-              + " one shortens commits, and costs packets and CPU on every node.");
-
   public static final Setting<Integer> SNAPSHOT_INTERVAL_KB =
       Setting.ofInt(
           "certifier.snapshot_interval_kb",
@@ -107,8 +92,6 @@ public final class CertifierSettings {
               Stream.of(
                   WINDOW_KEYS,
                   LOCK_LEASE,
-                  ENTRIES_IN_FLIGHT,
-                  ENTRY_INTERVAL_MICROS,
                   SNAPSHOT_INTERVAL_KB,
                   SEGMENT_KB,
                   STREAM_MEMORY_KB,

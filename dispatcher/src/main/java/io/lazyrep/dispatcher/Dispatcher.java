@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * sessions, replica links, certifier client and version vector.
  */
 public final class Dispatcher implements RunningNode {
-  private static final int CORES_PER_LOOP = 16;
+  private static final int CORES_PER_LOOP = 8;
   private static final int MAX_DEDICATED_CORES = 4;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final WriteBufferWaterMark CLIENT_WATER_MARK =
@@ -53,7 +53,7 @@ public final class Dispatcher implements RunningNode {
         .description("Authenticated client connections")
         .register(context.metrics());
     SharedBarrierFeeds barrierFeeds =
-        getLoopCount(config) > 1 && config.get(DispatcherSettings.SHARED_BARRIERS)
+        getLoopCount(config) > 1
             ? new SharedBarrierFeeds(
                 context.transport().createReactor("dispatcher-barriers"), config)
             : null;

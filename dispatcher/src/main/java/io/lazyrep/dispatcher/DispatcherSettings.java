@@ -72,13 +72,6 @@ public final class DispatcherSettings {
           2_000,
           "How long an idle transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing, and how long such a statement waits before it aborts the transactions that block it.");
 
-  public static final Setting<Integer> PACKING_MICROS =
-      Setting.ofInt(
-          "dispatcher.packing_us",
-          1500,
-          0,
-          "How much longer an expected wait may be before the next replica on a host is used. Fewer busy replicas batch more work. 0 spreads transactions evenly.");
-
   public static final Setting<KeyRouting.Mode> KEY_ROUTING =
       new Setting<>(
           "dispatcher.key_routing",
@@ -124,12 +117,6 @@ public final class DispatcherSettings {
           true,
           "Whether a statement that names a key prefix waits only for the writes to that prefix.");
 
-  public static final Setting<Boolean> SHARED_BARRIERS =
-      Setting.ofBoolean(
-          "dispatcher.shared_barriers",
-          true,
-          "Whether one thread reads the barriers of all event loops. Otherwise each loop reads its own.");
-
   public static final Setting<Boolean> SPECULATION =
       Setting.ofBoolean(
           "dispatcher.speculation",
@@ -152,8 +139,6 @@ public final class DispatcherSettings {
           CONSTRAINT_SCOPES,
           CONTENTION_CONTROL,
           EVENT_LOOPS,
-          SHARED_BARRIERS,
-          PACKING_MICROS,
           KEY_ROUTING,
           OLD_SNAPSHOT_VERSIONS,
           MAX_CONNECTIONS,

@@ -65,7 +65,6 @@ public final class ReplicaAgent {
   private final SemaphoreTable semaphores;
   private final ApplyPacing pacing;
   private final ApplyLag applyLag;
-  private final boolean sharesHeartbeatPackets;
   private final DistributionSummary batchSizes;
   private final AppliedVersion appliedVersion = new AppliedVersion(this::advanceApply);
   private final Set<DispatcherConnection> dispatchers = new LinkedHashSet<>();
@@ -93,8 +92,7 @@ public final class ReplicaAgent {
     this.rebuilder = rebuilder;
     recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
-    pacing = new ApplyPacing(reactor, cluster);
-    sharesHeartbeatPackets = cluster.get(ReplicaSettings.SHARED_HEARTBEAT_PACKETS);
+    pacing = new ApplyPacing(reactor);
     applyLag = new ApplyLag(reactor, metrics);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
     Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
@@ -300,10 +298,8 @@ public final class ReplicaAgent {
 
   private void onHeartbeatTimer() {
     ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
-    if (heartbeat != null && sharesHeartbeatPackets) {
+    if (heartbeat != null) {
       dispatchers.forEach(dispatcher -> dispatcher.sendPeriodicHeartbeat(heartbeat));
-    } else if (heartbeat != null) {
-      sendHeartbeats();
     }
   }
 

@@ -38,7 +38,10 @@ final class EventLoopReactor implements NettyReactor {
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(threadName, true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(
+                    0, () -> new PollingStrategy(System::nanoTime, SpareCores::exist))
+                : NioIoHandler.newFactory());
     loop = group.next();
   }
 

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** Serves the certifier's clients: their commands, their barriers and the leases of their locks. */
 final class ClientService {
   private static final Duration LEASE_TICK = Duration.ofMillis(100);
+  private static final int MAX_ENTRIES_IN_FLIGHT = 8;
+
+  /** A shorter interval shortens commits, and costs packets and CPU on every node. */
+  private static final Duration MIN_ENTRY_INTERVAL = Duration.ofMillis(2);
+
   private static final Duration HOME_LEASE = Duration.ofSeconds(4);
 
   /** Has no effect, and marks the position of a {@link Command.ClaimHome} in the log. */
@@ -81,14 +86,11 @@ final class ClientService {
   }
 
   void onLeaderStart(long term) {
-    int maxEntriesInFlight =
-        Math.min(Consensus.MAX_PENDING_PROPOSALS, cluster.get(CertifierSettings.ENTRIES_IN_FLIGHT));
-    Duration interval =
-        Duration.ofNanos(1000L * cluster.get(CertifierSettings.ENTRY_INTERVAL_MICROS));
     leadership =
         new Leadership(
             term,
-            new ProposalQueue(reactor, consensus::propose, metrics, maxEntriesInFlight, interval));
+            new ProposalQueue(
+                reactor, consensus::propose, metrics, MAX_ENTRIES_IN_FLIGHT, MIN_ENTRY_INTERVAL));
     proposeCommand(
         new Command.BeginTerm(
             cluster.get(CertifierSettings.WINDOW_KEYS) / CertifierSettings.WINDOW_GENERATIONS,

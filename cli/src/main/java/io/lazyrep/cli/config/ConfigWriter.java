@@ -66,7 +66,12 @@ public final class ConfigWriter {
     text.append(
         "\n# A commented value is the default. A node reads its settings when it starts.\n");
     text.append("[settings]\n");
-    KnownSettings.ALL.forEach(setting -> appendSetting(text, setting, cluster.settings()));
+    KnownSettings.ALL.stream()
+        .filter(
+            setting ->
+                !KnownSettings.INTERNAL.contains(setting)
+                    || cluster.settings().containsKey(setting.key()))
+        .forEach(setting -> appendSetting(text, setting, cluster.settings()));
     // Running nodes watch the file, and a node that it adds needs its certificate first.
     String tlsDirectory = cluster.get(TlsSettings.DIRECTORY);
     if (!tlsDirectory.isEmpty()) {

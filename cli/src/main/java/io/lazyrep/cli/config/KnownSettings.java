@@ -6,11 +6,11 @@ import io.lazyrep.core.config.Setting;
 import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.engine.h2.H2Settings;
 import io.lazyrep.engine.postgres.PostgresSettings;
-import io.lazyrep.replica.ReplicaSettings;
 import io.lazyrep.transport.TlsSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The settings of all modules. */
@@ -22,11 +22,18 @@ public final class KnownSettings {
               NodeSettings.ALL,
               PostgresSettings.ALL,
               CertifierSettings.ALL,
-              ReplicaSettings.ALL,
               TlsSettings.ALL)
           .flatMap(List::stream)
           .sorted(Comparator.comparing(Setting::key))
           .toList();
+
+  /** Lets tests reach rare paths with little data. The generated file does not list these. */
+  static final Set<Setting<?>> INTERNAL =
+      Set.of(
+          CertifierSettings.REPLICAS_PER_SENDER,
+          CertifierSettings.SEGMENT_KB,
+          CertifierSettings.STREAM_MEMORY_KB,
+          PostgresSettings.WRITESETS_PER_LANE);
 
   private KnownSettings() {}
 

@@ -67,7 +67,8 @@ class ConfigReaderTest {
     Files.writeString(
         defaults, Files.readString(defaults).replaceAll("(?m)^# (\\w+\\.[\\w.]+ = )", "$1"));
     ClusterConfig cluster = ConfigReader.read(defaults);
-    assertThat(cluster.settings()).hasSameSizeAs(KnownSettings.ALL);
+    assertThat(cluster.settings())
+        .hasSize(KnownSettings.ALL.size() - KnownSettings.INTERNAL.size());
     for (Setting<?> setting : KnownSettings.ALL) {
       assertThat((Object) cluster.get(setting)).as(setting.key()).isEqualTo(setting.defaultValue());
     }

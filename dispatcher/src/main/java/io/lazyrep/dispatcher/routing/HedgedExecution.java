@@ -172,11 +172,11 @@ public final class HedgedExecution implements Attempt.Listener {
               ? cluster.timeouts().replicaNanos()
               : STOPPED_NANOS;
       if ((isBehind && ageNanos > timeoutNanos) || (isSilent && overdueNanos > timeoutNanos)) {
-        resend(replica, nowNanos, true);
+        resend(chooseReplica(replica), nowNanos, true);
       }
     } else if (isBehind || isSilent || isSlow) {
       resend(
-          replica,
+          chooseReplica(replica),
           nowNanos,
           (isSilent && overdueNanos > STOPPED_NANOS) || (isBehind && ageNanos > STOPPED_NANOS));
     }
@@ -283,13 +283,12 @@ public final class HedgedExecution implements Attempt.Listener {
     ReplicaConnection candidate = chooseReplica(full);
     boolean hasCapacity = candidate != null && !candidate.isFull();
     if (hasCapacity) {
-      resend(full, nowNanos, true);
+      resend(candidate, nowNanos, true);
     }
     return hasCapacity;
   }
 
-  private void resend(ReplicaConnection suspect, long nowNanos, boolean needsNoPermit) {
-    ReplicaConnection candidate = chooseReplica(suspect);
+  private void resend(@Nullable ReplicaConnection candidate, long nowNanos, boolean needsNoPermit) {
     if (candidate == null
         || (older != null && candidate == older.getReplica())
         || candidate.getOverdueNanos(nowNanos) > 0
@@ -322,7 +321,11 @@ public final class HedgedExecution implements Attempt.Listener {
         return reserved != null
             ? reserved
             : replicas.choose(
-                requiredVersion, excluded, isShort(), excluded == null ? findOwner() : null);
+                requiredVersion,
+                excluded,
+                isShort(),
+                !finish,
+                excluded == null ? findOwner() : null);
       }
       fixed = cluster.replicas().find(forcedId);
     }

@@ -34,6 +34,12 @@ public final class ReplicaPool {
   private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
   private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The expected wait that keeping the second replica of a host idle is worth. */
+  private static final long PACKING_NANOS = 1_500_000;
+
+  /** The first four replicas of a host have a lower bias. The others are usually cold. */
+  private static final long WARM_BIAS_NANOS = 2 * PACKING_NANOS;
+
   /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
   private static final long SHARED_PACKET_NANOS = 3_000_000;
 
@@ -52,7 +58,6 @@ public final class ReplicaPool {
   private final CommitHistory history;
   private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
   private ReplicaConnection[] members = new ReplicaConnection[0];
-  private final long packingNanos;
 
   /** What is added to the expected wait of each member, by its rank among those on its host. */
   private long[] routingBiasNanos = new long[0];
@@ -63,7 +68,6 @@ public final class ReplicaPool {
 
   /** Uses only replicas whose versions belong to the history {@code historyId}. */
   public ReplicaPool(Reactor reactor, long historyId, CommitHistory history, ClusterConfig config) {
-    packingNanos = 1000L * config.get(DispatcherSettings.PACKING_MICROS);
     longTransactions =
         new LongTransactionRouting(
             config.get(DispatcherSettings.OLD_SNAPSHOT_VERSIONS), reactor.getNanoTime());
@@ -89,7 +93,7 @@ public final class ReplicaPool {
     routingBiasNanos =
         replicas.stream()
             .mapToInt(replica -> countsByHost.merge(replica.host(), 1, Integer::sum) - 1)
-            .mapToLong(rank -> (long) (packingNanos * Math.sqrt(rank)))
+            .mapToLong(rank -> (long) (PACKING_NANOS * Math.sqrt(rank)))
             .toArray();
     hasOneReplicaPerHost = countsByHost.size() == replicas.size();
     members =
@@ -129,18 +133,20 @@ public final class ReplicaPool {
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return choose(requiredVersion, excluded, false, null);
+    return choose(requiredVersion, excluded, false, false, null);
   }
 
   /**
    * Between hosts, a statement that {@code isShort} costs less than its packets and wake-ups, so it
    * prefers a replica to which a request is about to be flushed. The {@code owner} of its key takes
-   * precedence over that and over packing.
+   * precedence over that and over packing. A transaction that {@code isInteractive} shares no
+   * engine round trip with others, so it is spread over the warm replicas of a host.
    */
   @Nullable ReplicaConnection choose(
       long requiredVersion,
       @Nullable ReplicaConnection excluded,
       boolean isShort,
+      boolean isInteractive,
       @Nullable ReplicaConnection owner) {
     long nowNanos = reactor.getNanoTime();
     ReplicaConnection best = null;
@@ -151,13 +157,15 @@ public final class ReplicaPool {
       int rank = index < members.length ? index : index - members.length;
       ReplicaConnection member = members[rank];
       if (member.isServing() && member != excluded) {
+        long biasNanos =
+            isInteractive && routingBiasNanos[rank] < WARM_BIAS_NANOS ? 0 : routingBiasNanos[rank];
         long waitNanos =
             member.estimateWaitNanos(requiredVersion, nowNanos)
-                + (member == owner ? -OWNER_NANOS : routingBiasNanos[rank])
+                + (member == owner ? -OWNER_NANOS : biasNanos)
                 + (member.isReserved() ? RESERVED_BIAS_NANOS : 0);
         if (member.isFallingBehind(requiredVersion)) {
           // Its measured lag rises only with the next heartbeats, so it loses its preference now.
-          waitNanos += packingNanos;
+          waitNanos += PACKING_NANOS;
         }
         if (isShort
             && owner == null
@@ -201,7 +209,7 @@ public final class ReplicaPool {
    * first replicas of each host are preferred, as in {@link #choose}, because the others are cold.
    */
   public @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
-    return chooseByHash(key, nowNanos, 2 * packingNanos);
+    return chooseByHash(key, nowNanos, WARM_BIAS_NANOS);
   }
 
   /** Reserved replicas, and those with a bias of {@code maxBiasNanos} or more, rank last. */

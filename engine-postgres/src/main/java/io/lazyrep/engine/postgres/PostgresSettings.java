@@ -71,19 +71,6 @@ public final class PostgresSettings {
           10,
           "The fillfactor of a new table that names none. Free space makes updates cheaper to apply. At 100 or more, tables keep PostgreSQL's default.");
 
-  public static final Setting<Integer> MAX_READ_GROUP_SIZE =
-      Setting.ofInt(
-          "postgres.max_read_group_size",
-          32,
-          1,
-          "The most short reads that share one round trip to PostgreSQL. 1 runs each alone.");
-
-  public static final Setting<Boolean> PREVIEW_FINISH =
-      Setting.ofBoolean(
-          "postgres.preview_finish",
-          true,
-          "Returns a small writeset with the statement that usually precedes COMMIT, which then needs no round trip to the replica.");
-
   public static final Setting<Integer> PREFETCH_CONNECTIONS =
       Setting.ofInt(
           "postgres.prefetch_connections",
@@ -103,7 +90,7 @@ public final class PostgresSettings {
           "postgres.max_apply_lanes",
           0,
           PostgresSettings::parseLaneCount,
-          "The most connections that apply a backlog in parallel, up to 8. 1 applies serially, and 0 means three quarters of the cores, or 1 on up to 4 cores.");
+          "The most connections that apply a backlog in parallel, up to 8. 1 applies serially, and 0 means three quarters of the cores, or half of up to 4 cores.");
 
   public static final Setting<Integer> WRITESETS_PER_LANE =
       Setting.ofInt(
@@ -149,12 +136,10 @@ public final class PostgresSettings {
           MAX_WAL_SIZE_MB,
           MAX_CONNECTIONS,
           ACTIVE_CONNECTIONS,
-          MAX_READ_GROUP_SIZE,
           MAX_APPLY_LANES,
           WRITESETS_PER_LANE,
           PREFETCH_CONNECTIONS,
           PREFETCH_THRESHOLD_US,
-          PREVIEW_FINISH,
           CONNECTION_WAIT_TIMEOUT,
           MAX_TRANSACTION_AGE,
           RESPONSE_TIMEOUT);
@@ -165,10 +150,10 @@ public final class PostgresSettings {
   public static int getMaxApplyLanes(ClusterConfig cluster) {
     int configured = cluster.get(MAX_APPLY_LANES);
     int coreCount = Runtime.getRuntime().availableProcessors();
-    // Few cores run out before one connection does, and lanes cost CPU: journal/parallel-apply.md.
+    // On few cores the clients need a larger share: journal/parallel-apply.md.
     return configured > 0
         ? configured
-        : coreCount <= 4 ? 1 : Math.min(LANE_LIMIT, coreCount * 3 / 4);
+        : Math.max(1, Math.min(LANE_LIMIT, coreCount <= 4 ? coreCount / 2 : coreCount * 3 / 4));
   }
 
   private static int parseLaneCount(String text) {

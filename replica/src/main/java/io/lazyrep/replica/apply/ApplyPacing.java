@@ -1,9 +1,7 @@
 package io.lazyrep.replica.apply;
 
 import io.lazyrep.core.certification.message.StreamResponse;
-import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Scheduler;
-import io.lazyrep.replica.ReplicaSettings;
 import java.time.Duration;
 
 /**
@@ -12,17 +10,14 @@ import java.time.Duration;
  */
 public final class ApplyPacing {
   private static final long IDLE_AFTER_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long EXTRA_IDLE_NANOS = Duration.ofMillis(148).toNanos();
 
   private final Scheduler scheduler;
-  private final long intervalNanos;
-  private final long extraIdleNanos;
   private long lastTransactionNanos;
 
-  public ApplyPacing(Scheduler scheduler, ClusterConfig cluster) {
+  public ApplyPacing(Scheduler scheduler) {
     this.scheduler = scheduler;
-    intervalNanos = cluster.get(ReplicaSettings.APPLY_INTERVAL).toNanos();
-    extraIdleNanos =
-        Math.max(0, cluster.get(ReplicaSettings.IDLE_APPLY_INTERVAL).toNanos() - intervalNanos);
     lastTransactionNanos = scheduler.getNanoTime();
   }
 
@@ -35,11 +30,11 @@ public final class ApplyPacing {
   }
 
   long getIntervalNanos() {
-    return isIdle() ? intervalNanos + extraIdleNanos : intervalNanos;
+    return isIdle() ? INTERVAL_NANOS + EXTRA_IDLE_NANOS : INTERVAL_NANOS;
   }
 
   /** The part of the lag that is due to having no transactions, which also defers the stream. */
   public long getIdleDelayNanos() {
-    return isIdle() ? extraIdleNanos + StreamResponse.PROGRESS_INTERVAL.toNanos() : 0;
+    return isIdle() ? EXTRA_IDLE_NANOS + StreamResponse.PROGRESS_INTERVAL.toNanos() : 0;
   }
 }

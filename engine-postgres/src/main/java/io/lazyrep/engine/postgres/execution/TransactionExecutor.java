@@ -82,7 +82,6 @@ public final class TransactionExecutor {
 
   private final ReadGrouper readGrouper;
   private final CommitPredictor commitPredictor = new CommitPredictor();
-  private final boolean previewsFinish;
 
   private final UserTypes userTypes = new UserTypes();
   private SchemaFacts schemaFacts;
@@ -102,9 +101,7 @@ public final class TransactionExecutor {
     this.catalogConnection = catalogConnection;
     this.schemaFacts = schemaFacts;
     scheduler = context.reactor();
-    readGrouper =
-        new ReadGrouper(this, context.cluster().get(PostgresSettings.MAX_READ_GROUP_SIZE));
-    previewsFinish = context.cluster().get(PostgresSettings.PREVIEW_FINISH);
+    readGrouper = new ReadGrouper(this);
     agentCalls = new AgentCalls(scheduler, context.certifier(), connector.getSocketDirectory());
     monitor =
         new ServerMonitor(
@@ -295,10 +292,6 @@ public final class TransactionExecutor {
 
   public CommitPredictor getCommitPredictor() {
     return commitPredictor;
-  }
-
-  public boolean previewsFinish() {
-    return previewsFinish;
   }
 
   public ReadGrouper getReadGrouper() {

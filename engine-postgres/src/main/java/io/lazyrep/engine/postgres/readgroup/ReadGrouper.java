@@ -24,6 +24,8 @@ public final class ReadGrouper {
   /** A group that has run for longer no longer delays the next one. */
   private static final long OVERTAKE_NANOS = Duration.ofMillis(3).toNanos();
 
+  private static final int MAX_GROUP_SIZE = 32;
+
   /** The members of a group wait for each other's disk reads. See journal/prefetching.md. */
   private static final int DISK_BOUND_GROUP_SIZE = 4;
 
@@ -36,17 +38,15 @@ public final class ReadGrouper {
   }
 
   private final TransactionExecutor executor;
-  private final int maxGroupSize;
   private final Map<ClientSettings, Lane> lanes = new HashMap<>();
 
-  public ReadGrouper(TransactionExecutor executor, int maxGroupSize) {
+  public ReadGrouper(TransactionExecutor executor) {
     this.executor = executor;
-    this.maxGroupSize = maxGroupSize;
   }
 
   /** Returns false if {@code read} must run alone. */
   boolean tryAdd(GroupableTransaction read) {
-    if (maxGroupSize == 1 || !isOneExecution(read.operations)) {
+    if (!isOneExecution(read.operations)) {
       return false;
     }
 
@@ -57,7 +57,7 @@ public final class ReadGrouper {
     }
     Lane lane = lanes.computeIfAbsent(settings, key -> new Lane());
     lane.waiting.add(read);
-    if (lane.waiting.size() >= maxGroupSize
+    if (lane.waiting.size() >= MAX_GROUP_SIZE
         || (lane.waiting.size() >= DISK_BOUND_GROUP_SIZE && executor.getPool().isDiskBound())) {
       startGroup(settings, lane);
     } else if (lane.runningCount == 0

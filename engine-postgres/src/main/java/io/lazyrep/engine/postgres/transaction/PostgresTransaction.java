@@ -392,10 +392,7 @@ public final class PostgresTransaction
 
   private Outcome.@Nullable Finished buildPreview() {
     FinishPreviewer.Preview preview =
-        executor.previewsFinish()
-                && start.mode() == TransactionStart.Mode.NORMAL
-                && !start.isPinned()
-                && !hasChangedParameters()
+        start.mode() == TransactionStart.Mode.NORMAL && !start.isPinned() && !hasChangedParameters()
             ? previewer.buildPreview(entries, getWriter(), snapshotVersion)
             : null;
     if (preview == null) {
