@@ -99,44 +99,9 @@ public final class DispatcherSettings {
           0,
           "Memory for results of reads, which are reused while their rows are unchanged. 0 disables it.");
 
-  public static final Setting<Boolean> EARLY_SNAPSHOTS =
-      Setting.ofBoolean(
-          "dispatcher.early_snapshots",
-          true,
-          "Whether an interactive transaction waits only for the rows that it is predicted to touch, and moves to a newer snapshot after a wrong prediction.");
-
-  public static final Setting<Boolean> CONSTRAINT_SCOPES =
-      Setting.ofBoolean(
-          "dispatcher.constraint_scopes",
-          true,
-          "Whether a plain INSERT or UPDATE waits only for the keys that its constraints check, instead of its table and all related ones.");
-
-  public static final Setting<Boolean> SCOPE_VERSIONS =
-      Setting.ofBoolean(
-          "dispatcher.scope_versions",
-          true,
-          "Whether a statement that names a key prefix waits only for the writes to that prefix.");
-
-  public static final Setting<Boolean> SPECULATION =
-      Setting.ofBoolean(
-          "dispatcher.speculation",
-          true,
-          "Whether an autocommit statement runs during its barrier, and again only if that shows its result to be stale.");
-
-  public static final Setting<Boolean> INTERACTIVE_SPECULATION =
-      Setting.ofBoolean(
-          "dispatcher.interactive_speculation",
-          true,
-          "Whether the first statement of an interactive transaction also runs during its barrier.");
-
   public static final List<Setting<?>> ALL =
       List.of(
           RESULT_CACHE_MB,
-          SCOPE_VERSIONS,
-          SPECULATION,
-          INTERACTIVE_SPECULATION,
-          EARLY_SNAPSHOTS,
-          CONSTRAINT_SCOPES,
           CONTENTION_CONTROL,
           EVENT_LOOPS,
           KEY_ROUTING,

@@ -124,10 +124,7 @@ public final class Freshness {
       return;
     }
     ParsedStatement first = batch.findFirstAnalyzed();
-    ShapeProfile shape =
-        first != null && declaredTables == null && cluster.freshnessOptions().usesEarlySnapshots()
-            ? findProfile(first)
-            : null;
+    ShapeProfile shape = first != null && declaredTables == null ? findProfile(first) : null;
     if (shape == null) {
       return;
     }
@@ -184,12 +181,9 @@ public final class Freshness {
   }
 
   private List<RowSet> listDependencies(Batch batch, ParsedStatement statement, Analysis analysis) {
-    boolean hasValues = cluster.tracksScopes() && batch.findOnlyExecution() != null;
+    boolean hasValues = batch.findOnlyExecution() != null;
     return RowSet.listDependencies(
-        analysis,
-        hasValues ? statement.scopeFilter() : null,
-        batch.getArguments(),
-        cluster.freshnessOptions().usesConstraintScopes());
+        analysis, hasValues ? statement.scopeFilter() : null, batch.getArguments());
   }
 
   /**

@@ -19,17 +19,13 @@ record RowSet(String table, boolean isScope, long scope, boolean isChecked) {
    *
    * @param filter null if the values of the execution are unknown
    * @param arguments those of the Bind, or null for a Query
-   * @param usesChecks whether {@link Analysis#checks} may replace the tables
    */
   static List<RowSet> listDependencies(
-      Analysis analysis,
-      @Nullable ScopeFilter filter,
-      byte @Nullable [] arguments,
-      boolean usesChecks) {
+      Analysis analysis, @Nullable ScopeFilter filter, byte @Nullable [] arguments) {
     List<RowSet> rowSets = new ArrayList<>(2);
     ScopeFilter.Scope scope =
         filter == null ? null : filter.findScope(analysis.scopeKeys(), arguments);
-    Analysis.ConstraintChecks checks = usesChecks ? analysis.checks() : null;
+    Analysis.ConstraintChecks checks = analysis.checks();
     if (checks != null && checks.isInsertion()) {
       for (ScopeKey key : checks.keys()) {
         ScopeFilter.Scope inserted =

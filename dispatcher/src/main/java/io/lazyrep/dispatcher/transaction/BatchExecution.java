@@ -125,9 +125,7 @@ public final class BatchExecution
             arrivalNanos,
             machine,
             this::tryQueue,
-            isFirstBatch && (finish ? cluster.speculates() : cluster.speculatesInteractively())
-                ? this::startSpeculation
-                : null,
+            isFirstBatch ? this::startSpeculation : null,
             this::route,
             this::fail);
     output = new HeldOutput(listener, finish && batch.isUpdate() ? HELD_UPDATE_BYTES : 0);

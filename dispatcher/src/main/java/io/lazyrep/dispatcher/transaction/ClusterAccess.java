@@ -12,7 +12,6 @@ import io.lazyrep.dispatcher.freshness.AnalysisCache;
 import io.lazyrep.dispatcher.freshness.BarrierBatcher;
 import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.CommitHistory;
-import io.lazyrep.dispatcher.freshness.FreshnessOptions;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.routing.AdmissionControl;
@@ -42,11 +41,7 @@ public record ClusterAccess(
     Watchdog watchdog,
     NotificationHub notifications,
     TransactionIds ids,
-    ResultCache results,
-    boolean speculates,
-    boolean speculatesInteractively,
-    FreshnessOptions freshnessOptions,
-    boolean tracksScopes) {
+    ResultCache results) {
 
   /**
    * Connects to the replicas. Call it on {@code reactor}.
@@ -95,11 +90,7 @@ public record ClusterAccess(
             new Watchdog(reactor),
             new NotificationHub(certifier),
             new TransactionIds(issuer, versions, config.secret()),
-            results,
-            config.get(DispatcherSettings.SPECULATION),
-            config.get(DispatcherSettings.INTERACTIVE_SPECULATION),
-            FreshnessOptions.of(config),
-            config.get(DispatcherSettings.SCOPE_VERSIONS));
+            results);
     access.updateReplicas(config);
     return access;
   }

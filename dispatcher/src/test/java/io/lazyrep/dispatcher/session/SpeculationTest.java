@@ -3,7 +3,6 @@ package io.lazyrep.dispatcher.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -193,16 +192,6 @@ class SpeculationTest {
     cluster.replicas.forEach(replica -> replica.reactor.breakLinks());
     assertThat(client.awaitReady()).isEqualTo("D:0 Z:T");
     assertThat(client.query("SELECT seats")).isEqualTo("D:0 Z:T");
-  }
-
-  @Test
-  void theSettingDisablesIt() {
-    SimulatedCluster plain = new SimulatedCluster(Map.of("dispatcher.speculation", "false"));
-    TestClient plainClient = plain.connect();
-    for (int index = 0; index < 5; index++) {
-      assertThat(plainClient.query("SELECT seats")).isEqualTo("D:0 Z:I");
-    }
-    assertThat(plain.getCount("speculations")).isZero();
   }
 
   /**
