@@ -98,6 +98,7 @@ class OnlineImportTest {
       }
     }
     runSql("shop", "SELECT").requireFailure("too many connections");
+    runSql("admin", "BEGIN READ WRITE; DELETE FROM shop.sales").requireFailure("has moved");
     assertThat(queryAsAdmin(COUNT_IMPORT_OBJECTS)).isEqualTo("0");
     assertThat(queryAsAdmin("SELECT relreplident FROM pg_class WHERE relname = 'anonymous'"))
         .isEqualTo("n");
@@ -158,8 +159,12 @@ class OnlineImportTest {
                   DELETE FROM log;
                 END $$""");
         BackgroundProgram late = startImport("--cutover")) {
-      assertThat(late.waitForExit(1))
-          .contains("a superuser made 2 changes to table public.log", "differs from the source");
+      String output = late.waitForExit(1);
+      assertThat(output)
+          .contains("the source has made 2 changes to table public.log", "differs from the source");
+      queryAsAdmin(
+          output.lines().filter(line -> line.contains("BEGIN READ")).findFirst().orElseThrow());
+      queryAsAdmin("DELETE FROM seats");
     }
   }
 

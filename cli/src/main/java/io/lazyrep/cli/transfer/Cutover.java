@@ -97,6 +97,10 @@ record Cutover(
     } catch (UnresumableImportException abort) {
       publication.reopenDatabase();
       throw abort;
+    } catch (CommandException failure) {
+      throw new CommandException(
+          "the cutover may have committed, so the source stays closed: " + failure.getMessage(),
+          failure);
     }
     String message =
         "The cluster accepts writes, %.1f s after the source was closed. Move the clients to it now"

@@ -61,7 +61,7 @@ record FinalComparison(ImportOptions options, SourcePublication publication) {
     changeCounts.forEach(
         (table, count) ->
             System.out.printf(
-                "  NOT IMPORTED: a superuser made %d changes to table %s of the source after the cutover%n",
+                "  NOT IMPORTED: the source has made %d changes to table %s after the cutover%n",
                 count, table));
     return changeCounts.isEmpty();
   }

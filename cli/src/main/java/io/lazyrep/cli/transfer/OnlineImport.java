@@ -142,8 +142,9 @@ public final class OnlineImport {
         .ifPresent(
             sql ->
                 System.out.println(
-                    "The source stays closed. To open it, run this as a superuser in another database:\n  "
-                        + sql));
+                    "The source stays closed. To open it, run this there as a superuser:\n  BEGIN READ WRITE; "
+                        + sql
+                        + " COMMIT;"));
     if (publication.findOwner().isPresent()) {
       publication.dropPublication();
       System.out.println("Removed the slot and the publication from the source");
@@ -243,6 +244,7 @@ public final class OnlineImport {
                       cutoverTimeout)
                   .followUntilCutover(new CutoverRequest(directory), isCutoverRequested);
         }
+        publication.refuseWrites();
         FinalComparison comparison = new FinalComparison(options, publication);
         boolean isEqual = comparison.compareWithSource(state.schema().check(), database);
         comparison.compareReplicas(client, engine, committer.getVersion(), checksums);

@@ -192,6 +192,11 @@ public final class SourcePublication implements AutoCloseable {
     executeScript("SELECT lazyrep_import.update_state('is_cut_over', 'true')");
   }
 
+  /** Makes every write to a published table fail, also that of a superuser. */
+  public void refuseWrites() throws IOException {
+    executeScript(PsqlSession.readScript("refuse-source-writes.sql"));
+  }
+
   /** Undoes {@link #closeDatabase}, if that is in effect. Any thread may call it. */
   public void reopenDatabase() throws IOException {
     try (PsqlSession session = openSession()) {
