@@ -204,6 +204,7 @@ final class ClientService {
         answerBarrier(link, barrier);
       } else if (request instanceof CertifierRequest.Submit submit) {
         if (leadership != null && leadership.term == submit.term()) {
+          recordTime(leadership);
           Command command =
               admitCommand(resolveHoming(submit.command(), leadership.homes), leadership.proposals);
           leadership.proposals.addRequest(

@@ -167,7 +167,8 @@ class LargeTransactionSimulationTest {
             unchanged ->
                 upload.addKeys(
                     unchanged.isEmpty() ? List.of(writeKeys(firstKey, endKey)) : List.of()))
-        .thenCompose(added -> upload.addChunk(new byte[random.nextInt(10) == 0 ? 200_000 : 100], false))
+        .thenCompose(
+            added -> upload.addChunk(new byte[random.nextInt(10) == 0 ? 200_000 : 100], false))
         .thenCompose(added -> upload.addChunk(new byte[10], true))
         .thenCompose(added -> upload.awaitReplicas())
         .thenCompose(
