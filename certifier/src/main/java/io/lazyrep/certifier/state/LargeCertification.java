@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.large.LockCoverage;
+import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,9 +99,20 @@ final class LargeCertification {
 
   /** {@code largeId} is null unless {@code writeset} is a commit record. */
   @Nullable Aborted findAbort(Writeset writeset, @Nullable Long largeId) {
-    return largeId != null && !transactions.isOpen(largeId)
-        ? createAbort(Cause.CONFLICT)
-        : transactions.findAbort(writeset, largeId, log.getCommittedVersion());
+    if (largeId == null) {
+      return transactions.findAbort(writeset, null, log.getCommittedVersion());
+    }
+    if (!transactions.isOpen(largeId)) {
+      return createAbort(Cause.CONFLICT);
+    }
+    // It holds its locks, except those of tables that the trial of a schema change has added.
+    return transactions.findAbort(
+        writeset.withTables(
+            writeset.tables().stream()
+                .filter(access -> access.mode() == TableAccess.Mode.EXCLUSIVE)
+                .toList()),
+        largeId,
+        log.getCommittedVersion());
   }
 
   /** Must follow the commit record, which has {@code version}. */

@@ -80,11 +80,12 @@ final class LargeTableLock {
 
   /** Whether the keys of {@code access} conflict, or this lock excludes every access. */
   boolean conflictsWith(TableAccess access) {
-    boolean hasKeys = access.exclusiveKeys().length > 0 || access.sharedKeys().length > 0;
+    boolean isWriter =
+        access.exclusiveKeys().length > 0 || access.mode() != TableAccess.Mode.REFERENCE;
     return switch (coverage) {
       case TABLE -> true;
-      case ALL_KEYS -> hasKeys;
-      case WRITER_KEYS -> hasKeys && access.mode() != TableAccess.Mode.REFERENCE;
+      case ALL_KEYS -> access.sharedKeys().length > 0 || isWriter;
+      case WRITER_KEYS -> isWriter;
       case KEYS ->
           Arrays.stream(access.exclusiveKeys())
                   .anyMatch(key -> hasKey(key) || hasKey(key ^ SHARED_KEY_MASK))

@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.ArrayList;
@@ -61,6 +62,10 @@ final class LargeTransactions {
 
     LargeTableLock getLock(String table) {
       return tables.computeIfAbsent(table, name -> new LargeTableLock());
+    }
+
+    boolean isConfined() {
+      return tables.containsKey(Definitions.TABLE);
     }
 
     long countKeys() {
@@ -122,11 +127,16 @@ final class LargeTransactions {
     if (open.isEmpty()) {
       return null;
     }
+    Entry own = ownId == null ? null : open.get(ownId);
+    boolean isConfined =
+        writeset.changesSchema()
+            && (own == null ? Definitions.isConfined(writeset.tables()) : own.isConfined());
     for (Entry entry : open.values()) {
       if (ownId == null || ownId != entry.largeId) {
-        // Replicas have applied its DDL to the present schema.
+        // Replicas have applied its DDL to the present schema, of which a confined change needs a
+        // part.
         String table =
-            entry.changesSchema && writeset.changesSchema()
+            entry.changesSchema && writeset.changesSchema() && !(entry.isConfined() && isConfined)
                 ? ""
                 : findConflictingTable(entry, writeset);
         if (table != null) {

@@ -8,6 +8,7 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.ChangeGroup;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import java.time.Duration;
@@ -94,7 +95,10 @@ public final class LargeUpload {
    */
   public CompletableFuture<List<String>> begin(Map<String, LockCoverage> coarseTables) {
     CompletableFuture<List<String>> result = startCall();
-    submitFirst(createCommand(header.tables(), coarseTables, NO_CHANGES), result);
+    // No pending schema change has checked its rows.
+    List<TableAccess> accesses =
+        header.tables().stream().filter(access -> !ChangeGroup.isGroupAccess(access)).toList();
+    submitFirst(createCommand(accesses, coarseTables, NO_CHANGES), result);
     return result;
   }
 

@@ -6,8 +6,9 @@ package io.lazyrep.core.large;
 public enum LockCoverage {
   /** Its own keys, and an exclusive access. */
   KEYS,
-  /** Every key of a writer. References pass, so it must remove no unique value. */
+  /** Every writer. References pass, so it must remove no unique value. */
   WRITER_KEYS,
+  /** Every writer and every reference. */
   ALL_KEYS,
   /** Every access. */
   TABLE

@@ -9,6 +9,7 @@ import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.backup.PostgresImage;
+import io.lazyrep.engine.postgres.capture.LargeContext;
 import io.lazyrep.engine.postgres.changes.ChangeDescriber;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
@@ -158,7 +159,8 @@ public final class PostgresEngine implements Engine {
             started.close();
           }
         };
-    return ReplicatedDatabase.open(connector, context.cluster(), context.metrics())
+    return ReplicatedDatabase.open(
+            connector, context.cluster(), context.metrics(), LargeContext.create(context))
         .thenCompose(
             database -> {
               started.database = database;

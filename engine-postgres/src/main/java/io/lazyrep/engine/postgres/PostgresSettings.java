@@ -46,6 +46,20 @@ public final class PostgresSettings {
           1,
           "The number of short statements that a replica runs at once before it queues others.");
 
+  public static final Setting<Integer> LARGE_TRANSACTION_KB =
+      Setting.ofInt(
+          "postgres.large_transaction_kb",
+          1024,
+          1,
+          "A transaction whose changed rows exceed this size, with 64 bytes more for each, is applied"
+              + " on a connection of its own before it commits.");
+  public static final Setting<Integer> LARGE_TRANSFER_MB =
+      Setting.ofInt(
+          "postgres.large_transfer_mb_per_second",
+          8,
+          1,
+          "The fastest rate at which a large transaction is logged while others commit. The leader"
+              + " sends that much compressed data to each replica.");
   public static final Setting<Duration> CONNECTION_WAIT_TIMEOUT =
       Setting.ofMillis(
           "postgres.connection_wait_timeout_ms",
@@ -140,6 +154,8 @@ public final class PostgresSettings {
           WRITESETS_PER_LANE,
           PREFETCH_CONNECTIONS,
           PREFETCH_THRESHOLD_US,
+          LARGE_TRANSACTION_KB,
+          LARGE_TRANSFER_MB,
           CONNECTION_WAIT_TIMEOUT,
           MAX_TRANSACTION_AGE,
           RESPONSE_TIMEOUT);

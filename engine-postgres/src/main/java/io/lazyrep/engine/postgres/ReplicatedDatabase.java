@@ -6,10 +6,12 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.ChecksumSnapshot;
+import io.lazyrep.engine.postgres.apply.EarlyApplier;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.IndexKeyVerifier;
 import io.lazyrep.engine.postgres.capture.KeyDeriver;
+import io.lazyrep.engine.postgres.capture.LargeContext;
 import io.lazyrep.engine.postgres.capture.RoundTripVerifier;
 import io.lazyrep.engine.postgres.capture.RowSizeVerifier;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
@@ -54,17 +56,23 @@ public final class ReplicatedDatabase {
     this.applier = captureContext.applier();
     this.captureContext = captureContext;
     this.connections = connections;
+    if (captureContext.large() != null) {
+      applier.getEarlyApplier().joinCluster(captureContext.large().membership());
+    }
   }
 
-  /** Opens the database without exporting metrics. */
+  /** Opens the database without exporting metrics, and keeps every transaction in memory. */
   public static CompletableFuture<ReplicatedDatabase> open(
       Connector connector, ClusterConfig cluster) {
-    return open(connector, cluster, new SimpleMeterRegistry());
+    return open(connector, cluster, new SimpleMeterRegistry(), null);
   }
 
   /** Creates whatever the database lacks, and reads its position and schema. */
   public static CompletableFuture<ReplicatedDatabase> open(
-      Connector connector, ClusterConfig cluster, MeterRegistry metrics) {
+      Connector connector,
+      ClusterConfig cluster,
+      MeterRegistry metrics,
+      @Nullable LargeContext large) {
     Map<String, String> keySettings = SessionSettings.createAgentSettings();
     keySettings.put("lock_timeout", KEY_LOCK_TIMEOUT);
     keySettings.put("max_stack_depth", KEY_STACK_DEPTH);
@@ -78,13 +86,15 @@ public final class ReplicatedDatabase {
                             cluster.get(PostgresSettings.FILLFACTOR)))
                     .thenCompose(
                         connection ->
-                            install(connector, cluster, metrics, connection, keyConnection)));
+                            install(
+                                connector, cluster, metrics, large, connection, keyConnection)));
   }
 
   private static CompletableFuture<ReplicatedDatabase> install(
       Connector connector,
       ClusterConfig cluster,
       MeterRegistry metrics,
+      @Nullable LargeContext large,
       BackendConnection applierConnection,
       BackendConnection keyConnection) {
     byte[] secret = new byte[SECRET_BYTES];
@@ -107,7 +117,8 @@ public final class ReplicatedDatabase {
                                     new IndexKeyVerifier(keyConnection),
                                     walTracker,
                                     eventLoop,
-                                    secret),
+                                    secret,
+                                    large),
                                 List.of(
                                     applierConnection,
                                     keyConnection,
@@ -202,8 +213,13 @@ public final class ReplicatedDatabase {
         captureContext.secret());
   }
 
-  public TransactionCapture createCapture() {
-    return new TransactionCapture(captureContext);
+  /** {@code client} is the connection of the transaction. */
+  public TransactionCapture createCapture(BackendConnection client) {
+    return new TransactionCapture(captureContext, client);
+  }
+
+  public EarlyApplier getEarlyApplier() {
+    return applier.getEarlyApplier();
   }
 
   public int getApplierProcessId() {
@@ -238,6 +254,7 @@ public final class ReplicatedDatabase {
   }
 
   public void close() {
+    applier.getEarlyApplier().close();
     connections.forEach(BackendConnection::close);
   }
 }

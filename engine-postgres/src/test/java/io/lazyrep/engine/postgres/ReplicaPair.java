@@ -76,7 +76,7 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
     /** Like {@link #capture(String...)}, and runs {@code beforeExtraction} after the statements. */
     Writeset capture(Runnable beforeExtraction, String... statements) {
       long version = database.getPosition().version();
-      TransactionCapture capture = database.createCapture();
+      TransactionCapture capture = database.createCapture(client);
       CapturedChanges changes;
       execute("BEGIN");
       try {

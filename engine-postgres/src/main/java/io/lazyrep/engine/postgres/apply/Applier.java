@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.apply;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -42,6 +43,7 @@ public final class Applier {
   private final RewriteHistory rewrites = new RewriteHistory();
   private final PositionWriter positions = new PositionWriter();
   private final ParallelApplier parallelApplier;
+  private final EarlyApplier earlyApplier;
   private Epoch.@Nullable Incomplete incompleteEpoch;
   private RowPlanner planner;
   private LogPosition position;
@@ -67,6 +69,7 @@ public final class Applier {
     this.eventLoop = connector.getEventLoop();
     this.planner = new RowPlanner(catalog);
     this.parallelApplier = new ParallelApplier(connector, positions, cluster, metrics);
+    this.earlyApplier = new EarlyApplier(connector, cluster, metrics, () -> planner);
     this.incompleteEpoch = stored.incompleteEpoch();
     this.position = incompleteEpoch == null ? stored.position() : incompleteEpoch.epoch().base();
     this.schemaVersion = position.version();
@@ -98,7 +101,15 @@ public final class Applier {
         .thenCombine(
             CatalogLoader.load(connection),
             (stored, catalog) ->
-                new Applier(connection, connector, cluster, metrics, catalog, stored));
+                new Applier(connection, connector, cluster, metrics, catalog, stored))
+        .thenCompose(
+            applier ->
+                applier.incompleteEpoch != null
+                    ? CompletableFuture.completedFuture(applier)
+                    : applier
+                        .earlyApplier
+                        .recoverTransactions(connection)
+                        .thenApply(recovered -> applier));
   }
 
   /** Implements {@code Engine.getIncompleteBatchEnd}. */
@@ -113,7 +124,12 @@ public final class Applier {
   /** The backends that can wait for a lock while {@link #isBusy} holds. */
   public List<Integer> listBusyProcessIds() {
     List<Integer> lanes = parallelApplier.listBusyProcessIds();
-    return lanes.isEmpty() ? List.of(getProcessId()) : lanes;
+    int largeProcessId = earlyApplier.getCommittingProcessId();
+    return lanes.isEmpty() ? List.of(largeProcessId == 0 ? getProcessId() : largeProcessId) : lanes;
+  }
+
+  public EarlyApplier getEarlyApplier() {
+    return earlyApplier;
   }
 
   public LogPosition getPosition() {
@@ -156,19 +172,62 @@ public final class Applier {
 
   /** Implements {@code Engine.apply}. After a failure the applier must not be used. */
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    for (int index = 0; index < batch.size(); index++) {
+      if (LargeRecord.decode(batch.get(index).changes()) instanceof LargeRecord.Commit commit) {
+        CommittedWriteset writeset = batch.get(index);
+        List<CommittedWriteset> rest = batch.subList(index + 1, batch.size());
+        return applyBatch(batch.subList(0, index))
+            .thenCompose(applied -> submitJob(() -> commitLarge(commit, writeset)))
+            .thenCompose(committed -> apply(rest));
+      }
+    }
+    return applyBatch(batch);
+  }
+
+  private CompletableFuture<Void> applyBatch(List<CommittedWriteset> batch) {
+    if (batch.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+
     LogPosition target = batch.get(batch.size() - 1).getPosition();
     return submitJob(
         () ->
             (incompleteEpoch == null
                     ? parallelApplier.apply(
                         planner, position, batch, () -> applySerially(batch, target))
-                    : completeEpoch(incompleteEpoch, batch))
+                    : completeEpoch(incompleteEpoch, batch)
+                        .thenCompose(completed -> earlyApplier.recoverTransactions(connection)))
                 .thenRun(
                     () -> {
                       position = target;
                       incompleteEpoch = null;
                       getGate().open();
+                      earlyApplier.onBatchApplied(batch);
                     }));
+  }
+
+  private CompletableFuture<Void> commitLarge(
+      LargeRecord.Commit commit, CommittedWriteset writeset) {
+    List<Step> steps = Changes.decode(commit.changes()).steps();
+    return earlyApplier
+        .beginCommit(commit.largeId())
+        .thenCompose(
+            early -> {
+              StepRunner runner = early.getRunner();
+              runner.setBasePlanner(planner);
+              return runner
+                  .runSteps(steps.stream().filter(SequencePositions::isPosition).toList(), 0)
+                  .thenCompose(
+                      done ->
+                          commitSteps(
+                              early.getConnection(),
+                              runner,
+                              steps,
+                              writeset.changesSchema(),
+                              writeset.getPosition()));
+            })
+        .whenComplete((committed, failure) -> earlyApplier.endCommit())
+        .thenRun(() -> position = writeset.getPosition());
   }
 
   private CompletableFuture<Void> applySerially(List<CommittedWriteset> batch, LogPosition target) {
@@ -231,8 +290,12 @@ public final class Applier {
       throw new IllegalArgumentException(
           "version " + writeset.version() + " cannot commit in place at " + position.version());
     }
+    byte[] changes =
+        LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Commit large
+            ? large.changes()
+            : writeset.changes();
     return Changes.computeInlineIfSmall(
-            writeset.changes().length, eventLoop, () -> decodeSteps(List.of(writeset)))
+            changes.length, eventLoop, () -> Changes.decode(changes).steps())
         .thenCompose(
             steps -> {
               recordRewrites(steps, getCatalog(), writeset.version());
@@ -297,11 +360,8 @@ public final class Applier {
               return connection
                   .query("BEGIN")
                   .thenCompose(begun -> runner.runSteps(steps, byteCount))
-                  .thenCompose(done -> runner.getPlanner())
-                  .thenAccept(
-                      changed ->
-                          invalidatedTables.addAll(
-                              getCatalog().listInvalidatedTables(changed.getCatalog())))
+                  .thenCompose(done -> runner.listInvalidatedTables())
+                  .thenAccept(invalidatedTables::addAll)
                   .thenCompose(done -> runner.computeSchemaHash())
                   .handle(
                       (hash, failure) ->
@@ -322,6 +382,32 @@ public final class Applier {
                       });
             });
     return trial.thenApply(passed -> invalidatedTables);
+  }
+
+  /**
+   * As {@link #runTrial}, for a large transaction of this replica. Its early apply is the trial.
+   */
+  public CompletableFuture<Set<String>> checkEarlyTrial(
+      long largeId, long snapshotVersion, SchemaHash expectedHash) {
+    return earlyApplier
+        .getOwnRunner(largeId)
+        .thenCompose(
+            runner ->
+                runner
+                    .computeSchemaHash()
+                    .thenCompose(
+                        hash -> {
+                          Optional<SqlError> error = compareSchemas(hash, expectedHash);
+                          return error.isPresent()
+                              ? CompletableFuture.failedFuture(new SqlErrorException(error.get()))
+                              : runner.listInvalidatedTables();
+                        }))
+        .exceptionally(
+            failure -> {
+              throw Futures.unwrap(failure) instanceof SqlErrorException refusal
+                  ? refusal
+                  : new SqlErrorException(convertTrialFailure(failure, snapshotVersion));
+            });
   }
 
   private static Optional<SqlError> compareSchemas(SchemaHash hash, SchemaHash expectedHash) {
@@ -396,11 +482,19 @@ public final class Applier {
     return connection
         .query("BEGIN")
         .thenCompose(begun -> runner.runSteps(steps, byteCount))
-        .thenCompose(
-            done ->
-                changesSchema
-                    ? runner.finishSchemaChange()
-                    : CompletableFuture.completedFuture(planner))
+        .thenCompose(done -> commitSteps(connection, runner, steps, changesSchema, target));
+  }
+
+  /** Ends the open transaction of {@code runner}, which uses {@code transaction}. */
+  private CompletableFuture<Void> commitSteps(
+      BackendConnection transaction,
+      StepRunner runner,
+      List<Step> steps,
+      boolean changesSchema,
+      LogPosition target) {
+    return (changesSchema
+            ? runner.finishSchemaChange()
+            : CompletableFuture.completedFuture(planner))
         .thenCompose(
             newPlanner -> {
               recordRewrites(steps, newPlanner.getCatalog(), target.version());
@@ -411,9 +505,9 @@ public final class Applier {
                 schemaVersion = target.version();
                 globalSchemaVersion = runner.isConfined() ? globalSchemaVersion : schemaVersion;
               }
-              positions.enqueuePosition(connection, target);
-              connection.enqueue("COMMIT");
-              return connection.sync();
+              positions.enqueuePosition(transaction, target);
+              transaction.enqueue("COMMIT");
+              return transaction.sync();
             });
   }
 
@@ -431,6 +525,8 @@ public final class Applier {
     for (Step step : steps) {
       if (step instanceof Step.Truncate truncate) {
         truncatedNames.addAll(truncate.tables());
+      } else if (step instanceof Step.EarlierTruncations earlier) {
+        truncatedNames.addAll(earlier.tables());
       }
     }
     for (Table table : newCatalog.getTables()) {

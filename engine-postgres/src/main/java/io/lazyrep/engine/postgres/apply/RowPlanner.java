@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.apply;
 
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableName;
@@ -47,6 +48,8 @@ final class RowPlanner {
             .add(rows);
       } else if (SequencePositions.isPosition(step)) {
         positions.add(step);
+      } else if (step instanceof Step.Large large) {
+        calls.add(() -> PartStore.createCall(large.record()));
       } else if (step instanceof Step.Truncate truncate) {
         truncate.tables().forEach(coalescers::remove);
         calls.add(() -> new Call(buildTruncate(truncate), new Object[0]));
@@ -69,6 +72,7 @@ final class RowPlanner {
    * their rows.
    */
   Optional<EpochPlan> planEpoch(List<Step> steps, int laneCount) {
+    List<Supplier<Call>> partCalls = new ArrayList<>(0);
     Map<TableName, RowCoalescer> coalescers = new LinkedHashMap<>();
     SequencePositions positions = new SequencePositions();
     for (Step step : steps) {
@@ -78,6 +82,9 @@ final class RowPlanner {
             .add(rows);
       } else if (SequencePositions.isPosition(step)) {
         positions.add(step);
+      } else if (step instanceof Step.Large large
+          && !(large.record() instanceof LargeRecord.Commit)) {
+        partCalls.add(() -> PartStore.createCall(large.record()));
       } else {
         return Optional.empty();
       }
@@ -101,6 +108,7 @@ final class RowPlanner {
       addAnalysisCall(lanes.get(largestLane), rows);
     }
     addPositionCalls(lanes.get(0), positions);
+    lanes.get(0).addAll(partCalls);
     return Optional.of(
         new EpochPlan(
             lanes.stream().map(calls -> calls.stream().map(Supplier::get).toList()).toList(),

@@ -8,6 +8,8 @@ import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -15,7 +17,7 @@ import java.util.concurrent.Executor;
 final class StepRunner {
   private final BackendConnection connection;
   private final Executor eventLoop;
-  private final RowPlanner basePlanner;
+  private RowPlanner basePlanner;
   private final boolean isTrial;
   private RowPlanner planner;
   private boolean isPlannerStale;
@@ -82,6 +84,20 @@ final class StepRunner {
   /** Returns the planner for the schema after the steps so far. */
   CompletableFuture<RowPlanner> getPlanner() {
     return isPlannerStale ? reloadPlanner() : CompletableFuture.completedFuture(planner);
+  }
+
+  /** Lets {@link #finishSchemaChange} include the schema changes of others since the first step. */
+  void setBasePlanner(RowPlanner current) {
+    basePlanner = current;
+  }
+
+  /** Returns the tables whose older writesets the steps so far invalidate. */
+  CompletableFuture<Set<String>> listInvalidatedTables() {
+    return getPlanner()
+        .thenApply(
+            changed ->
+                new TreeSet<>(
+                    basePlanner.getCatalog().listInvalidatedTables(changed.getCatalog())));
   }
 
   /** Must follow the last step of a schema change. Returns the planner for the new schema. */

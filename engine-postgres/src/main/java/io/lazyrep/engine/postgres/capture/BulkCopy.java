@@ -1,9 +1,12 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
+import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Surrounds a {@code COPY FROM STDIN} with the calls of {@code bulk-copy.sql}. */
 public final class BulkCopy {
   private static final String ARGUMENTS =
-      "($1::pg_catalog.bytea, pg_catalog.to_regclass($2::pg_catalog.text)::pg_catalog.oid)";
+      "$1::pg_catalog.bytea, pg_catalog.to_regclass($2::pg_catalog.text)::pg_catalog.oid";
 
   /** A name without Unicode escapes, which {@code to_regclass} reads like the parser. */
   private static final Pattern PLAIN_NAME =
@@ -20,8 +23,10 @@ public final class BulkCopy {
 
   private final byte[] secret;
   private final byte[] tableName;
+  private final CapturedRows rows;
 
-  private BulkCopy(byte[] secret, String tableName) {
+  private BulkCopy(byte[] secret, String tableName, CapturedRows rows) {
+    this.rows = rows;
     this.secret = secret;
     this.tableName = tableName.getBytes(StandardCharsets.ISO_8859_1);
   }
@@ -31,7 +36,7 @@ public final class BulkCopy {
    *
    * @param text one char for each byte
    */
-  static @Nullable BulkCopy parse(String text, byte[] secret) {
+  static @Nullable BulkCopy parse(String text, byte[] secret, CapturedRows rows) {
     List<Token> tokens = SqlLexer.tokenize(text);
     int endIndex = tokens.size() > 2 && tokens.get(2).isSymbol(".") ? 4 : 2;
     if (tokens.size() <= endIndex
@@ -41,21 +46,43 @@ public final class BulkCopy {
       return null;
     }
     String name = text.substring(tokens.get(1).start(), tokens.get(endIndex - 1).end());
-    return PLAIN_NAME.matcher(name).matches() ? new BulkCopy(secret, name) : null;
+    return PLAIN_NAME.matcher(name).matches() ? new BulkCopy(secret, name, rows) : null;
   }
 
   /** Must directly precede the Execute of the statement. */
   public void writeBegin(BackendConnection connection, ReplyHandler handler) {
-    writeCall("begin_bulk_copy", connection, handler);
+    connection.writeInternalStatement(
+        "SELECT lazyrep_internal.begin_bulk_copy(" + ARGUMENTS + ")", handler, secret, tableName);
   }
 
   /** Must directly follow its CopyDone. */
   public void writeEnd(BackendConnection connection, ReplyHandler handler) {
-    writeCall("end_bulk_copy", connection, handler);
-  }
-
-  private void writeCall(String function, BackendConnection connection, ReplyHandler handler) {
+    int copyNumber = rows.beginCopy();
     connection.writeInternalStatement(
-        "SELECT lazyrep_internal." + function + ARGUMENTS, handler, secret, tableName);
+        "SELECT * FROM lazyrep_internal.extract_bulk_copy(" + ARGUMENTS + ", $3::pg_catalog.int4)",
+        new ReplyHandler() {
+          @Override
+          public void onMessage(byte type, ByteBuf message) {
+            if (type == 'D') {
+              Row row = Row.read(message);
+              rows.addCopied(copyNumber, row.getLong(0) & 0xffffffffL, row.getBytes(1));
+            } else {
+              handler.onMessage(type, message);
+            }
+          }
+
+          @Override
+          public void onError(PostgresException error) {
+            handler.onError(error);
+          }
+
+          @Override
+          public void onSkipped(PostgresException cause) {
+            handler.onSkipped(cause);
+          }
+        },
+        secret,
+        tableName,
+        copyNumber);
   }
 }

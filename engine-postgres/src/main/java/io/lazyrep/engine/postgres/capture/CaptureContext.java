@@ -1,12 +1,16 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.engine.postgres.apply.Applier;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the captures of one engine run share.
  *
  * @param secret the argument without which the extraction functions refuse a call
+ * @param large null if every transaction stays in memory
  */
 public record CaptureContext(
     Applier applier,
@@ -16,4 +20,10 @@ public record CaptureContext(
     IndexKeyVerifier indexKeyVerifier,
     WalTracker walTracker,
     Executor eventLoop,
-    byte[] secret) {}
+    byte[] secret,
+    @Nullable LargeContext large) {
+  /** Makes {@code call} on the event loop, and blocks a worker thread until it has completed. */
+  <T> T awaitOnLoop(Supplier<CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(call, eventLoop).thenCompose(result -> result).join();
+  }
+}

@@ -23,13 +23,16 @@ record CaptureEvent(
   /** As both values, the new image of a row whose conflict keys are unchanged. */
   static final char RETURNED_UPDATE = 'r';
 
-  /** The command id of the events of {@link ReturnedRows}, which precede all others. */
+  /** The command id of the rows that statements have returned, which precede all others. */
   static final int RETURNED_COMMAND_ID = -1;
 
   /** As the second value, a row that DDL has computed. */
   static final char COPIED_BINARY_ROW = 'B';
 
   static final char COPIED_TEXT_ROW = 'C';
+
+  /** The number of a {@link BulkCopy}, whose rows the agent already has. */
+  static final char BULK_COPY = 'K';
 
   /** The hash of the client statement. */
   static final char TRUNCATE = 'T';
@@ -130,6 +133,26 @@ record CaptureEvent(
         || kind == FOR_NO_KEY_UPDATE
         || kind == FOR_SHARE
         || kind == FOR_KEY_SHARE;
+  }
+
+  boolean isCopiedRow() {
+    return kind == COPIED_BINARY_ROW || kind == COPIED_TEXT_ROW;
+  }
+
+  /** Whether the rows before it and those after it are in different steps of a schema change. */
+  boolean isDdlBoundary() {
+    return kind == DDL_START || kind == DDL_END || kind == AGENT_STATEMENT;
+  }
+
+  CaptureEvent withCommandId(int newCommandId) {
+    return newCommandId == commandId
+        ? this
+        : new CaptureEvent(kind, relationOid, newCommandId, first, second);
+  }
+
+  /** A returned update has one array in both roles. */
+  long countImageBytes() {
+    return getByteCount() / (kind == RETURNED_UPDATE ? 2 : 1);
   }
 
   long getByteCount() {

@@ -35,7 +35,7 @@ final class CaptureMemory {
     if (refusal != null) {
       return false;
     }
-    imageBytes += countImageBytes(event);
+    imageBytes += event.countImageBytes();
     long neededBytes = COPY_COUNT * imageBytes + EVENT_OVERHEAD_BYTES * ++eventCount;
     // Another update has two images, of which the writeset keeps one.
     if (imageBytes > 2L * Writeset.MAX_BYTES) {
@@ -51,13 +51,20 @@ final class CaptureMemory {
 
   /** The reservation shrinks with the next event. */
   void remove(CaptureEvent event) {
-    imageBytes -= countImageBytes(event);
+    imageBytes -= event.countImageBytes();
     eventCount--;
   }
 
-  /** A returned update has one array in both roles. */
-  private static long countImageBytes(CaptureEvent event) {
-    return event.getByteCount() / (event.kind() == CaptureEvent.RETURNED_UPDATE ? 2 : 1);
+  /** Counts memory that stays until the release. */
+  void addOverhead(long byteCount) {
+    imageBytes += byteCount;
+  }
+
+  /** Makes {@link #tryAdd} fail with {@code error}, unless it already fails. */
+  void refuse(SqlError error) {
+    if (refusal == null) {
+      refusal = error;
+    }
   }
 
   long estimateWritesetBytes() {

@@ -37,6 +37,12 @@ public final class CapturedChanges {
       List<RowSizeVerifier.LargeRows> largeRows,
       List<IndexKeyVerifier.NewRows> indexedRows) {}
 
+  /** Ends the writeset of a schema change. */
+  private interface Trial {
+    CompletableFuture<Writeset> finishWriteset(
+        Writeset writeset, Changes changes, SchemaHash expectedHash);
+  }
+
   private final CaptureContext context;
   private final Catalog initialCatalog;
   private final Map<String, Long> statementVersions;
@@ -44,6 +50,12 @@ public final class CapturedChanges {
   private @Nullable CaptureEvent schemaHash;
   private final CallEffects callEffects;
   private long byteCount;
+
+  /** If present, {@code events} has no row events. */
+  private @Nullable CapturedRows largeRows;
+
+  private @Nullable LargeSubmission submission;
+  private boolean keepsLocks;
 
   /** {@code initialCatalog} is the schema before the transaction's first write. */
   CapturedChanges(
@@ -74,12 +86,34 @@ public final class CapturedChanges {
     events.add(event);
   }
 
+  /** Makes it a large transaction, whose writeset is a commit record that follows its parts. */
+  void setLargeRows(CapturedRows rows) {
+    largeRows = rows;
+  }
+
+  boolean isLarge() {
+    return largeRows != null;
+  }
+
+  /** Tells that the transaction stays open while its writeset is built, and until its commit. */
+  public void keepLocks() {
+    keepsLocks = true;
+  }
+
+  /** Follows the end of the transaction. */
+  void close() {
+    if (submission != null) {
+      submission.close();
+    }
+  }
+
   /**
    * Whether there certainly is nothing to certify. Otherwise {@link #buildWriteset} decides, which
    * returns null if only temporary objects changed.
    */
   public boolean isEmpty() {
-    return events.stream().allMatch(event -> event.kind() == CaptureEvent.WEAK_TABLE_LOCK)
+    return !isLarge()
+        && events.stream().allMatch(event -> event.kind() == CaptureEvent.WEAK_TABLE_LOCK)
         && callEffects.getSequenceBounds().isEmpty();
   }
 
@@ -106,7 +140,7 @@ public final class CapturedChanges {
         return false;
       }
     }
-    return true;
+    return !isLarge();
   }
 
   public List<Step> listSequenceBounds() {
@@ -119,6 +153,20 @@ public final class CapturedChanges {
    * future fails with {@link SqlErrorException} if the transaction cannot commit.
    */
   public CompletableFuture<@Nullable Writeset> buildWriteset(long snapshotVersion) {
+    if (largeRows == null) {
+      return buildInMemory(snapshotVersion, this::runTrial);
+    }
+    submission = new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion));
+    return submission
+        .start(keepsLocks)
+        .<@Nullable Writeset>thenApply(
+            result ->
+                result.commitRecord().changesSchema()
+                    ? lockTables(result.commitRecord(), result.invalidatedTables())
+                    : result.commitRecord());
+  }
+
+  private CompletableFuture<@Nullable Writeset> buildInMemory(long snapshotVersion, Trial trial) {
     Catalog catalog = context.applier().getCatalog();
     boolean isCatalogNewer = context.applier().getSchemaVersion() > snapshotVersion;
     boolean hasNewerGlobalChange = context.applier().getGlobalSchemaVersion() > snapshotVersion;
@@ -140,7 +188,7 @@ public final class CapturedChanges {
                     .thenCompose(
                         verified ->
                             context.indexKeyVerifier().verifyKeys(catalog, draft.indexedRows()))
-                    .thenCompose(verified -> finishDraft(catalog, draft, snapshotVersion)))
+                    .thenCompose(verified -> finishDraft(draft, snapshotVersion, trial)))
         .whenComplete(
             (writeset, failure) -> {
               if (failure != null && context.applier().getSchemaVersion() > snapshotVersion) {
@@ -225,8 +273,7 @@ public final class CapturedChanges {
     return true;
   }
 
-  private CompletableFuture<Writeset> finishDraft(
-      Catalog catalog, Draft draft, long snapshotVersion) {
+  private CompletableFuture<Writeset> finishDraft(Draft draft, long snapshotVersion, Trial trial) {
     CompletableFuture<Writeset> writeset =
         Changes.computeInlineIfSmall(
             byteCount, context.eventLoop(), () -> encodeWriteset(draft, snapshotVersion));
@@ -242,11 +289,15 @@ public final class CapturedChanges {
                 : footprint.getNamesHashDifference(),
             hashes.getSecondText());
     return writeset.thenCompose(
-        encoded ->
-            context
-                .applier()
-                .runTrial(draft.changes(), byteCount, snapshotVersion, expectedHash)
-                .thenApply(invalidatedTables -> lockTables(encoded, invalidatedTables)));
+        encoded -> trial.finishWriteset(encoded, draft.changes(), expectedHash));
+  }
+
+  private CompletableFuture<Writeset> runTrial(
+      Writeset writeset, Changes changes, SchemaHash expectedHash) {
+    return context
+        .applier()
+        .runTrial(changes, byteCount, writeset.snapshotVersion(), expectedHash)
+        .thenApply(invalidatedTables -> lockTables(writeset, invalidatedTables));
   }
 
   /** Makes {@code writeset} abort the older writers of {@code rootNames} that commit after it. */
@@ -305,5 +356,57 @@ public final class CapturedChanges {
         tables,
         List.copyOf(notifications),
         changes);
+  }
+
+  private final class LargeSource implements LargeSubmission.Source {
+    private final CapturedRows rows;
+    private final long snapshotVersion;
+    private final List<CaptureEvent> otherEvents = List.copyOf(events);
+    private @Nullable SchemaHash expectedHash;
+
+    LargeSource(CapturedRows rows, long snapshotVersion) {
+      this.rows = rows;
+      this.snapshotVersion = snapshotVersion;
+    }
+
+    @Override
+    public RowLayout createLayout() {
+      return rows.createLayout(otherEvents);
+    }
+
+    @Override
+    public List<CaptureEvent> getOtherEvents() {
+      return otherEvents;
+    }
+
+    @Override
+    public CompletableFuture<Writeset> buildHeader(List<CaptureEvent> samples) {
+      samples.forEach(CapturedChanges.this::addEvent);
+      return buildInMemory(
+              snapshotVersion,
+              (header, changes, hash) -> {
+                expectedHash = hash;
+                return CompletableFuture.completedFuture(header);
+              })
+          .thenApply(Objects::requireNonNull);
+    }
+
+    @Override
+    public ConflictKeyBuilder createKeyBuilder(Catalog catalog, List<CaptureEvent> keyedEvents) {
+      return new ConflictKeyBuilder(
+          catalog, keyedEvents, expectedHash != null, snapshotVersion, statementVersions);
+    }
+
+    @Override
+    public List<Step> listFinalSteps() {
+      return listSequenceBounds();
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> checkTrial(long largeId) {
+      return context
+          .applier()
+          .checkEarlyTrial(largeId, snapshotVersion, Objects.requireNonNull(expectedHash));
+    }
   }
 }

@@ -28,7 +28,7 @@ public final class RowSizeVerifier {
   record LargeRows(Table table, List<byte[]> images) {}
 
   /** A B-tree entry holds 2,704 bytes, so values with this total size need no compression. */
-  private static final int MAX_UNVERIFIED_BYTES = 2000;
+  static final int MAX_UNVERIFIED_BYTES = 2000;
 
   /** The fields that stay in the row, or are part of an index that stores whole values. */
   private static final String LIMITED_FIELDS_QUERY =

@@ -15,6 +15,7 @@ import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,17 +40,25 @@ public final class TransactionCapture {
       "SELECT lazyrep_internal.record_ddl($1::pg_catalog.bytea,"
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
 
+  /** A schema change that has taken this long is applied early, like a large transaction. */
+  private static final long SLOW_DDL_NANOS = Duration.ofMillis(200).toNanos();
+
   private final CaptureContext context;
   private final Catalog initialCatalog;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
   private final CaptureMemory memory = new CaptureMemory(MemoryBudget.getNodeBudget());
-  private final ReturnedRows returnedRows = new ReturnedRows(memory);
+  private final RowStore store;
+  private final CapturedRows rows;
   private final CallEffects callEffects = new CallEffects();
   private @Nullable WalRanges walRanges;
   private boolean hasOnlyPlainDml = true;
   private @Nullable String unrecordedDdl;
+  private @Nullable Long firstDdlNanos;
+  private @Nullable CapturedChanges lastChanges;
 
-  public TransactionCapture(CaptureContext context) {
+  public TransactionCapture(CaptureContext context, BackendConnection connection) {
+    store = new RowStore(context.large(), memory, connection::setCapturePaused);
+    rows = new CapturedRows(store);
     this.context = context;
     initialCatalog = context.applier().getCatalog();
   }
@@ -75,6 +84,7 @@ public final class TransactionCapture {
         || kind == StatementKind.TRUNCATE
         || kind == StatementKind.PROCEDURAL) {
       statementVersions.putIfAbsent(computeMd5(text), lockVersion);
+      firstDdlNanos = firstDdlNanos == null ? Long.valueOf(System.nanoTime()) : firstDdlNanos;
     }
     if (kind == StatementKind.DDL && tokens.get(0).isWord("reassign")) {
       unrecordedDdl = text;
@@ -94,6 +104,7 @@ public final class TransactionCapture {
 
   /** Must follow the end of the transaction. */
   public void close() {
+    store.endInput();
     if (walRanges != null) {
       context.walTracker().closeRanges(walRanges);
     }
@@ -108,12 +119,12 @@ public final class TransactionCapture {
    * Takes a row that a statement with {@code clause} returned while the triggers were suspended.
    */
   public void onReturnedRow(ReturningClause clause, byte[] image, int savepointNumber) {
-    returnedRows.add(clause, image, savepointNumber);
+    rows.addReturned(clause, image, savepointNumber);
   }
 
   /** Discards the rows that were returned since the savepoint with {@code savepointNumber}. */
   public void onRollbackToSavepoint(int savepointNumber) {
-    returnedRows.removeFrom(savepointNumber);
+    rows.removeReturned(savepointNumber);
   }
 
   /** Whether it needs {@link #enqueueExtraction} even if the row triggers have stayed suspended. */
@@ -123,13 +134,33 @@ public final class TransactionCapture {
 
   /** Takes the place of an extraction that is not needed. Throws if the changes are too large. */
   public CapturedChanges collectReturnedRows() {
-    return returnedRows.addTo(
-        new CapturedChanges(context, initialCatalog, statementVersions, callEffects));
+    return addRows(new CapturedChanges(context, initialCatalog, statementVersions, callEffects));
+  }
+
+  private CapturedChanges addRows(CapturedChanges changes) {
+    memory.checkAdmitted();
+    boolean isSlow =
+        context.large() != null
+            && firstDdlNanos != null
+            && System.nanoTime() - firstDdlNanos > SLOW_DDL_NANOS
+            && changes.changesSchema();
+    if (isSlow || rows.isLarge()) {
+      changes.setLargeRows(rows);
+    } else {
+      rows.forEachEvent(changes::addEvent);
+    }
+    lastChanges = changes;
+    return changes;
+  }
+
+  /** Whether its extracted changes are on their way to the log, ahead of their commit record. */
+  public boolean isLarge() {
+    return lastChanges != null && lastChanges.isLarge();
   }
 
   /** Exceeds the size of the events so far, with their conflict keys. */
   public long estimateBytes() {
-    return memory.estimateWritesetBytes();
+    return store.hasEverSpilled() ? Long.MAX_VALUE : memory.estimateWritesetBytes();
   }
 
   private boolean mayHaveDeferredChecks() {
@@ -139,6 +170,10 @@ public final class TransactionCapture {
   /** Follows the end of the transaction. */
   public void releaseMemory() {
     memory.release();
+    store.close();
+    if (lastChanges != null) {
+      lastChanges.close();
+    }
   }
 
   public CallEffects getCallEffects() {
@@ -147,7 +182,7 @@ public final class TransactionCapture {
 
   /** Returns the capture of the {@code COPY FROM STDIN} with {@code text}, if it can have one. */
   public @Nullable BulkCopy findBulkCopy(String text) {
-    return BulkCopy.parse(text, context.secret());
+    return BulkCopy.parse(text, context.secret(), rows);
   }
 
   /** Must follow a DDL statement in its pipeline segment. */
@@ -183,12 +218,14 @@ public final class TransactionCapture {
         row -> {
           CaptureEvent event = CaptureEvent.read(row);
           if (event.kind() != CaptureEvent.FLUSH_REQUEST) {
-            changes.addEvent(event, memory);
+            if (!rows.tryAddExtracted(event)) {
+              changes.addEvent(event, memory);
+            }
           } else if (walRanges != null) {
             context.walTracker().requestFlush();
           }
         };
-    return enqueueQuery(connection, consumer).thenApply(done -> returnedRows.addTo(changes));
+    return enqueueQuery(connection, consumer).thenApply(done -> addRows(changes));
   }
 
   private CompletableFuture<QueryResult> enqueueQuery(

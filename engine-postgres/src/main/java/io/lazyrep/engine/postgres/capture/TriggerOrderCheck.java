@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.ByteString;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.HashSet;
@@ -24,15 +25,19 @@ final class TriggerOrderCheck {
         && rows.inserted().stream()
             .anyMatch(
                 image -> replacedImages.contains(new Image(tableOid, new ByteString(image))))) {
-      throw new SqlErrorException(
-          SqlError.ofUnsupported(
-              "a routine ran DDL after it changed a row of table %s that its statement also wrote"
-                  .formatted(rows.table()),
-              "Run the DDL before the routine's writes, or assign to NEW in a BEFORE trigger."));
+      throw createRefusal(rows.table());
     }
     if (mayInterruptDml) {
       rows.deleted()
           .forEach(image -> replacedImages.add(new Image(tableOid, new ByteString(image))));
     }
+  }
+
+  static SqlErrorException createRefusal(TableName table) {
+    return new SqlErrorException(
+        SqlError.ofUnsupported(
+            "a routine ran DDL after it changed a row of table %s that its statement also wrote"
+                .formatted(table),
+            "Run the DDL before the routine's writes, or assign to NEW in a BEFORE trigger."));
   }
 }

@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.changes;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.large.LargeUpload;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.catalog.TableName;
@@ -32,8 +33,7 @@ public final class CaptureErrors {
     if (!(cause instanceof PostgresException error)) {
       return new CompletionException(cause);
     }
-    // Lock timeouts, rollbacks, exhausted resources and lost connections are transient.
-    if (error.isConnectionFailure() || error.getSqlState().matches("55P03|40...|5[37]...")) {
+    if (isTransient(error)) {
       return new SqlErrorException(
           SqlError.SERIALIZATION_FAILURE,
           "could not read the changed rows of table " + table + ": " + error.getMessage());
@@ -47,8 +47,29 @@ public final class CaptureErrors {
     return new SqlErrorException(
         new SqlError(
             SqlError.PROGRAM_LIMIT_EXCEEDED,
-            "the transaction changes more than " + (Writeset.MAX_BYTES >> 20) + " MB of rows",
+            "a row, or the notifications and DDL of the transaction, exceed "
+                + (Writeset.MAX_BYTES >> 20)
+                + " MB",
             null,
-            "Split it into several transactions."));
+            "Store less in one row, or split the transaction."));
+  }
+
+  public static SqlError createTotalSizeError() {
+    return new SqlError(
+        SqlError.PROGRAM_LIMIT_EXCEEDED,
+        "the transaction changes more than " + (LargeUpload.MAX_BYTES >> 30) + " GB of rows",
+        null,
+        "Split it into several transactions.");
+  }
+
+  public static SqlError createSpoolError(Throwable cause) {
+    return SqlError.of(
+        "58030",
+        "the replica cannot keep the changed rows in a temporary file: " + cause.getMessage());
+  }
+
+  /** Lock timeouts, rollbacks, exhausted resources and lost connections are transient. */
+  public static boolean isTransient(PostgresException error) {
+    return error.isConnectionFailure() || error.getSqlState().matches("55P03|40...|5[37]...");
   }
 }

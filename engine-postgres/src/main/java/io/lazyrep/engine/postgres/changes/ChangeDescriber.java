@@ -30,6 +30,9 @@ public final class ChangeDescriber {
         addRows(report, "INSERT", rows.table(), rows.inserted());
       } else if (step instanceof Step.Truncate truncate) {
         truncate.tables().forEach(table -> report.addDetail(() -> "TRUNCATE " + table));
+      } else if (step instanceof Step.Large) {
+        report.addDetail(
+            () -> "a large transaction, whose rows are in the versions before its commit record");
       } else if (step instanceof Step.Ddl ddl) {
         report.addDetail(ddl::sql);
       } else if (step instanceof Step.AgentStatement statement) {

@@ -1,6 +1,8 @@
 package io.lazyrep.engine.postgres.changes;
 
 import io.lazyrep.core.codec.Codec;
+import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.core.writeset.Writeset;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -21,6 +23,10 @@ public record Changes(List<Step> steps) {
   public static Changes decode(byte[] bytes) {
     if (bytes.length == 0) {
       return new Changes(List.of());
+    }
+    LargeRecord record = LargeRecord.decode(bytes);
+    if (record != null) {
+      return new Changes(List.of(new Step.Large(record)));
     }
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     Changes changes = CODEC.read(input);
@@ -54,20 +60,28 @@ public record Changes(List<Step> steps) {
       return new byte[0];
     }
     // A large buffer grows in constant increments, which would take quadratic time.
-    int capacity = 0;
+    long capacity = 0;
     for (Step step : steps) {
-      capacity += STEP_OVERHEAD_BYTES;
-      if (step instanceof Step.Rows rows) {
-        capacity += sumSizes(rows.deleted()) + sumSizes(rows.updated()) + sumSizes(rows.inserted());
-      }
+      capacity += estimateBytes(step);
     }
-    ByteBuf output = Unpooled.buffer(capacity);
+    if (capacity > 2L * Writeset.MAX_BYTES) {
+      throw CaptureErrors.createSizeError();
+    }
+    ByteBuf output = Unpooled.buffer((int) capacity);
     CODEC.write(output, this);
     return ByteBufUtil.getBytes(output);
   }
 
-  private static int sumSizes(List<byte[]> images) {
-    int size = 0;
+  /** Returns at least the encoded size of a step with rows. */
+  public static long estimateBytes(Step step) {
+    return STEP_OVERHEAD_BYTES
+        + (step instanceof Step.Rows rows
+            ? sumSizes(rows.deleted()) + sumSizes(rows.updated()) + sumSizes(rows.inserted())
+            : 0);
+  }
+
+  private static long sumSizes(List<byte[]> images) {
+    long size = 0;
     for (byte[] image : images) {
       size += Integer.BYTES + image.length;
     }

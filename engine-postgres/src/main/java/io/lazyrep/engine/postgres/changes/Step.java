@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.changes;
 
 import io.lazyrep.core.codec.Tag;
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import java.util.List;
 
@@ -55,4 +56,12 @@ public sealed interface Step {
   @Tag(0x5e01)
   record SequencePosition(String counterName, long epoch, long value, boolean isCalled)
       implements Step {}
+
+  /** Stands for a version that belongs to a large transaction. It is never encoded. */
+  @Tag(0x1a01)
+  record Large(LargeRecord record) implements Step {}
+
+  /** In a commit record, the tables that the parts have emptied. It changes nothing. */
+  @Tag(0x1a02)
+  record EarlierTruncations(List<TableName> tables) implements Step {}
 }

@@ -42,6 +42,8 @@ public final class BackendConnection {
   private long requestCount;
   private boolean isSegmentEmpty = true;
   private int processId;
+  private boolean isOutputPaused;
+  private boolean isCapturePaused;
 
   BackendConnection(Channel channel, ReplyRouter router) {
     this.channel = channel;
@@ -301,7 +303,14 @@ public final class BackendConnection {
 
   /** Stops or resumes reading. The backend blocks once the socket buffer is full. */
   public void setReadingPaused(boolean paused) {
-    channel.config().setAutoRead(!paused);
+    isOutputPaused = paused;
+    channel.config().setAutoRead(!isOutputPaused && !isCapturePaused);
+  }
+
+  /** Like {@link #setReadingPaused}, for a second consumer. Reading needs both. */
+  public void setCapturePaused(boolean paused) {
+    isCapturePaused = paused;
+    setReadingPaused(isOutputPaused);
   }
 
   public int getProcessId() {

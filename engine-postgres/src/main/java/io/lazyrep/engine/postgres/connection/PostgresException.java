@@ -26,7 +26,7 @@ public final class PostgresException extends RuntimeException {
         ErrorFields.read(Unpooled.wrappedBuffer(errorResponse).skipBytes(WireFormat.HEADER_BYTES)));
   }
 
-  static PostgresException ofConnectionFailure(String message) {
+  public static PostgresException ofConnectionFailure(String message) {
     return ofFatalError(SqlError.of(CONNECTION_FAILURE, message));
   }
 

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Aborts the local transactions whose locks the applier waits for. */
+/** Aborts the local transactions whose locks the applier or a large transaction waits for. */
 public final class BlockerResolver {
   /** Most batches are applied within this time, and then cost no poll. */
   private static final Duration FIRST_POLL_DELAY = Duration.ofMillis(2);
@@ -20,6 +20,9 @@ public final class BlockerResolver {
 
   /** Without a local transaction, only a rare blocker such as autovacuum is possible. */
   private static final Duration IDLE_POLL_DELAY = Duration.ofMillis(100);
+
+  /** No commit waits for a large transaction, so a short one may end by itself. */
+  private static final Duration EARLY_POLL_DELAY = Duration.ofMillis(20);
 
   /** A statement that ignores cancellation for this long loses its backend. */
   private static final long TERMINATION_NANOS = Duration.ofMillis(100).toNanos();
@@ -35,6 +38,7 @@ public final class BlockerResolver {
 
   private long busySinceNanos;
   private boolean isWatching;
+  private boolean isWatchingEarly;
   private boolean isClosed;
 
   public BlockerResolver(
@@ -49,6 +53,8 @@ public final class BlockerResolver {
     this.scheduler = scheduler;
     aborts = metrics.counter("lazyrep.postgres.applier_blockers_aborted");
     database.setApplierBusyListener(this::onApplierBusy);
+    database.getEarlyApplier().setStartListener(this::onEarlyApply);
+    onEarlyApply();
   }
 
   public void close() {
@@ -84,8 +90,33 @@ public final class BlockerResolver {
         .thenAccept(
             blockers -> {
               blockerNanos.keySet().retainAll(blockers);
+              blockers.forEach(database.getEarlyApplier()::preemptApply);
               blockers.forEach(processId -> resolveBlocker(processId, startNanos));
               schedulePoll(blockers.isEmpty() ? busyTime.dividedBy(2) : Duration.ofMillis(1));
+            });
+  }
+
+  private void onEarlyApply() {
+    if (!isWatchingEarly) {
+      isWatchingEarly = true;
+      scheduler.schedule(EARLY_POLL_DELAY, this::pollEarly);
+    }
+  }
+
+  /** The certifier has locked what it waits for, so a local writer could not commit anyway. */
+  private void pollEarly() {
+    List<Integer> processIds = database.getEarlyApplier().listProcessIds();
+    if (isClosed || processIds.isEmpty()) {
+      isWatchingEarly = false;
+      return;
+    }
+    long startNanos = scheduler.getNanoTime();
+    monitor
+        .findBlockers(processIds)
+        .thenAccept(
+            blockers -> {
+              blockers.forEach(processId -> resolveBlocker(processId, startNanos));
+              scheduler.schedule(EARLY_POLL_DELAY, this::pollEarly);
             });
   }
 

@@ -40,6 +40,7 @@ public final class SchemaInstaller {
           "trace.sql",
           "apply.sql",
           "lanes.sql",
+          "parts.sql",
           "session.sql",
           "agent-calls.sql",
           "sequences.sql",

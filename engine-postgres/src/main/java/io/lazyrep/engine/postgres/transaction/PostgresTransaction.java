@@ -557,7 +557,9 @@ public final class PostgresTransaction
   @Override
   public void cancel() {
     isCancelRequested = true;
-    if (state == State.ACQUIRING) {
+    TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
+    if (state == State.ACQUIRING
+        || (state == State.FINISHING && capture != null && capture.isLarge())) {
       abortWith(ExecutionErrors.CANCELED);
     } else if (state == State.RUNNING) {
       getBackend().startCancelling();

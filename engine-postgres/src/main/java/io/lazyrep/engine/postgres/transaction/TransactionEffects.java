@@ -72,7 +72,7 @@ final class TransactionEffects {
       StatementFacts facts,
       @Nullable ReturningClause clause) {
     if (capture == null) {
-      capture = executor.getDatabase().createCapture();
+      capture = executor.getDatabase().createCapture(backend.connection);
     }
     reachableCode.endAlignment(profile);
     boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());

@@ -189,6 +189,7 @@ final class TransactionFinisher {
       transaction.abortWith(ExecutionErrors.SCHEMA_CHANGE_WITH_LOCAL_STATE);
       return;
     }
+    changes.keepLocks();
     transaction.continueAfter(
         buildWriteset(changes),
         writeset -> {

@@ -20,7 +20,7 @@ BEGIN
                     OR proname IN ('nextval', 'now', 'clock_timestamp', 'gen_random_uuid'))));
 END $$;
 
--- Precedes the COPY. It suspends the row triggers if end_bulk_copy can take their place.
+-- Precedes the COPY. It suspends the row triggers if extract_bulk_copy can take their place.
 CREATE OR REPLACE FUNCTION lazyrep_internal.begin_bulk_copy(secret bytea, table_id oid) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
     SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@ AS $$
@@ -47,8 +47,11 @@ BEGIN
     END IF;
 END $$;
 
--- Follows the COPY. table_id is the table that its name denotes now.
-CREATE OR REPLACE FUNCTION lazyrep_internal.end_bulk_copy(secret bytea, table_id oid) RETURNS void
+-- Follows the COPY, and returns its rows unless the triggers have recorded them. An event gives them
+-- their position, and a rollback to a savepoint removes it. table_id is the table that the name
+-- denotes now.
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_bulk_copy(secret bytea, table_id oid, copy_number integer)
+RETURNS TABLE (relation_id oid, image bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     copied_id oid := nullif(current_setting('lazyrep_internal.copied_table'), '');
@@ -63,8 +66,8 @@ BEGIN
             USING MESSAGE = 'a concurrent schema change has replaced the table of the COPY';
     END IF;
     SET LOCAL log_replication_commands = off;
-    EXECUTE format(
-        'INSERT INTO lazyrep_internal.events (kind, relation_id, second_value) '
-            'SELECT ''b'', $1, record_send(t.*) FROM ONLY %s t', table_id::regclass)
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
+    VALUES ('K', table_id, lazyrep_internal.encode_fields(copy_number::text));
+    RETURN QUERY EXECUTE format('SELECT $1, record_send(t.*) FROM ONLY %s t', table_id::regclass)
     USING table_id;
 END $$;

@@ -6,7 +6,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.record_table_names() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT EXISTS (
-        SELECT FROM lazyrep_internal.own_events WHERE kind IN ('b', 't', 'B', 'C', 'T'))
+        SELECT FROM lazyrep_internal.own_events WHERE kind IN ('b', 't', 'B', 'C', 'K', 'T'))
     THEN
         RETURN;
     END IF;

@@ -1,0 +1,332 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.large.ApplyReport;
+import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The large transactions that are open at the applied position. Each is applied early once the
+ * certifier has confirmed that it is still open. That only saves time: if it fails or has not
+ * started, the stored parts are applied at the commit record.
+ */
+public final class EarlyApplier {
+  private static final Logger LOG = LoggerFactory.getLogger(EarlyApplier.class);
+
+  /**
+   * How a replica takes part in the decision on a commit record.
+   *
+   * @param certifier belongs to {@code scheduler}
+   */
+  public record Membership(String nodeId, Scheduler scheduler, CertifierClient certifier) {}
+
+  /**
+   * What the origin of a large transaction learns from its own replica.
+   *
+   * @param isInPlace whether the client's transaction stays open, and commits itself
+   * @param applied completes with the early apply
+   */
+  private record Origin(boolean isInPlace, CompletableFuture<EarlyApply> applied) {}
+
+  private static final class OpenTransaction {
+    int partCount;
+    @Nullable EarlyApply apply;
+    Cancellable reporting = () -> {};
+    Cancellable lastReport = () -> {};
+
+    void stopReporting() {
+      reporting.cancel();
+      lastReport.cancel();
+    }
+
+    void close() {
+      stopReporting();
+      if (apply != null) {
+        apply.close();
+      }
+    }
+  }
+
+  private final Connector connector;
+  private final Map<String, String> settings;
+  private final Supplier<RowPlanner> plannerSupplier;
+  private final PartStore store;
+  private final Counter earlyCommits;
+  private final Counter lateCommits;
+  private final Map<Long, OpenTransaction> transactions = new HashMap<>();
+  private final Map<Long, Origin> origins = new HashMap<>();
+  private @Nullable Membership membership;
+  private Runnable startListener = () -> {};
+
+  /** The one that the applier waits for. */
+  private @Nullable EarlyApply committing;
+
+  EarlyApplier(
+      Connector connector,
+      ClusterConfig cluster,
+      MeterRegistry metrics,
+      Supplier<RowPlanner> plannerSupplier) {
+    this.connector = connector;
+    this.plannerSupplier = plannerSupplier;
+    settings = SessionSettings.createApplierSettings(cluster.get(PostgresSettings.FILLFACTOR));
+    // A closed connection then frees its locks even during a long statement.
+    settings.put("client_connection_check_interval", "50ms");
+    store = new PartStore(connector);
+    earlyCommits = metrics.counter("lazyrep.postgres.large_commits", "applied", "early");
+    lateCommits = metrics.counter("lazyrep.postgres.large_commits", "applied", "late");
+  }
+
+  /** Without this call, nothing is applied early. */
+  public void joinCluster(Membership joined) {
+    membership = joined;
+    transactions.forEach(this::confirmTransaction);
+  }
+
+  /** The listener runs whenever {@link #listProcessIds} may have stopped being empty. */
+  public void setStartListener(Runnable listener) {
+    startListener = listener;
+  }
+
+  /** Finds the open transactions after a start. The database must be at a position of the log. */
+  CompletableFuture<Void> recoverTransactions(BackendConnection connection) {
+    return PartStore.countOpenParts(connection)
+        .thenAccept(
+            partCounts -> {
+              partCounts.forEach(this::recordParts);
+              store.deleteObsoleteParts();
+            });
+  }
+
+  /** Must follow the commit of each batch. */
+  void onBatchApplied(List<CommittedWriteset> batch) {
+    for (CommittedWriteset writeset : batch) {
+      LargeRecord record = LargeRecord.decode(writeset.changes());
+      if (record instanceof LargeRecord.Part part) {
+        recordParts(part.largeId(), part.index() + 1);
+      } else if (record instanceof LargeRecord.Retain retain) {
+        for (long largeId : List.copyOf(transactions.keySet())) {
+          if (Arrays.stream(retain.openIds()).noneMatch(openId -> openId == largeId)) {
+            Objects.requireNonNull(transactions.remove(largeId)).close();
+            Optional.ofNullable(origins.get(largeId))
+                .ifPresent(
+                    origin ->
+                        origin.applied().completeExceptionally(EarlyApply.createRollbackError()));
+          }
+        }
+        store.deleteObsoleteParts();
+      }
+    }
+  }
+
+  private void recordParts(long largeId, int partCount) {
+    OpenTransaction open = transactions.get(largeId);
+    if (open == null) {
+      open = new OpenTransaction();
+      transactions.put(largeId, open);
+      confirmTransaction(largeId, open);
+    }
+    open.partCount = Math.max(open.partCount, partCount);
+    if (open.apply != null) {
+      open.apply.setStoredPartCount(open.partCount);
+    }
+  }
+
+  /** The log of a restored backup never ends the transactions that were open in it. */
+  private void confirmTransaction(long largeId, OpenTransaction open) {
+    Membership member = membership;
+    if (member != null) {
+      open.reporting =
+          member
+              .certifier()
+              .submit(
+                  new Command.ReadApplyReports(largeId),
+                  result -> {
+                    if (result instanceof CommandResult.ApplyReports) {
+                      startEarly(member, largeId, open);
+                    }
+                  });
+    }
+  }
+
+  private void startEarly(Membership member, long largeId, OpenTransaction open) {
+    Origin origin = origins.get(largeId);
+    Runnable report =
+        () -> {
+          open.lastReport.cancel();
+          open.lastReport =
+              member
+                  .certifier()
+                  .submit(
+                      new Command.ReportApply(largeId, member.nodeId(), getState(open.apply)),
+                      result -> {});
+        };
+    open.reporting = member.scheduler().scheduleRepeating(ApplyReport.INTERVAL, report);
+    if (origin == null || !origin.isInPlace()) {
+      EarlyApply apply = new EarlyApply(largeId, open.partCount, connector.getEventLoop());
+      open.apply = apply;
+      apply.start(connect(true), plannerSupplier.get(), origin != null);
+      apply
+          .getApplied()
+          .whenComplete(
+              (done, failure) -> {
+                boolean isOpen = Objects.equals(transactions.get(largeId), open);
+                if (isOpen) {
+                  report.run();
+                }
+                if (failure != null && isOpen) {
+                  LOG.warn("cannot apply a large transaction early: {}", failure.getMessage());
+                }
+                if (origin != null && failure == null) {
+                  origin.applied().complete(apply);
+                } else if (origin != null) {
+                  origin.applied().completeExceptionally(failure);
+                }
+              });
+      startListener.run();
+    }
+    report.run();
+  }
+
+  /** {@code apply} is null for a transaction that commits in place. */
+  private static ApplyReport.State getState(@Nullable EarlyApply apply) {
+    if (apply != null && !apply.isIntact()) {
+      return ApplyReport.State.FAILED;
+    }
+    return apply == null || apply.getApplied().isDone()
+        ? ApplyReport.State.READY
+        : ApplyReport.State.APPLYING;
+  }
+
+  private CompletableFuture<BackendConnection> connect(boolean hasLowPriority) {
+    return connector
+        .connectAsSuperuser(settings)
+        .thenApply(
+            connection -> {
+              if (hasLowPriority) {
+                connector.onClientBackend(connection);
+              }
+              return connection;
+            });
+  }
+
+  /**
+   * Returns the transaction of a commit record once all of its parts are applied. The caller
+   * commits it, and then calls {@link #endCommit}, also after a failure.
+   */
+  CompletableFuture<EarlyApply> beginCommit(long largeId) {
+    OpenTransaction open = transactions.remove(largeId);
+    if (open != null) {
+      open.stopReporting();
+    }
+    EarlyApply early = open == null ? null : open.apply;
+    if (early == null) {
+      return applyLate(largeId);
+    }
+    committing = early;
+    early.setStoredPartCount(Integer.MAX_VALUE);
+    return early
+        .getApplied()
+        // This finds a backend that was terminated while it was idle.
+        .thenCompose(applied -> early.getConnection().query("SELECT"))
+        .thenApply(
+            result -> {
+              earlyCommits.increment();
+              return early;
+            })
+        .exceptionallyCompose(
+            failure -> {
+              early.close();
+              return applyLate(largeId);
+            });
+  }
+
+  private CompletableFuture<EarlyApply> applyLate(long largeId) {
+    lateCommits.increment();
+    EarlyApply late = new EarlyApply(largeId, Integer.MAX_VALUE, connector.getEventLoop());
+    committing = late;
+    late.start(connect(false), plannerSupplier.get(), false);
+    return late.getApplied().thenApply(applied -> late);
+  }
+
+  void endCommit() {
+    if (committing != null) {
+      committing.close();
+      committing = null;
+    }
+  }
+
+  /** Returns the backend that the applier waits for, or 0. */
+  int getCommittingProcessId() {
+    return committing == null ? 0 : committing.getProcessId();
+  }
+
+  /** Lists the backends that are applying parts early, with 0 for one that is connecting. */
+  public List<Integer> listProcessIds() {
+    return transactions.values().stream()
+        .map(open -> open.apply)
+        .filter(apply -> apply != null && !apply.getApplied().isDone())
+        .map(EarlyApply::getProcessId)
+        .toList();
+  }
+
+  /** Rolls back the early apply with {@code processId}, if there is one. It blocks the applier. */
+  public void preemptApply(int processId) {
+    for (OpenTransaction open : transactions.values()) {
+      if (open.apply != null && open.apply.isIntact() && open.apply.getProcessId() == processId) {
+        LOG.warn("rolling back a large transaction, because the applier waits for its locks");
+        open.apply.close();
+      }
+    }
+  }
+
+  /**
+   * Announces a transaction of this replica before its first part. The future completes with its
+   * early apply here, which is also the trial of a schema change. {@link #removeOrigin} must
+   * follow.
+   */
+  public CompletableFuture<?> addOrigin(long largeId, boolean isInPlace) {
+    Origin origin = new Origin(isInPlace, new CompletableFuture<>());
+    origins.put(largeId, origin);
+    return origin.applied();
+  }
+
+  /** Completes with the future of {@link #addOrigin}. */
+  CompletableFuture<StepRunner> getOwnRunner(long largeId) {
+    return Objects.requireNonNull(origins.get(largeId)).applied().thenApply(EarlyApply::getRunner);
+  }
+
+  public void removeOrigin(long largeId) {
+    origins.remove(largeId);
+  }
+
+  /** Ends with the run of the engine. */
+  public void close() {
+    membership = null;
+    List<OpenTransaction> closed = List.copyOf(transactions.values());
+    transactions.clear();
+    closed.forEach(OpenTransaction::close);
+    endCommit();
+  }
+}

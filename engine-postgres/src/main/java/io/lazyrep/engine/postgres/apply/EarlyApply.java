@@ -1,0 +1,151 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.changes.Chunks;
+import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the stored parts of one large transaction on a connection of its own, and leaves them
+ * uncommitted. The certifier has locked all of its keys before the first part, so the writesets up
+ * to its commit record change other rows, and the order between them does not matter.
+ *
+ * <p>It holds two chunks in memory: the one that the server applies, and the next one.
+ */
+final class EarlyApply {
+  private record Chunk(List<Step> steps, boolean isLast) {}
+
+  private final long largeId;
+  private final Executor eventLoop;
+  private final CompletableFuture<Void> applied = new CompletableFuture<>();
+  private @Nullable BackendConnection connection;
+  private @Nullable StepRunner runner;
+  private CompletableFuture<Void> nextPartArrival = CompletableFuture.completedFuture(null);
+  private int storedPartCount;
+  private int readPartCount;
+  private boolean isClosed;
+
+  EarlyApply(long largeId, int storedPartCount, Executor eventLoop) {
+    this.largeId = largeId;
+    this.storedPartCount = storedPartCount;
+    this.eventLoop = eventLoop;
+  }
+
+  void start(CompletableFuture<BackendConnection> connecting, RowPlanner planner, boolean isTrial) {
+    connecting
+        .thenCompose(
+            opened -> {
+              connection = opened;
+              runner = new StepRunner(opened, eventLoop, planner, isTrial);
+              if (isClosed) {
+                opened.close();
+              }
+              // It needs the latest rows and parts, and holds no snapshot between its statements.
+              return opened.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+            })
+        .thenAccept(begun -> applyChunks(readChunk()))
+        .exceptionally(this::fail);
+  }
+
+  /** Completes when every part is applied. After a failure the transaction is rolled back. */
+  CompletableFuture<Void> getApplied() {
+    return applied;
+  }
+
+  /** Whether it has neither failed nor lost its connection. */
+  boolean isIntact() {
+    return !isClosed && (connection == null || connection.isOpen());
+  }
+
+  BackendConnection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+
+  StepRunner getRunner() {
+    return Objects.requireNonNull(runner);
+  }
+
+  /** Returns 0 until it has a connection. */
+  int getProcessId() {
+    return connection == null ? 0 : connection.getProcessId();
+  }
+
+  /** With {@code Integer.MAX_VALUE}, a missing part is a failure. */
+  void setStoredPartCount(int partCount) {
+    storedPartCount = partCount;
+    nextPartArrival.complete(null);
+  }
+
+  /** Rolls back unless it has committed. The backend notices that within its check interval. */
+  void close() {
+    fail(createRollbackError());
+  }
+
+  static PostgresException createRollbackError() {
+    return PostgresException.ofConnectionFailure("the large transaction was rolled back");
+  }
+
+  private @Nullable Void fail(Throwable cause) {
+    isClosed = true;
+    if (connection != null) {
+      connection.close();
+    }
+    applied.completeExceptionally(Futures.unwrap(cause));
+    return null;
+  }
+
+  private void applyChunks(CompletableFuture<Chunk> reading) {
+    reading
+        .thenCompose(
+            chunk -> {
+              CompletableFuture<Chunk> next = chunk.isLast() ? null : readChunk();
+              return getRunner()
+                  .runSteps(chunk.steps(), 0)
+                  .thenRun(
+                      () -> {
+                        if (next == null) {
+                          applied.complete(null);
+                        } else {
+                          applyChunks(next);
+                        }
+                      });
+            })
+        .exceptionally(this::fail);
+  }
+
+  private CompletableFuture<Chunk> readChunk() {
+    CompletableFuture<Chunk> chunk = new CompletableFuture<>();
+    readSlices(new ArrayList<>(), chunk);
+    return chunk;
+  }
+
+  private void readSlices(List<byte[]> slices, CompletableFuture<Chunk> chunk) {
+    if (readPartCount >= storedPartCount) {
+      nextPartArrival = new CompletableFuture<>();
+      nextPartArrival.thenRun(() -> readSlices(slices, chunk));
+      return;
+    }
+    PartStore.readPart(getConnection(), largeId, readPartCount++)
+        .thenCompose(
+            part -> {
+              slices.add(part.bytes());
+              if (part.end() == LargeRecord.End.NOTHING) {
+                readSlices(slices, chunk);
+                return CompletableFuture.completedFuture(null);
+              }
+              boolean isLast = part.end() == LargeRecord.End.TRANSACTION;
+              return CompletableFuture.supplyAsync(() -> Chunks.decodeChunk(slices))
+                  .whenCompleteAsync((steps, failure) -> {}, eventLoop)
+                  .thenAccept(steps -> chunk.complete(new Chunk(steps, isLast)));
+            })
+        .exceptionally(this::fail);
+  }
+}

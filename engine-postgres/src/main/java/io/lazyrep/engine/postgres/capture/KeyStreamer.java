@@ -1,0 +1,158 @@
+package io.lazyrep.engine.postgres.capture;
+
+import io.lazyrep.core.large.LockCoverage;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.changes.Step;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Computes the conflict keys of a large transaction one block at a time, and has its rows verified.
+ * It blocks. This precedes the first part, whose early apply could lock the verifiers out.
+ */
+final class KeyStreamer {
+  /** A table with more changed rows is locked as a whole. */
+  private static final long MAX_KEYED_ROWS = 1_000_000;
+
+  private final CaptureContext context;
+  private final Catalog catalog;
+  private final RowLayout layout;
+  private final Writeset header;
+  private final Set<String> exclusiveTables;
+  private final Function<List<CaptureEvent>, ConflictKeyBuilder> builderFactory;
+
+  KeyStreamer(
+      CaptureContext context,
+      Catalog catalog,
+      RowLayout layout,
+      Writeset header,
+      Function<List<CaptureEvent>, ConflictKeyBuilder> builderFactory) {
+    this.context = context;
+    this.catalog = catalog;
+    this.layout = layout;
+    this.header = header;
+    this.builderFactory = builderFactory;
+    exclusiveTables =
+        header.tables().stream()
+            .filter(access -> access.mode() == TableAccess.Mode.EXCLUSIVE)
+            .map(TableAccess::table)
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns the tables that are locked as a whole, by root name. */
+  Map<String, LockCoverage> findCoarseTables() {
+    Map<String, List<RowBlock>> blocksByRoot = new LinkedHashMap<>();
+    layout
+        .streamBlocks()
+        .forEach(
+            block -> {
+              Table table = catalog.findTable(block.oid());
+              if (table != null && hasOwnKeys(table, block)) {
+                blocksByRoot
+                    .computeIfAbsent(table.rootName(), name -> new ArrayList<>())
+                    .add(block);
+              }
+            });
+    Map<String, LockCoverage> coarseTables = new LinkedHashMap<>();
+    blocksByRoot.forEach(
+        (rootName, blocks) -> {
+          if (blocks.stream().mapToLong(RowBlock::eventCount).sum() > MAX_KEYED_ROWS) {
+            coarseTables.put(
+                rootName,
+                blocks.stream().anyMatch(this::removesKeys)
+                    ? LockCoverage.ALL_KEYS
+                    : LockCoverage.WRITER_KEYS);
+          }
+        });
+    return coarseTables;
+  }
+
+  private boolean hasOwnKeys(Table table, RowBlock block) {
+    return !exclusiveTables.contains(table.rootName())
+        && (block.hasOldImages() || !table.keys().constraintKeys().isEmpty());
+  }
+
+  /** Whether the block can conflict with a new reference to its table. */
+  private boolean removesKeys(RowBlock block) {
+    if (!block.mayRemoveKeys()) {
+      return false;
+    }
+    Table table = Objects.requireNonNull(catalog.findTable(block.oid()));
+    for (CaptureEvent event : block.readEvents()) {
+      byte[] oldImage = event.first();
+      byte[] newImage = event.second();
+      boolean isRemoval =
+          event.isRowLock()
+              ? event.kind() == CaptureEvent.FOR_UPDATE
+              : oldImage != null
+                  && (newImage == null
+                      || !StepBuilder.selectFixedFields(table, oldImage)
+                          .equals(StepBuilder.selectFixedFields(table, newImage)));
+      if (isRemoval) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Passes on every key, except those of {@code unchangedTables}. */
+  void streamKeys(Set<String> unchangedTables, Consumer<List<TableAccess>> output) {
+    for (RowBlock block : layout.streamBlocks().toList()) {
+      Table table = catalog.findTable(block.oid());
+      // The header has locked the tables whose definition may differ from the catalog.
+      if (table == null || (header.changesSchema() && exclusiveTables.contains(table.rootName()))) {
+        continue;
+      }
+      boolean needsKeys =
+          (hasOwnKeys(table, block) && !unchangedTables.contains(table.rootName()))
+              || !table.keys().referenceKeys().isEmpty()
+              || table.keys().derivation() != null;
+      boolean needsVerification =
+          !header.changesSchema()
+              && block.hasNewImages()
+              && (table.needsOwnerRights()
+                  || block.maxEventBytes() > RowSizeVerifier.MAX_UNVERIFIED_BYTES);
+      List<CaptureEvent> events = needsKeys || needsVerification ? block.readEvents() : List.of();
+      if (needsVerification) {
+        verifyRows(table, events);
+      }
+      if (needsKeys) {
+        output.accept(
+            computeKeys(events).stream()
+                .map(
+                    access ->
+                        unchangedTables.contains(access.table()) ? access.withoutKeys() : access)
+                .toList());
+      }
+    }
+  }
+
+  private List<TableAccess> computeKeys(List<CaptureEvent> events) {
+    ConflictKeyBuilder keys = builderFactory.apply(events);
+    Map<Long, List<byte[]>> images = keys.listImagesToDerive();
+    if (!images.isEmpty()) {
+      context.awaitOnLoop(() -> keys.deriveKeyRecords(context.keyDeriver(), images));
+    }
+    return keys.build();
+  }
+
+  private void verifyRows(Table table, List<CaptureEvent> events) {
+    List<byte[]> images =
+        events.stream().map(CaptureEvent::second).filter(Objects::nonNull).toList();
+    List<Step> steps = List.of(new Step.Rows(table.name(), List.of(), List.of(), images));
+    var largeRows = RowSizeVerifier.listLargeRows(catalog, steps);
+    var indexedRows = IndexKeyVerifier.listCandidateRows(catalog, steps);
+    context.awaitOnLoop(() -> context.rowSizeVerifier().verifyRows(catalog, largeRows));
+    context.awaitOnLoop(() -> context.indexKeyVerifier().verifyKeys(catalog, indexedRows));
+  }
+}
