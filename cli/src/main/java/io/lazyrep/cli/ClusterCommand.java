@@ -35,7 +35,7 @@ final class ClusterCommand {
     @Option(
         names = "--engine",
         paramLabel = "ENGINE",
-        description = "embedded or postgres. Default: embedded.")
+        description = "postgres or embedded. Default: postgres, and for the demo embedded.")
     @Nullable EngineKind engine;
 
     @Option(

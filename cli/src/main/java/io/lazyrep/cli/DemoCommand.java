@@ -16,6 +16,7 @@ import io.lazyrep.cli.local.ClusterShape;
 import io.lazyrep.cli.local.ClusterStartup;
 import io.lazyrep.cli.local.LocalCluster;
 import io.lazyrep.cli.local.LocalNode;
+import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,11 +80,16 @@ final class DemoCommand implements Callable<Integer> {
   /** The demo replaces tables, so it must not run in a cluster that holds a user's data. */
   private LocalCluster openCluster() throws IOException {
     Path marker = directory.resolve(MARKER_FILE_NAME);
-    if (Files.exists(directory.resolve(ConfigWriter.FILE_NAME)) && !Files.isRegularFile(marker)) {
+    boolean exists = Files.exists(directory.resolve(ConfigWriter.FILE_NAME));
+    if (exists && !Files.isRegularFile(marker)) {
       throw new CommandException(
           directory + " holds a cluster that the demo did not create; choose another --dir");
     }
-    LocalCluster cluster = LocalCluster.openOrCreate(directory, this::selectShape, Map.of());
+    LocalCluster cluster =
+        LocalCluster.openOrCreate(
+            directory,
+            base -> selectShape(exists ? base : base.withEngine(EngineKind.EMBEDDED)),
+            Map.of());
     Files.writeString(marker, "lazyrep demo may replace the tables of this cluster.\n");
     return cluster;
   }

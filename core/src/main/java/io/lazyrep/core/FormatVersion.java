@@ -8,16 +8,16 @@ public final class FormatVersion {
   /** Versions 2 and 3 only add kinds of stored records, so they read the earlier ones unchanged. */
   public static final int CURRENT = 3;
 
-  private static final int OLDEST_READABLE = 1;
+  public static final VersionRange RANGE = new VersionRange(1, CURRENT, 3);
 
   private FormatVersion() {}
 
   /** Throws unless this release can read {@code path}, which has {@code version}. */
   public static void requireReadable(Path path, int version) throws IOException {
-    if (version < OLDEST_READABLE || version > CURRENT) {
+    if (!RANGE.canRead(version)) {
       throw new IOException(
           "%s has format version %d, and this release reads versions %d to %d"
-              .formatted(path, version, OLDEST_READABLE, CURRENT));
+              .formatted(path, version, RANGE.oldestReadable(), RANGE.newestReadable()));
     }
   }
 }

@@ -189,7 +189,6 @@ class ClusterCommandTest {
               "up",
               "--dir=" + directory,
               "--port=" + ports.getBasePort(),
-              "--engine=postgres",
               "--set=postgres.bin_directory=" + directory)
           .requireFailure("apt-get install postgresql");
     }

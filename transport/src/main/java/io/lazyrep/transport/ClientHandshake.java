@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientHandshake extends ChannelInboundHandlerAdapter {
   private final Handshake.Hello hello;
-  private final String secret;
+  private final List<String> secrets;
+  private final Compatibility compatibility;
   private final Runnable successCallback;
   private final Consumer<String> rejectionCallback;
   private final ByteBuf input = Unpooled.buffer();
@@ -23,11 +25,13 @@ final class ClientHandshake extends ChannelInboundHandlerAdapter {
 
   ClientHandshake(
       Handshake.Hello hello,
-      String secret,
+      List<String> secrets,
+      Compatibility compatibility,
       Runnable successCallback,
       Consumer<String> rejectionCallback) {
     this.hello = hello;
-    this.secret = secret;
+    this.secrets = secrets;
+    this.compatibility = compatibility;
     this.successCallback = successCallback;
     this.rejectionCallback = rejectionCallback;
   }
@@ -56,11 +60,17 @@ final class ClientHandshake extends ChannelInboundHandlerAdapter {
 
   private void onMessage(ChannelHandlerContext context, Handshake message) {
     if (message instanceof Handshake.Challenge received && challenge == null) {
+      if (!compatibility.isCompatible(received.compatibility())) {
+        reject(
+            context,
+            "it has " + received.compatibility() + ", and this process has " + compatibility);
+        return;
+      }
       challenge = received;
-      new Handshake.Transcript(hello, received, false).sign(secret).sendTo(context.channel());
+      new Handshake.Transcript(hello, received, false).sign(secrets).sendTo(context.channel());
     } else if (message instanceof Handshake.Proof proof
         && challenge != null
-        && new Handshake.Transcript(hello, challenge, true).isSignedBy(secret, proof)) {
+        && new Handshake.Transcript(hello, challenge, true).isSignedByAny(secrets, proof)) {
       successCallback.run();
       context.pipeline().remove(this);
       context.fireChannelRead(input);

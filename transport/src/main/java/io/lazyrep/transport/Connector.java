@@ -84,7 +84,7 @@ final class Connector<Q, R> implements Cancellable, LinkHandler<R, Q> {
     created.closeFuture().addListener(closed -> timeout.cancel());
     Handshake.Hello hello =
         new Handshake.Hello(
-            MessageVersion.CURRENT,
+            transport.getCompatibility().messages().written(),
             cluster.clusterId(),
             protocol.name(),
             transport.getLocalId(),
@@ -100,7 +100,13 @@ final class Connector<Q, R> implements Cancellable, LinkHandler<R, Q> {
         };
     created
         .pipeline()
-        .addLast(new ClientHandshake(hello, cluster.secret(), successCallback, this::logRejection));
+        .addLast(
+            new ClientHandshake(
+                hello,
+                cluster.listSecrets(),
+                transport.getCompatibility(),
+                successCallback,
+                this::logRejection));
   }
 
   private void logRejection(String reason) {

@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -21,6 +22,7 @@ sealed interface Handshake {
   int MAX_MESSAGE_BYTES = 4096;
   Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** Every release has this message and {@link Rejected}, so that each can refuse any other. */
   @Tag(0x9df8)
   record Hello(
       int messageVersion,
@@ -32,10 +34,11 @@ sealed interface Handshake {
       implements Handshake {}
 
   @Tag(0xca3a)
-  record Challenge(byte[] nonce) implements Handshake {}
+  record Challenge(byte[] nonce, Compatibility compatibility) implements Handshake {}
 
+  /** Has a code for each secret of its sender, which has two during a rotation. */
   @Tag(0xc223)
-  record Proof(byte[] mac) implements Handshake {}
+  record Proof(List<byte[]> macs) implements Handshake {}
 
   /**
    * The server closes the connection.
@@ -47,12 +50,16 @@ sealed interface Handshake {
 
   /** What both proofs cover. */
   record Transcript(Hello hello, Challenge challenge, boolean isFromServer) {
-    Proof sign(String secret) {
-      return new Proof(computeMac(secret, Codec.of(Transcript.class).encode(this)));
+    Proof sign(List<String> secrets) {
+      byte[] message = Codec.of(Transcript.class).encode(this);
+      return new Proof(secrets.stream().map(secret -> computeMac(secret, message)).toList());
     }
 
-    boolean isSignedBy(String secret, Proof proof) {
-      return MessageDigest.isEqual(sign(secret).mac(), proof.mac());
+    boolean isSignedByAny(List<String> secrets, Proof proof) {
+      return sign(secrets).macs().stream()
+          .anyMatch(
+              expected ->
+                  proof.macs().stream().anyMatch(mac -> MessageDigest.isEqual(expected, mac)));
     }
   }
 

@@ -1,11 +1,13 @@
 package io.lazyrep.transport;
 
+import io.lazyrep.core.VersionRange;
+
 /**
- * The version of the messages between nodes. It rises with every release that changes a message,
- * independently of the stored format, and the handshake refuses another one.
+ * The version of the messages between nodes. A release adds messages, and never changes one that it
+ * still reads. {@code MessageSchemaTest} enforces that, and docs/upgrades.md has the rules.
  */
 public final class MessageVersion {
-  public static final int CURRENT = 2;
+  public static final VersionRange RANGE = new VersionRange(3, 3, 3);
 
   private MessageVersion() {}
 }

@@ -46,11 +46,13 @@ public final class NettyTransport implements Transport {
   private final @Nullable SslContext clientTls;
   private final Map<String, NodeConfig> nodes = new ConcurrentHashMap<>();
   private final String localId;
+  private final Compatibility compatibility;
   private final Map<String, Deque<Service<?, ?>>> services = new HashMap<>();
   private final List<EventLoopReactor> reactors = new CopyOnWriteArrayList<>();
   private final Set<Channel> pendingHandshakes = new LinkedHashSet<>();
 
-  private NettyTransport(ClusterConfig cluster, String localId) {
+  NettyTransport(ClusterConfig cluster, String localId, Compatibility compatibility) {
+    this.compatibility = compatibility;
     this.cluster = cluster;
     this.localId = localId;
     clientTls = TlsFiles.find(cluster).map(TlsFiles::createClientContext).orElse(null);
@@ -66,13 +68,13 @@ public final class NettyTransport implements Transport {
 
   /** Creates the transport of a command, which accepts no connections. */
   public static NettyTransport createClient(ClusterConfig cluster) {
-    return new NettyTransport(cluster, "command");
+    return new NettyTransport(cluster, "command", Compatibility.CURRENT);
   }
 
   /** Binds the port of {@code nodeId}, or throws UncheckedIOException with the address. */
   public static NettyTransport listen(ClusterConfig cluster, String nodeId) {
     NodeConfig node = cluster.getNode(nodeId);
-    NettyTransport transport = new NettyTransport(cluster, nodeId);
+    NettyTransport transport = new NettyTransport(cluster, nodeId, Compatibility.CURRENT);
     Optional<SslContext> serverTls =
         TlsFiles.find(cluster).map(files -> files.createServerContext(nodeId));
     NettyReactor acceptor = transport.createReactor("acceptor");
@@ -160,6 +162,10 @@ public final class NettyTransport implements Transport {
 
   NodeConfig getNode(String nodeId) {
     return Objects.requireNonNull(nodes.get(nodeId), () -> "unknown node " + nodeId);
+  }
+
+  Compatibility getCompatibility() {
+    return compatibility;
   }
 
   String getLocalId() {

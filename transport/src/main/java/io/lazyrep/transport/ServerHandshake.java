@@ -1,7 +1,9 @@
 package io.lazyrep.transport;
 
+import io.lazyrep.core.VersionRange;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,13 +16,14 @@ final class ServerHandshake extends FrameDecoder<Handshake> {
 
   private final NettyTransport transport;
   private final Runnable successCallback;
-  private final Handshake.Challenge challenge = new Handshake.Challenge(Handshake.createNonce());
+  private final Handshake.Challenge challenge;
   private Handshake.@Nullable Hello hello;
   private boolean isAuthenticated;
 
   ServerHandshake(NettyTransport transport, Runnable successCallback) {
     super(Handshake.class, Handshake.MAX_MESSAGE_BYTES);
     this.transport = transport;
+    challenge = new Handshake.Challenge(Handshake.createNonce(), transport.getCompatibility());
     this.successCallback = successCallback;
   }
 
@@ -37,13 +40,12 @@ final class ServerHandshake extends FrameDecoder<Handshake> {
   }
 
   private void onHello(ChannelHandlerContext context, Handshake.Hello received) {
-    if (received.messageVersion() != MessageVersion.CURRENT) {
+    // The client makes the complete check, once it has the challenge.
+    VersionRange versions = transport.getCompatibility().messages();
+    if (!versions.canRead(received.messageVersion())) {
       reject(
           context,
-          "it uses message version "
-              + MessageVersion.CURRENT
-              + ", not "
-              + received.messageVersion(),
+          "it uses message version " + versions + ", not " + received.messageVersion(),
           false);
     } else if (!received.clusterId().equals(transport.getCluster().clusterId())) {
       reject(context, "it belongs to another cluster", false);
@@ -56,8 +58,8 @@ final class ServerHandshake extends FrameDecoder<Handshake> {
 
   private void onProof(
       ChannelHandlerContext context, Handshake.Hello received, Handshake.Proof proof) {
-    String secret = transport.getCluster().secret();
-    if (!new Handshake.Transcript(received, challenge, false).isSignedBy(secret, proof)) {
+    List<String> secrets = transport.getCluster().listSecrets();
+    if (!new Handshake.Transcript(received, challenge, false).isSignedByAny(secrets, proof)) {
       reject(context, "it has another cluster secret", false);
       return;
     }
@@ -83,7 +85,7 @@ final class ServerHandshake extends FrameDecoder<Handshake> {
                           if (registered.isSuccess() && channel.isActive()) {
                             channel.pipeline().remove(this);
                             new Handshake.Transcript(received, challenge, true)
-                                .sign(secret)
+                                .sign(secrets)
                                 .sendTo(channel);
                             EventLoopReactor.runGuarded(
                                 () -> service.openLink(channel, received.clientId()));

@@ -2,6 +2,8 @@ package io.lazyrep.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.FormatVersion;
+import io.lazyrep.core.VersionRange;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
@@ -24,6 +26,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,38 @@ class NettyTransportTest {
   }
 
   @Test
+  void acceptsAPeerThatSharesOneOfTwoSecrets() throws InterruptedException {
+    startServer("old\nnew");
+    connect("cluster", "other\nanother");
+    connect("cluster", "old");
+    connect("cluster", "new");
+    openedLinks.take();
+    openedLinks.take();
+    assertThat(openedLinks.poll(500, TimeUnit.MILLISECONDS)).isNull();
+  }
+
+  @Test
+  void acceptsOnlyAReleaseThatWritesWhatThisOneReadsAndViceVersa() throws InterruptedException {
+    startServer();
+    VersionRange messages = MessageVersion.RANGE;
+    VersionRange formats = FormatVersion.RANGE;
+    for (UnaryOperator<VersionRange> change :
+        List.<UnaryOperator<VersionRange>>of(
+            range -> new VersionRange(1, range.newestReadable() + 1, 99),
+            range -> new VersionRange(0, range.oldestReadable() - 1, 99),
+            range -> new VersionRange(range.written() + 1, range.newestReadable(), 99))) {
+      connect("cluster", "secret", new Compatibility(change.apply(messages), formats));
+      connect("cluster", "secret", new Compatibility(messages, change.apply(formats)));
+    }
+    VersionRange readsMore = new VersionRange(1, messages.written(), 99);
+    connect("cluster", "secret", new Compatibility(readsMore, formats));
+
+    openedLinks.take();
+    assertThat(openedLinks.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    assertThat(acceptedCount).hasValue(1);
+  }
+
+  @Test
   void closesAConnectionThatAnnouncesAnOversizedHandshake() throws IOException {
     startServer();
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
@@ -109,7 +144,11 @@ class NettyTransportTest {
   }
 
   private Transport startServer() {
-    Transport transport = NettyTransport.listen(createCluster("cluster", "secret"), "server");
+    return startServer("secret");
+  }
+
+  private Transport startServer(String secret) {
+    Transport transport = NettyTransport.listen(createCluster("cluster", secret), "server");
     transports.add(transport);
     transport
         .createReactor("server")
@@ -132,7 +171,12 @@ class NettyTransportTest {
   }
 
   private void connect(String clusterId, String secret) {
-    Transport transport = NettyTransport.createClient(createCluster(clusterId, secret));
+    connect(clusterId, secret, Compatibility.CURRENT);
+  }
+
+  private void connect(String clusterId, String secret, Compatibility compatibility) {
+    Transport transport =
+        new NettyTransport(createCluster(clusterId, secret), "command", compatibility);
     transports.add(transport);
     transport
         .createReactor("client")

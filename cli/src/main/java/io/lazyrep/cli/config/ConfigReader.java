@@ -46,7 +46,12 @@ public final class ConfigReader {
     cluster.rejectKeysExcept(
         List.of("id", "engine", "database", "owner", "secret_file", "owner_verifier_file"));
     String secret = readSecret(cluster, "secret_file", directory);
-    if (secret.length() < MIN_SECRET_LENGTH) {
+    if (secret.lines().count() > ClusterConfig.MAX_SECRETS) {
+      throw cluster.createError(
+          "secret_file", "expected one secret, or two lines during a rotation");
+    }
+    if (secret.isEmpty()
+        || secret.lines().anyMatch(line -> line.strip().length() < MIN_SECRET_LENGTH)) {
       throw cluster.createError(
           "secret_file", "the secret has fewer than " + MIN_SECRET_LENGTH + " characters");
     }

@@ -19,7 +19,7 @@ public record ClusterShape(Map<Role, Integer> nodeCounts, EngineKind engine, int
   public static final ClusterShape DEFAULT =
       new ClusterShape(
           Map.of(Role.CERTIFIER, 3, Role.REPLICA, 3, Role.DISPATCHER, 2),
-          EngineKind.EMBEDDED,
+          EngineKind.POSTGRES,
           6432);
 
   public static ClusterShape of(ClusterConfig cluster) {
@@ -28,6 +28,10 @@ public record ClusterShape(Map<Role, Integer> nodeCounts, EngineKind engine, int
             .collect(Collectors.toMap(NodeConfig::role, node -> 1, Integer::sum)),
         cluster.engine(),
         NodePorts.getBasePort(cluster.nodes().get(0)));
+  }
+
+  public ClusterShape withEngine(EngineKind newEngine) {
+    return new ClusterShape(nodeCounts, newEngine, port);
   }
 
   public int getNodeCount(Role role) {

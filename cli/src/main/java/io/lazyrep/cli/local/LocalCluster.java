@@ -116,7 +116,15 @@ public final class LocalCluster {
       generated = NewCluster.generate(shape.engine(), nodes, placement.get().addDefaults(settings));
     }
     ClusterConfig cluster = generated.config();
-    Roles.checkEngineInstalled(cluster);
+    try {
+      Roles.checkEngineInstalled(cluster);
+    } catch (CommandException missing) {
+      throw new CommandException(
+          missing.getMessage()
+              + ". Or pass --engine embedded, which needs no installation but runs only a subset of"
+              + " SQL, and no ORM.",
+          missing);
+    }
     for (NodeConfig certifier : cluster.getNodes(Role.CERTIFIER)) {
       Roles.formatCertifier(cluster, certifier);
     }

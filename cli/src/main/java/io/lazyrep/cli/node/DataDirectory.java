@@ -101,7 +101,7 @@ public final class DataDirectory implements AutoCloseable {
       requireEqual(path, "cluster id", identity.group(2), clusterId);
       requireEqual(path, "node id", identity.group(3), nodeId);
     }
-    if (!Files.exists(identityFile)) {
+    if (Integer.parseInt(identities.get(0).group(1)) < FormatVersion.CURRENT) {
       // From now on the directory gets records that the older release cannot read.
       RecordFiles.moveDurably(path.resolve(identities.get(0).group()), identityFile);
     }

@@ -1,7 +1,6 @@
 package io.lazyrep.cli.node;
 
-import io.lazyrep.core.FormatVersion;
-import io.lazyrep.transport.MessageVersion;
+import io.lazyrep.transport.Compatibility;
 import java.util.Objects;
 
 /** The release that this process runs. */
@@ -10,10 +9,6 @@ public final class Release {
 
   public static String describe() {
     String version = Release.class.getPackage().getImplementationVersion();
-    return "%s (format version %d, message version %d)"
-        .formatted(
-            Objects.requireNonNullElse(version, "unpackaged"),
-            FormatVersion.CURRENT,
-            MessageVersion.CURRENT);
+    return Objects.requireNonNullElse(version, "unpackaged") + ", " + Compatibility.CURRENT;
   }
 }

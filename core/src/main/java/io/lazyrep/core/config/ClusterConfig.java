@@ -6,7 +6,8 @@ import java.util.Map;
 /**
  * The description of a cluster, which is the same on every node.
  *
- * @param secret the key with which nodes authenticate each other
+ * @param secret the key with which nodes authenticate each other; during a rotation, two lines with
+ *     one key each
  * @param owner the SQL user that owns {@code database}
  * @param ownerVerifier the initial SCRAM-SHA-256 verifier of {@code owner}, in PostgreSQL's format
  * @param settings the text of each {@link Setting} that differs from its default, by key
@@ -20,6 +21,13 @@ public record ClusterConfig(
     String ownerVerifier,
     List<NodeConfig> nodes,
     Map<String, String> settings) {
+
+  public static final int MAX_SECRETS = 2;
+
+  /** A process signs with each of them, and accepts a signature with any. */
+  public List<String> listSecrets() {
+    return secret.lines().map(String::strip).toList();
+  }
 
   public List<NodeConfig> getNodes(Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();

@@ -26,6 +26,9 @@ public final class CommandParser {
 
   /** Returns null for a statement of the engine. Throws for a malformed or unsupported command. */
   static @Nullable Command parse(StatementKind kind, List<Token> tokens) {
+    if (kind == StatementKind.DDL) {
+      ServerCommands.requireSupported(tokens);
+    }
     CommandParser parser = new CommandParser(tokens);
     Command statusQuery = kind == StatementKind.QUERY ? StatusQueryParser.parseQuery(tokens) : null;
     if (statusQuery != null) {

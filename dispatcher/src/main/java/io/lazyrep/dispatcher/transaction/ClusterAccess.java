@@ -89,7 +89,7 @@ public record ClusterAccess(
             new ResendPolicy(),
             new Watchdog(reactor),
             new NotificationHub(certifier),
-            new TransactionIds(issuer, versions, config.secret()),
+            new TransactionIds(issuer, versions, config.listSecrets()),
             results);
     access.updateReplicas(config);
     return access;

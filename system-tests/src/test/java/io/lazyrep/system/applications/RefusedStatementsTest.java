@@ -50,6 +50,11 @@ class RefusedStatementsTest {
           "CREATE TEMP TABLE staging (id int); CREATE TABLE other (id int)",
           "EXPLAIN ANALYZE CREATE TABLE other AS TABLE items",
           "ALTER DATABASE lazyrep CONNECTION LIMIT 5",
+          "CREATE DATABASE other",
+          "DROP DATABASE IF EXISTS other",
+          "CREATE TABLESPACE other LOCATION '/other'",
+          "ALTER SYSTEM SET work_mem = 5000",
+          "DROP SUBSCRIPTION changes",
           "CREATE PUBLICATION changes FOR TABLE items");
 
   @RegisterExtension static final ApplicationCluster CLUSTER = new ApplicationCluster();
