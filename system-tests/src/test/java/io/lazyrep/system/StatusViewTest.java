@@ -21,7 +21,7 @@ class StatusViewTest {
         Connection second = cluster.connect(2)) {
       cluster.execute(
           "CREATE TABLE seats (id int PRIMARY KEY, fan int)", "INSERT INTO seats VALUES (1, 0)");
-      Sql.execute(second, "BEGIN; UPDATE seats SET fan = 2");
+      Sql.execute(second, "BEGIN; UPDATE seats SET fan = fan + 2 RETURNING fan");
       Sql.execute(first, "UPDATE seats SET fan = 1");
       Sql.assertFails(second, "COMMIT", "40001");
       assertThat(
