@@ -258,12 +258,12 @@ public final class ReplicaAgent {
   private void awaitCatchUp() {
     catchUp =
         certifier.requestBarrier(
-            committedVersion,
+            0,
             barrier -> {
               long deadline = reactor.getNanoTime() + CATCH_UP_LAG.toNanos();
               committedVersion = Math.max(committedVersion, barrier.committedVersion());
               // The engine may hold schema changes that this process did not apply.
-              schemaVersion = Math.max(schemaVersion, barrier.schemaVersion());
+              schemaVersion = Math.max(schemaVersion, barrier.findLastSchemaChange());
               Runnable finishRound =
                   () -> {
                     if (reactor.getNanoTime() - deadline > 0) {

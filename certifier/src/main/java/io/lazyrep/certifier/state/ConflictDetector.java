@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.writeset.ChangeGroup;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TableAccess.Mode;
 import io.lazyrep.core.writeset.Writeset;
@@ -32,14 +33,18 @@ final class ConflictDetector {
   /** Separates the shared uses of a key from its exclusive uses in the window. */
   private static final long SHARED_KEY_MASK = 0x9e3779b97f4a7c15L;
 
+  /** Above this many, a confined change counts as global, so that dropped tables are forgotten. */
+  private static final int MAX_WRITTEN_TABLES = 50_000;
+
   private final ConflictWindow window;
   private final Map<String, TableVersions> tables = new LinkedHashMap<>();
   private final ChangeGroups groups = new ChangeGroups(tables);
 
-  /** The tables written since the last schema change, in ascending order of version. */
+  /** The tables written since {@code schemaVersion}, in ascending order of version. */
   private final Object2LongLinkedOpenHashMap<String> writtenTables =
       new Object2LongLinkedOpenHashMap<>();
 
+  /** The version of the last schema change that was not confined. */
   private long schemaVersion;
 
   /** An upper bound of the versions of every table that is not in {@code tables}. */
@@ -61,6 +66,14 @@ final class ConflictDetector {
     long snapshotVersion = writeset.snapshotVersion();
     if (schemaVersion > snapshotVersion && writeset.dependsOnSchema()) {
       return new Aborted(Cause.SCHEMA_CHANGED, schemaVersion, "", 0);
+    }
+    if (writeset.changesSchema()
+        && writeset.dependsOnSchema()
+        && !Definitions.isConfined(writeset.tables())) {
+      long confinedVersion = getVersions(Definitions.TABLE).write();
+      if (confinedVersion > snapshotVersion) {
+        return new Aborted(Cause.SCHEMA_CHANGED, confinedVersion, "", 0);
+      }
     }
     for (TableAccess access : writeset.tables()) {
       TableVersions versions = getVersions(access.table());
@@ -143,7 +156,9 @@ final class ConflictDetector {
         writtenTables.putAndMoveToLast(access.table(), version);
       }
     }
-    if (writeset.changesSchema()) {
+    if (writeset.changesSchema()
+        && (!Definitions.isConfined(writeset.tables())
+            || writtenTables.size() > MAX_WRITTEN_TABLES)) {
       schemaVersion = version;
       writtenTables.clear();
       pruneTables();

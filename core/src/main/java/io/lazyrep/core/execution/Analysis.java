@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param isDiscardable whether {@code tables} are known and an execution that is rolled back leaves
  *     no effect, such as a drawn sequence value
  * @param checks present if they and {@code scopeKeys} cover all that a write depends on
+ * @param definitions the {@code Definitions} keys of the names whose confined schema changes can
+ *     affect this analysis or the statement; null for all, as for a statement that reads a catalog
  */
 public record Analysis(
     @Nullable List<String> tables,
@@ -30,7 +32,8 @@ public record Analysis(
     List<ScopeKey> scopeKeys,
     boolean isRepeatable,
     boolean isDiscardable,
-    @Nullable ConstraintChecks checks) {
+    @Nullable ConstraintChecks checks,
+    @Nullable List<Long> definitions) {
   /**
    * The rows that the constraints of a write read.
    *
@@ -42,6 +45,28 @@ public record Analysis(
   public record ConstraintChecks(boolean isInsertion, List<ScopeKey> keys) {}
 
   public static final Analysis UNKNOWN = new Analysis(null, false);
+
+  /** Creates an analysis that every schema change outdates. */
+  public Analysis(
+      @Nullable List<String> tables,
+      boolean isPlainRead,
+      boolean isDeterministic,
+      boolean isGroupable,
+      List<ScopeKey> scopeKeys,
+      boolean isRepeatable,
+      boolean isDiscardable,
+      @Nullable ConstraintChecks checks) {
+    this(
+        tables,
+        isPlainRead,
+        isDeterministic,
+        isGroupable,
+        scopeKeys,
+        isRepeatable,
+        isDiscardable,
+        checks,
+        null);
+  }
 
   /** Creates an analysis in which only a deterministic read is repeatable. */
   public Analysis(

@@ -45,6 +45,11 @@ public record CommittedWriteset(
     return Hashing.hash(Hashing.combine(previous.hash(), changesSchema ? 1 : 0), changes);
   }
 
+  /** Whether it is a schema change that changes only the {@link Definitions} in {@code tables}. */
+  public boolean isConfined() {
+    return changesSchema && tables.contains(Definitions.TABLE);
+  }
+
   public LogPosition getPosition() {
     return new LogPosition(version, hash);
   }

@@ -6,9 +6,11 @@ import java.util.List;
  * What a transaction changed and locked.
  *
  * @param snapshotVersion at most the version of the transaction's snapshot
- * @param changesSchema whether every later transaction must wait for this version
- * @param dependsOnSchema whether any schema change after {@code snapshotVersion} aborts it. An
- *     engine may clear it if every schema change that affects its rows takes their table's key.
+ * @param changesSchema whether it has DDL. Every later transaction must wait for this version,
+ *     unless the change is confined to its {@link Definitions}.
+ * @param dependsOnSchema whether a schema change after {@code snapshotVersion} that is not confined
+ *     aborts it. An engine may clear it if every schema change that affects its rows takes their
+ *     table's key.
  * @param changes row images and DDL in the engine's own format; empty if it only took locks
  */
 public record Writeset(

@@ -79,7 +79,7 @@ public final class AnalysisCache {
    */
   public @Nullable Analysis findAnalysis(
       ShapeProfile profile, SessionState state, Statement statement) {
-    Analysis analysis = profile.getAnalysis(versions.getSchemaVersion());
+    Analysis analysis = profile.getAnalysis(versions);
     if (analysis == null && !profile.isAnalysisPending && pendingCount < MAX_PENDING_REQUESTS) {
       requestAnalysis(profile, state, statement);
     }
@@ -105,9 +105,11 @@ public final class AnalysisCache {
             ReplicaResponse.Analyzed.class,
             reply -> {
               endRequest.run();
-              // A replica that has applied a later schema change may describe either schema.
+              // A replica that has applied an unknown schema change may describe either schema.
               profile.setAnalysis(
-                  reply.schemaVersion() <= schemaVersion ? reply.analysis() : Analysis.UNKNOWN,
+                  reply.schemaVersion() <= versions.getSchemaVersion()
+                      ? reply.analysis()
+                      : Analysis.UNKNOWN,
                   schemaVersion);
             }));
   }

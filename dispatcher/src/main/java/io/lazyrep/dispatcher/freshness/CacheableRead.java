@@ -90,7 +90,7 @@ public final class CacheableRead {
     if (completion.equals(
             Completion.of(
                 new Outcome.Finished(null, null, false, false), completion.snapshotVersion()))
-        && freshness.hasAnalyzedSchema(attempt)
+        && freshness.hasAnalyzedSchema(attempt, batch)
         && !batch.hasRelativeTime()) {
       Result result = new Result(attempt.getReplica().getId(), cluster.getNanoTime(), messages);
       cluster.results().putResult(key, RESULT_CODEC.encode(result), freshness.getSnapshotVersion());

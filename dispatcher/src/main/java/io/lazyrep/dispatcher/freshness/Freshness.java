@@ -158,12 +158,15 @@ public final class Freshness {
   }
 
   private long computeBatchVersion(Batch batch) {
-    // Like that of every table, this version is at least that of the schema.
+    // Like that of every table, this version is at least that of the last global schema change.
     long required = versions.getTableVersion(SequenceCaches.TABLE);
     for (ParsedStatement statement : batch.getStatements()) {
       Analysis analysis = findAnalysis(statement);
       if (analysis == null || analysis.tables() == null) {
         return barrierVersion;
+      }
+      if (versions.getSchemaVersion() > required) {
+        required = Math.max(required, getDefinitionVersion(statement));
       }
       for (RowSet rows : listDependencies(batch, statement, analysis)) {
         // A failed insertion runs again, which would draw a second sequence value.
@@ -180,6 +183,17 @@ public final class Freshness {
     return Math.min(required, barrierVersion);
   }
 
+  /** Returns the version of the last schema change that can have affected {@code statement}. */
+  private long getDefinitionVersion(ParsedStatement statement) {
+    if (statement.touchesNoTable() || InjectedFault.SKIP_DEFINITION_VERSIONS.isEnabled()) {
+      return versions.getGlobalSchemaVersion();
+    }
+    ShapeProfile shape = findProfile(statement);
+    return shape == null || shape.getAnalysis(versions) == null
+        ? versions.getSchemaVersion()
+        : shape.getDefinitionVersion();
+  }
+
   private List<RowSet> listDependencies(Batch batch, ParsedStatement statement, Analysis analysis) {
     boolean hasValues = batch.findOnlyExecution() != null;
     return RowSet.listDependencies(
@@ -191,7 +205,7 @@ public final class Freshness {
    * schema change overtook the transaction: engines resolve names in their newest catalog, so a
    * statement can then reach a table that its analysis did not name.
    */
-  public boolean checkResult(Attempt attempt, long reportedSnapshotVersion) {
+  public boolean checkResult(Attempt attempt, Batch batch, long reportedSnapshotVersion) {
     snapshotVersion =
         Math.max(snapshotVersion, Math.max(reportedSnapshotVersion, attempt.getStartVersion()));
     if (snapshotVersion >= barrierVersion) {
@@ -201,12 +215,27 @@ public final class Freshness {
     if (missedChanges != null && missedChanges.getStartVersion() < snapshotVersion) {
       missedChanges = missedChanges.copyAfter(snapshotVersion);
     }
-    return hasAnalyzedSchema(attempt);
+    return hasAnalyzedSchema(attempt, batch);
   }
 
-  /** Whether the latest result of {@code attempt} has the schema that the analyses describe. */
-  boolean hasAnalyzedSchema(Attempt attempt) {
-    return attempt.getReplica().getSchemaVersion() <= barrierSchemaVersion;
+  /** Whether {@code attempt} has run {@code batch} under the definitions of the barrier. */
+  boolean hasAnalyzedSchema(Attempt attempt, Batch batch) {
+    long replicaVersion = attempt.getReplica().getSchemaVersion();
+    return replicaVersion <= barrierSchemaVersion
+        || (replicaVersion <= versions.getSchemaVersion()
+            && !hasDefinitionAfter(batch, barrierSchemaVersion));
+  }
+
+  private boolean hasDefinitionAfter(Batch batch, long version) {
+    if (versions.getSchemaVersion() <= version) {
+      return false;
+    }
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (getDefinitionVersion(statement) > version) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A lower bound of the version of the snapshot that the results so far came from. */
@@ -248,8 +277,7 @@ public final class Freshness {
       return Requirement.NONE;
     }
     // The analyses are those of the newest schema.
-    boolean needsMove =
-        batch.getStatementCount() > 0 && versions.getSchemaVersion() > barrierSchemaVersion;
+    boolean needsMove = hasDefinitionAfter(batch, Math.min(snapshotVersion, barrierSchemaVersion));
     for (ParsedStatement statement : batch.getStatements()) {
       Analysis analysis = findAnalysis(statement);
       if (analysis == null) {

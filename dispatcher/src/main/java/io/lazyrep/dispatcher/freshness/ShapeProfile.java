@@ -19,6 +19,11 @@ public final class ShapeProfile {
   private final SpeculationBudget interactiveBudget = new SpeculationBudget();
   private Analysis analysis = Analysis.UNKNOWN;
   private long schemaVersion = NO_VERSION;
+
+  /** The schema version for which {@link #definitionVersion} was computed. */
+  private long checkedSchemaVersion = NO_VERSION;
+
+  private long definitionVersion;
   private long usualLatencyNanos;
 
   /** How many more interactive transactions with this first statement start at home. */
@@ -27,14 +32,28 @@ public final class ShapeProfile {
   private @Nullable TransactionProfile transactionProfile;
   boolean isAnalysisPending;
 
-  /** Returns the analysis if it was made for exactly {@code currentSchemaVersion}. */
-  @Nullable Analysis getAnalysis(long currentSchemaVersion) {
-    return schemaVersion == currentSchemaVersion ? analysis : null;
+  /** Returns the analysis unless a schema change since has affected it. */
+  @Nullable Analysis getAnalysis(VersionVector versions) {
+    if (checkedSchemaVersion != versions.getSchemaVersion()) {
+      checkedSchemaVersion = versions.getSchemaVersion();
+      definitionVersion = versions.getDefinitionVersion(analysis.definitions());
+    }
+    return definitionVersion <= schemaVersion ? analysis : null;
   }
 
+  /** The last schema change that has affected the result of the last {@link #getAnalysis}. */
+  long getDefinitionVersion() {
+    return definitionVersion;
+  }
+
+  /**
+   * {@code newAnalysis} describes {@code newSchemaVersion}, or a later one that barriers have
+   * shown.
+   */
   void setAnalysis(Analysis newAnalysis, long newSchemaVersion) {
     analysis = newAnalysis;
     schemaVersion = newSchemaVersion;
+    checkedSchemaVersion = NO_VERSION;
   }
 
   /** Returns the profile of the interactive transactions that start with this shape. */

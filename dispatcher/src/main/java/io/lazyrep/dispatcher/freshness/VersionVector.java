@@ -3,8 +3,12 @@ package io.lazyrep.dispatcher.freshness;
 import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.core.writeset.Definitions;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The latest committed version of each table and scope, as of the newest merged barrier. */
 public final class VersionVector {
@@ -21,7 +25,14 @@ public final class VersionVector {
 
   private final RecentChanges recentChanges = new RecentChanges();
   private long committedVersion;
+
+  /** That of the last schema change that was not confined, which every statement waits for. */
   private long schemaVersion;
+
+  private long lastSchemaChangeVersion;
+
+  /** The version of the last confined change of each name. */
+  private final Long2LongOpenHashMap definitionVersions = new Long2LongOpenHashMap();
 
   /** Removes the schema from {@code schema.name}. */
   public static String getUnqualifiedName(String table) {
@@ -36,7 +47,9 @@ public final class VersionVector {
     mergeScopes(barrier.scopes());
     recentChanges.addBarrier(committedVersion, barrier);
     committedVersion = barrier.committedVersion();
+    lastSchemaChangeVersion = Math.max(lastSchemaChangeVersion, barrier.findLastSchemaChange());
     if (barrier.schemaVersion() > schemaVersion) {
+      definitionVersions.clear();
       schemaVersion = barrier.schemaVersion();
       // Entries that the schema version covers are redundant, and may name dropped tables.
       tableVersions.values().removeIf((long version) -> version <= schemaVersion);
@@ -46,6 +59,11 @@ public final class VersionVector {
         .tableVersions()
         .forEach(
             (table, version) -> {
+              OptionalLong name = Definitions.parseName(table);
+              if (name.isPresent()) {
+                definitionVersions.put(name.getAsLong(), version.longValue());
+                return;
+              }
               tableVersions.put(table, version.longValue());
               unqualifiedVersions.mergeLong(getUnqualifiedName(table), version, Math::max);
             });
@@ -82,8 +100,26 @@ public final class VersionVector {
     return committedVersion;
   }
 
+  /** The version of the last schema change, confined or not. */
   public long getSchemaVersion() {
+    return lastSchemaChangeVersion;
+  }
+
+  /** The version of the last schema change that was not confined. */
+  public long getGlobalSchemaVersion() {
     return schemaVersion;
+  }
+
+  /** The least version at which the {@code definitions} of an analysis are current. */
+  long getDefinitionVersion(@Nullable List<Long> definitions) {
+    if (definitions == null) {
+      return lastSchemaChangeVersion;
+    }
+    long version = schemaVersion;
+    for (long name : definitions) {
+      version = Math.max(version, definitionVersions.get(name));
+    }
+    return version;
   }
 
   /** The least version at which the schema and the table {@code schema.name} are current. */

@@ -38,8 +38,9 @@ public final class VerifierCache {
     pending.add(
         barriers.await(
             () -> {
-              if (schemaVersion != versions.getSchemaVersion() || verifiers.size() >= MAX_ENTRIES) {
-                schemaVersion = versions.getSchemaVersion();
+              if (schemaVersion != versions.getGlobalSchemaVersion()
+                  || verifiers.size() >= MAX_ENTRIES) {
+                schemaVersion = versions.getGlobalSchemaVersion();
                 verifiers.clear();
               }
               Optional<String> cached = verifiers.get(user);

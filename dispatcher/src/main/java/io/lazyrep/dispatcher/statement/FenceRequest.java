@@ -60,7 +60,8 @@ public record FenceRequest(Set<String> tables, boolean waits) {
     Set<String> tables = new HashSet<>();
     if (cursor.acceptAny("truncate", "lock")
         || cursor.accept("drop", "table")
-        || cursor.accept("alter", "table")) {
+        || cursor.accept("alter", "table")
+        || cursor.accept("alter", "sequence")) {
       cursor.accept("table");
       do {
         addTable(cursor, tables);

@@ -547,7 +547,7 @@ public final class BatchExecution
       loseSession(lost.reason());
     } else if (batch.needsSnapshot()
         && (isFirstBatch || !source.isReadCommitted() || preconditions.needsStatementBarrier())
-        && !getFreshness().checkResult(source, result.snapshotVersion())) {
+        && !getFreshness().checkResult(source, batch, result.snapshotVersion())) {
       if (canMove()) {
         repeatAtBarrier();
       } else {

@@ -249,7 +249,7 @@ final class SnapshotRenewal implements Attempt.Listener {
     } else if (completion.outcome() instanceof Outcome.Open open
         && lockResults.isEmpty()
         && history.matchesOutput(output.writeBytes(messages))
-        && freshness.checkResult(source, completion.snapshotVersion())) {
+        && freshness.checkResult(source, history.createReplay(), completion.snapshotVersion())) {
       race = null;
       Objects.requireNonNull(transaction.attempt).abort();
       transaction.attempt = source;

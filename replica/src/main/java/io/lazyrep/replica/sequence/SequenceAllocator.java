@@ -12,6 +12,8 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +80,7 @@ public final class SequenceAllocator {
   private final CommandSink certifier;
   private final Cache<String, Counter> counters =
       Caffeine.newBuilder().maximumSize(MAX_COUNTER_COUNT).executor(Runnable::run).build();
-  private Set<String> liveCounterNames = Set.of();
+  private final Set<String> liveCounterNames = new HashSet<>();
   private long invalidationCount;
 
   public SequenceAllocator(Scheduler scheduler, CommandSink certifier) {
@@ -88,9 +90,17 @@ public final class SequenceAllocator {
 
   /** Drops the counters that the previous call named and {@code counterNames} lacks. */
   public void retainCounters(Set<String> counterNames) {
+    replaceCounters(List.copyOf(liveCounterNames), counterNames);
+  }
+
+  /**
+   * Drops the counters among {@code oldNames} that {@code newNames} lacks, and keeps all others.
+   */
+  public void replaceCounters(Collection<String> oldNames, Set<String> newNames) {
     List<String> dropped =
-        liveCounterNames.stream().filter(name -> !counterNames.contains(name)).sorted().toList();
-    liveCounterNames = counterNames;
+        oldNames.stream().filter(name -> !newNames.contains(name)).sorted().toList();
+    dropped.forEach(liveCounterNames::remove);
+    liveCounterNames.addAll(newNames);
     if (!dropped.isEmpty()) {
       certifier.submit(new Command.DropCounters(dropped), result -> {});
     }
@@ -98,7 +108,7 @@ public final class SequenceAllocator {
 
   /** Must precede a return to an older schema, whose missing counters are not dropped. */
   public void forgetCounters() {
-    liveCounterNames = Set.of();
+    liveCounterNames.clear();
     counters.invalidateAll();
   }
 

@@ -44,7 +44,7 @@ class DumpAndRestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--exit-on-error", "--single-transaction"})
+  @ValueSource(strings = {"--jobs=4", "--single-transaction"})
   void restoresPlainPostgresArchiveIntoCluster(String restoreOption) throws Exception {
     try (PlainPostgres source = PlainPostgres.start(CLUSTER.getBinDirectory());
         Connection connection = CLUSTER.get().connect(2)) {

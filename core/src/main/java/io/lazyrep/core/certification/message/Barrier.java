@@ -1,12 +1,13 @@
 package io.lazyrep.core.certification.message;
 
 import io.lazyrep.core.scope.ScopeChanges;
+import io.lazyrep.core.writeset.Definitions;
 import java.util.Map;
 
 /**
  * The versions that were committed at some instant after a barrier was requested.
  *
- * @param schemaVersion the version of the last schema change
+ * @param schemaVersion the version of the last schema change that was not confined
  * @param tableVersions every table whose version exceeds both the request's {@code knownVersion}
  *     and {@code schemaVersion}
  */
@@ -36,5 +37,10 @@ public record Barrier(
 
   public Barrier withHoming(Homing newHoming) {
     return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newHoming);
+  }
+
+  /** Includes a confined change if it is newer than the request's {@code knownVersion}. */
+  public long findLastSchemaChange() {
+    return Math.max(schemaVersion, tableVersions.getOrDefault(Definitions.TABLE, 0L));
   }
 }

@@ -2,8 +2,10 @@ package io.lazyrep.engine.postgres.analysis;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.pgwire.WireFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -118,6 +120,30 @@ public final class CodeIndex {
         .thenCombine(
             connection.enqueue(SEQUENCES),
             (definitions, sequences) -> new CodeIndex(definitions.rows(), sequences.rows()));
+  }
+
+  /** Follows a confined change that has affected no code. */
+  void updateSequences(RelationChanges changes) {
+    Map<Long, String> oldSequences = changes.listOldSequences();
+    Map<Long, String> newSequences = changes.listNewSequences();
+    if (oldSequences.equals(newSequences)) {
+      return;
+    }
+    oldSequences.forEach(
+        (oid, name) ->
+            sequenceOidsByName.computeIfPresent(
+                WireFormat.encodeUtf8(name),
+                (key, oids) -> {
+                  oids.remove(oid);
+                  return oids.isEmpty() ? null : oids;
+                }));
+    newSequences.forEach(
+        (oid, name) ->
+            sequenceOidsByName
+                .computeIfAbsent(WireFormat.encodeUtf8(name), key -> new ArrayList<>(1))
+                .add(oid));
+    implicitCode = null;
+    results.invalidateAll();
   }
 
   /** {@code preparedText} is what an {@code EXECUTE} runs, and otherwise the statement's text. */

@@ -64,12 +64,28 @@ final class QueryTree {
       Pattern.compile(
           "(?i).*(collid|collids|colloid|collation|collations|coll|typmod|typmods|location)"
               + "|:(stmt_len|list_start|list_end|rexpr_list_start|rexpr_list_end|constvalue|queryId"
-              + "|resorigtbl|checkAsUser|constraint|constraintDeps|seqid|paramid|opfamilies|requiredPerms)");
+              + "|resorigtbl|checkAsUser|constraint|constraintDeps|paramid|opfamilies|requiredPerms)");
+
+  /** The types regclass, regtype, regprocedure and regoperator, and their arrays. */
+  private static final Set<Long> OBJECT_NAME_TYPES =
+      Set.of(2202L, 2204L, 2205L, 2206L, 2207L, 2209L, 2210L, 2211L);
 
   final Set<Long> relations = new HashSet<>();
   final Set<Long> functions = new HashSet<>();
   final Set<Long> userOperators = new HashSet<>();
   final Set<Long> userTypes = new HashSet<>();
+
+  /** The schemas in which the statement has looked for its relations. */
+  final List<String> searchPath = new ArrayList<>(0);
+
+  /** The constant argument of each call of {@code nextval}. */
+  final List<Long> nextvalOids = new ArrayList<>(0);
+
+  final List<Long> identitySequenceOids = new ArrayList<>(0);
+
+  /** The expressions whose type can stand for the name of a relation. */
+  int objectNameCount;
+
   boolean writes;
   boolean locksRows;
   @Nullable SequenceDraw draw;
@@ -165,8 +181,11 @@ final class QueryTree {
       relations.add(oid);
     } else if (FUNCTION_FIELDS.contains(field)) {
       functions.add(oid);
+    } else if (field.equals(":seqid")) {
+      identitySequenceOids.add(oid);
     } else if (oid < FIRST_USER_OID) {
-      return;
+      objectNameCount +=
+          OBJECT_NAME_TYPES.contains(oid) && TYPE_FIELD.matcher(field).matches() ? 1 : 0;
     } else if (OPERATOR_FIELDS.contains(field)) {
       userOperators.add(oid);
     } else if (TYPE_FIELD.matcher(field).matches()) {

@@ -6,6 +6,7 @@ import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
  * this needs a connection of the client's own role, inside a transaction that is rolled back.
  */
 final class QueryTreeReader {
+  private static final String LIST_SEARCHED_SCHEMAS =
+      "SELECT pg_catalog.convert_to(pg_catalog.unnest(pg_catalog.current_schemas(true)), 'UTF8')";
+
   private QueryTreeReader() {}
 
   /** Completes with the tree, or fails with {@link PostgresException}. The caller rolls back. */
@@ -32,6 +36,16 @@ final class QueryTreeReader {
           }
         });
     connection.enqueue("BEGIN READ ONLY");
+    connection
+        .enqueue(LIST_SEARCHED_SCHEMAS)
+        .thenAccept(
+            result ->
+                result
+                    .rows()
+                    .forEach(
+                        row ->
+                            tree.searchPath.add(
+                                new String(row.getBytes(0), StandardCharsets.UTF_8))));
     connection.enqueue("SELECT pg_catalog.lazyrep_report_query_trees()").thenRun(treeTexts::clear);
     connection.writeParse("", statement.text(), statement.parameterTypes(), ReplyHandler.IGNORE);
     return connection
@@ -39,7 +53,9 @@ final class QueryTreeReader {
         .thenApply(
             ignored -> {
               treeTexts.forEach(tree::scan);
-              tree.draw = SequenceDraw.find(String.join(" ", treeTexts));
+              String treeText = String.join(" ", treeTexts);
+              tree.draw = SequenceDraw.find(treeText);
+              tree.nextvalOids.addAll(SequenceDraw.listNextvalOids(treeText));
               tree.hasUnknownPart |= treeTexts.isEmpty();
               statement.parameterTypes().stream()
                   .map(Integer::toUnsignedLong)

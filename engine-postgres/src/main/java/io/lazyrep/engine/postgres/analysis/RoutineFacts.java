@@ -7,6 +7,8 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,9 +19,14 @@ import java.util.stream.Collectors;
  * What the user routines of one schema version may do to a session and its backend.
  *
  * @param effects those of all routines and rules together
+ * @param declaredNames the identifiers in the declarations of routines without a search path, one
+ *     char for each UTF-8 byte. A second type with such a name changes {@code sharing}.
  */
 public record RoutineFacts(
-    SessionEffects effects, Map<Long, SessionEffects> effectsByOid, Sharing sharing) {
+    SessionEffects effects,
+    Map<Long, SessionEffects> effectsByOid,
+    Sharing sharing,
+    Set<String> declaredNames) {
 
   /** What another session may reuse after routines have run. See journal/backend-isolation.md. */
   public enum Sharing {
@@ -81,35 +88,44 @@ public record RoutineFacts(
            AND objid >= 16384 AND classid <> 'pg_proc'::regclass LIMIT 1))
       """;
 
-  private static final String AMBIGUOUS_TYPE_NAMES =
+  /** $1 has the names, which spaces separate, in hexadecimal UTF-8. */
+  private static final String HAS_AMBIGUOUS_TYPE_NAME =
       """
-      SELECT typname FROM pg_type
-      WHERE oid >= 16384 AND typnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
-      GROUP BY typname HAVING count(*) > 1
+      SELECT EXISTS (SELECT FROM unnest(string_to_array($1::text, ' ')) encoded_name
+        WHERE (SELECT count(*) FROM pg_type
+          WHERE typname = convert_from(decode(encoded_name, 'hex'), 'UTF8')::name AND oid::int8 >= 16384
+            AND typnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)) > 1)
       """;
 
   public boolean isEmpty() {
     return effectsByOid.isEmpty();
   }
 
-  /** Adds its queries to the segment of a superuser's {@code connection}. */
-  static CompletableFuture<RoutineFacts> enqueueLoad(BackendConnection connection) {
+  /** Reads them on a superuser's {@code connection}. */
+  static CompletableFuture<RoutineFacts> load(BackendConnection connection) {
     CompletableFuture<QueryResult> routines = connection.enqueue(ROUTINES);
-    CompletableFuture<QueryResult> otherCode = connection.enqueue(OTHER_CODE);
     return connection
-        .enqueue(AMBIGUOUS_TYPE_NAMES)
-        .thenApply(
-            names ->
-                create(
-                    routines.join().rows(),
-                    otherCode.join().getOnlyRow().getString(0),
-                    names.rows().stream()
-                        .map(row -> readBytes(row, 0))
-                        .collect(Collectors.toSet())));
+        .query(OTHER_CODE)
+        .thenApply(otherCode -> create(routines.join().rows(), otherCode.getOnlyRow().getString(0)))
+        .thenCompose(facts -> facts.checkDeclaredNames(connection));
   }
 
-  private static RoutineFacts create(
-      List<Row> routines, String otherCode, Set<String> ambiguousTypeNames) {
+  private CompletableFuture<RoutineFacts> checkDeclaredNames(BackendConnection connection) {
+    String names =
+        declaredNames.stream()
+            .map(name -> HexFormat.of().formatHex(name.getBytes(StandardCharsets.ISO_8859_1)))
+            .collect(Collectors.joining(" "));
+    return connection
+        .query(HAS_AMBIGUOUS_TYPE_NAME, names)
+        .thenApply(
+            result ->
+                result.getOnlyRow().getBoolean(0)
+                    ? new RoutineFacts(effects, effectsByOid, Sharing.NOTHING, declaredNames)
+                    : this);
+  }
+
+  private static RoutineFacts create(List<Row> routines, String otherCode) {
+    Set<String> declaredNames = new HashSet<>();
     Map<Long, SessionEffects> effectsByOid = new HashMap<>();
     boolean keepsOnlyPlans = true;
     boolean hasPortablePlans = true;
@@ -118,10 +134,10 @@ public record RoutineFacts(
       List<Token> tokens = SqlLexer.tokenize(clauseNames + ";" + readBytes(routine, 1));
       effectsByOid.put(routine.getLong(0), SessionEffects.ofRoutine(tokens));
       // A SET clause defines its custom parameter for good.
-      keepsOnlyPlans &=
-          routine.getBoolean(3)
-              && !SettingChange.isCustom(clauseNames)
-              && (clauseNames.contains("search_path") || !declaresAny(tokens, ambiguousTypeNames));
+      keepsOnlyPlans &= routine.getBoolean(3) && !SettingChange.isCustom(clauseNames);
+      if (!clauseNames.contains("search_path")) {
+        addDeclaredNames(tokens, declaredNames);
+      }
       // PostgreSQL itself replans for another search path.
       hasPortablePlans &=
           !routine.getBoolean(4) && (clauseNames.isEmpty() || clauseNames.equals("search_path"));
@@ -133,20 +149,20 @@ public record RoutineFacts(
     return new RoutineFacts(
         effects,
         effectsByOid,
-        keepsOnlyPlans ? (hasPortablePlans ? Sharing.PLANS : Sharing.BACKEND) : Sharing.NOTHING);
+        keepsOnlyPlans ? (hasPortablePlans ? Sharing.PLANS : Sharing.BACKEND) : Sharing.NOTHING,
+        declaredNames);
   }
 
   /** PL/pgSQL resolves the types of declarations once for each backend. */
-  private static boolean declaresAny(List<Token> tokens, Set<String> typeNames) {
+  private static void addDeclaredNames(List<Token> tokens, Set<String> names) {
     boolean isInDeclarations = false;
     for (Token token : tokens) {
       if (token.isWord("declare") || token.isWord("begin")) {
         isInDeclarations = token.isWord("declare");
-      } else if (isInDeclarations && token.isIdentifier() && typeNames.contains(token.value())) {
-        return true;
+      } else if (isInDeclarations && token.isIdentifier()) {
+        names.add(token.value());
       }
     }
-    return false;
   }
 
   private static String readBytes(Row row, int index) {

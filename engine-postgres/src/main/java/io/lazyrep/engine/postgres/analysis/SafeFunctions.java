@@ -13,10 +13,14 @@ final class SafeFunctions {
           '^(\\$libdir/)?(citext|hstore|ltree|pg_trgm|btree_gin|btree_gist|cube|seg|_int|fuzzystrmatch|pgcrypto|unaccent|uuid-ossp)$')
       """;
 
-  /** Returns the object ids from $1 on. */
+  /** Returns the object ids from $1 on, and whether each can read the definition of a relation. */
   static final String QUERY =
       """
-      SELECT p.oid::int8 FROM pg_proc p
+      SELECT p.oid::int8, reads_catalog FROM pg_proc p, LATERAL (
+        SELECT p.oid < 16384 AND p.provolatile = 's' AND (p.proname IN (
+            'format_type', 'obj_description', 'col_description', 'pg_get_expr', 'pg_get_indexdef',
+            'pg_get_constraintdef', 'pg_get_serial_sequence')
+          OR p.proname ~ '^(has_\\w+_privilege|pg_\\w+_is_visible|to_reg\\w+)$')) flag (reads_catalog)
       WHERE p.oid >= $1::int8::oid AND CASE
         WHEN p.oid >= 16384 THEN p.prokind = 'f' AND p.provolatile = 'i' AND %s
         WHEN p.provolatile = 'i' THEN true
@@ -36,12 +40,11 @@ final class SafeFunctions {
             'plainto_tsquery', 'phraseto_tsquery', 'websearch_to_tsquery', 'ts_headline',
             'enum_first', 'enum_last', 'enum_range', 'pg_typeof', 'pg_column_size', 'version',
             'current_setting', 'pg_show_all_settings', 'current_database', 'current_schema',
-            'current_schemas', 'current_user', 'session_user', 'pg_backend_pid', 'format_type',
-            'obj_description', 'col_description', 'shobj_description', 'pg_has_role',
+            'current_schemas', 'current_user', 'session_user', 'pg_backend_pid',
+            'shobj_description', 'pg_has_role',
             'pg_encoding_to_char', 'pg_client_encoding', 'pg_my_temp_schema',
-            'pg_is_other_temp_schema', 'pg_get_userbyid', 'pg_get_expr', 'pg_get_indexdef',
-            'pg_get_constraintdef', 'pg_get_serial_sequence')
-          OR p.proname ~ '^(jsonb?_(agg|build|object|path|populate|to)\\w*|has_\\w+_privilege|pg_\\w+_is_visible|to_reg\\w+)$'
+            'pg_is_other_temp_schema', 'pg_get_userbyid')
+          OR p.proname ~ '^jsonb?_(agg|build|object|path|populate|to)' OR reads_catalog
         END
       """
           .formatted(IS_IN_KNOWN_LIBRARY);

@@ -1,7 +1,9 @@
 package io.lazyrep.engine.postgres.analysis;
 
+import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.pgwire.WireFormat;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -32,7 +34,7 @@ public record SchemaFacts(
         (SELECT datacl FROM pg_database WHERE datname = current_database())))
       """;
 
-  /** Reads the catalogs in one round trip on a superuser's {@code connection}. */
+  /** Reads the catalogs on a superuser's {@code connection}. */
   public static CompletableFuture<SchemaFacts> load(BackendConnection connection) {
     return connection
         .query(IMMUTABLE_FUNCTIONS)
@@ -44,20 +46,38 @@ public record SchemaFacts(
     return loadFrom(connection, safeObjects, immutableFunctions);
   }
 
+  /** Like {@link #reload}, after a confined change. This object must not be used afterwards. */
+  public CompletableFuture<SchemaFacts> update(
+      BackendConnection connection, RelationChanges changes) {
+    CompletableFuture<Void> updated = safeObjects.enqueueUpdate(connection, changes);
+    if (!changes.affectsCode()
+        && changes.listNames().stream()
+            .map(WireFormat::encodeUtf8)
+            .noneMatch(routines.declaredNames()::contains)) {
+      code.updateSequences(changes);
+      return connection.sync().thenCompose(synced -> updated).thenApply(done -> this);
+    }
+    CompletableFuture<CodeIndex> newCode = CodeIndex.enqueueLoad(connection);
+    return RoutineFacts.load(connection)
+        .thenCombine(
+            updated,
+            (newRoutines, done) ->
+                new SchemaFacts(
+                    safeObjects, immutableFunctions, newRoutines, newCode.join(), loginState));
+  }
+
   private static CompletableFuture<SchemaFacts> loadFrom(
       BackendConnection connection, @Nullable SafeObjects previous, Set<Long> immutableFunctions) {
     CompletableFuture<SafeObjects> safeObjects = SafeObjects.enqueueLoad(connection, previous);
-    CompletableFuture<RoutineFacts> routines = RoutineFacts.enqueueLoad(connection);
     CompletableFuture<CodeIndex> code = CodeIndex.enqueueLoad(connection);
     CompletableFuture<QueryResult> loginState = connection.enqueue(LOGIN_STATE);
-    return connection
-        .sync()
+    return RoutineFacts.load(connection)
         .thenApply(
-            ignored ->
+            routines ->
                 new SchemaFacts(
                     safeObjects.join(),
                     immutableFunctions,
-                    routines.join(),
+                    routines,
                     code.join(),
                     loginState.join().getOnlyRow().getString(0)));
   }

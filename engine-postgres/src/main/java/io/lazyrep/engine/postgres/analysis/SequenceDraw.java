@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.analysis;
 
+import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +41,20 @@ public record SequenceDraw(long sequenceOid, boolean isIdentity, boolean hasRow)
       return new SequenceDraw(Long.parseLong(identity.group(1)), true, hasRow);
     }
     Matcher call = NEXTVAL_CALL.matcher(treeText);
-    if (!call.find()) {
-      return null;
-    }
     // The backend compares the OID with its argument, which may differ within one shape.
+    return call.find() ? new SequenceDraw(readOid(call), false, hasRow) : null;
+  }
+
+  /** Returns the constant argument of each call of {@code nextval} in {@code treeText}. */
+  static List<Long> listNextvalOids(String treeText) {
+    return NEXTVAL_CALL.matcher(treeText).results().map(SequenceDraw::readOid).toList();
+  }
+
+  private static long readOid(MatchResult call) {
     long oid = 0;
     for (int group = Integer.BYTES; group > 0; group--) {
       oid = oid << Byte.SIZE | (Long.parseLong(call.group(group)) & 0xff);
     }
-    return new SequenceDraw(oid, false, hasRow);
+    return oid;
   }
 }

@@ -20,7 +20,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the tables and effects of statements, and caches them by shape until the schema changes.
+ * Finds the tables and effects of statements, and caches them by shape until a schema change
+ * affects them.
  */
 public final class StatementAnalyzer {
   /** The role and settings under which a statement is parsed. */
@@ -45,6 +46,7 @@ public final class StatementAnalyzer {
   private static final int MAX_BACKGROUND_COUNT = 4;
 
   private final Supplier<Catalog> catalog;
+  private final DefinitionChanges changes;
   private final Cache<Key, StatementFacts> results =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -57,15 +59,16 @@ public final class StatementAnalyzer {
   /** Incomplete while a schema change is applied. */
   private CompletableFuture<SchemaFacts> schema;
 
-  public StatementAnalyzer(Supplier<Catalog> catalog, SchemaFacts schemaFacts) {
+  public StatementAnalyzer(
+      Supplier<Catalog> catalog, DefinitionChanges changes, SchemaFacts schemaFacts) {
+    this.changes = changes;
     this.catalog = catalog;
     this.schema = CompletableFuture.completedFuture(schemaFacts);
   }
 
-  /** Discards all results, and delays analyses until {@code nextSchema} completes. */
-  public void invalidate(CompletableFuture<SchemaFacts> nextSchema) {
+  /** Delays new analyses until {@code nextSchema} completes. */
+  public void delayAnalyses(CompletableFuture<SchemaFacts> nextSchema) {
     schema = nextSchema;
-    results.invalidateAll();
     running.clear();
   }
 
@@ -77,7 +80,7 @@ public final class StatementAnalyzer {
     }
     Key key = new Key(shape, profile.statement().parameterTypes(), context.getParsingKey());
     StatementFacts facts = results.getIfPresent(key);
-    if (facts != null) {
+    if (facts != null && facts.validity().isCurrent()) {
       return facts;
     }
     if (running.size() < MAX_BACKGROUND_COUNT) {
@@ -94,7 +97,7 @@ public final class StatementAnalyzer {
     }
     Key key = new Key(shape, profile.statement().parameterTypes(), context.getParsingKey());
     StatementFacts cached = results.getIfPresent(key);
-    if (cached != null) {
+    if (cached != null && cached.validity().isCurrent()) {
       return CompletableFuture.completedFuture(cached);
     }
     CompletableFuture<StatementFacts> shared = running.get(key);
@@ -159,7 +162,13 @@ public final class StatementAnalyzer {
                 : CompletableFuture.completedFuture(null);
     return QueryTreeReader.readTree(connection, profile.statement())
         .thenApply(
-            tree -> classifyTree(tree, facts, dml, createClause(tree, dml, select, table.join())));
+            tree ->
+                classifyTree(
+                    profile.statement().text(),
+                    tree,
+                    facts,
+                    dml,
+                    createClause(tree, dml, select, table.join())));
   }
 
   private CompletableFuture<@Nullable Table> enqueueTableLookup(
@@ -186,6 +195,7 @@ public final class StatementAnalyzer {
   }
 
   private StatementFacts classifyTree(
+      String text,
       QueryTree tree,
       SchemaFacts facts,
       @Nullable SimpleDml dml,
@@ -193,8 +203,11 @@ public final class StatementAnalyzer {
     boolean usesSequence = tree.functions.remove(SequenceDraw.NEXTVAL_OID);
     List<String> tables = facts.safeObjects().findTableSet(tree, catalog.get());
     if (tables == null) {
-      return StatementFacts.UNKNOWN;
+      return new StatementFacts(Analysis.UNKNOWN, true, true, null, changes.createValidity(null));
     }
+    List<Long> definitions =
+        DefinitionDependencies.listDefinitions(
+            text, tree, tables, catalog.get(), facts.safeObjects());
     boolean isPlainRead = !tree.writes && !tree.locksRows && !usesSequence;
     boolean isRepeatable =
         !tree.locksRows
@@ -210,9 +223,11 @@ public final class StatementAnalyzer {
             scopeKeys,
             isRepeatable,
             !usesSequence && !tree.hasIdentityDefault,
-            ConstraintDependencies.findChecks(tree, catalog.get(), dml, !scopeKeys.isEmpty())),
+            ConstraintDependencies.findChecks(tree, catalog.get(), dml, !scopeKeys.isEmpty()),
+            definitions),
         tree.locksRows,
         tree.writes,
-        clause);
+        clause,
+        changes.createValidity(definitions));
   }
 }

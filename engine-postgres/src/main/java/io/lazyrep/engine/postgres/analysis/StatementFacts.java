@@ -16,13 +16,15 @@ public record StatementFacts(
     Analysis analysis,
     boolean mayLockRows,
     boolean mayWriteRows,
-    @Nullable ReturningClause returningClause) {
+    @Nullable ReturningClause returningClause,
+    DefinitionChanges.Validity validity) {
   public static final StatementFacts UNKNOWN =
-      new StatementFacts(Analysis.UNKNOWN, true, true, null);
+      new StatementFacts(Analysis.UNKNOWN, true, true, null, DefinitionChanges.Validity.PERMANENT);
 
   /** A statement that touches no table and has no effect on its session. */
   static final StatementFacts INERT =
-      new StatementFacts(new Analysis(List.of(), true), false, false, null);
+      new StatementFacts(
+          new Analysis(List.of(), true), false, false, null, DefinitionChanges.Validity.PERMANENT);
 
   public boolean isPlainRead() {
     return analysis.isPlainRead();

@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.replica.sequence.SequenceAllocator;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,19 @@ public final class AgentCalls {
                       .map(SequenceDefinition::counterName)
                       .collect(Collectors.toSet()));
             });
+  }
+
+  /** Like {@link #reloadSequences}, after a confined change. It adds a query to that connection. */
+  public CompletableFuture<Void> enqueueSequenceUpdate(RelationChanges changes) {
+    SequenceRefresher current = Objects.requireNonNull(refresher);
+    List<String> oldNames =
+        changes.getOids().stream()
+            .flatMap(oid -> Stream.ofNullable(current.findSequence(oid)))
+            .map(shared -> shared.sequence().definition().counterName())
+            .toList();
+    return current
+        .enqueueUpdate(changes)
+        .thenAccept(newNames -> sequences.replaceCounters(oldNames, newNames));
   }
 
   /** As {@link SequenceAllocator#invalidateCaches}. */

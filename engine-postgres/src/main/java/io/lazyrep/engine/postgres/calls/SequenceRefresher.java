@@ -2,19 +2,22 @@ package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.replica.sequence.SequenceAllocator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the positions of counters to the storage of their sequences, before a statement reads it.
- * The applier stores only committed draws. An instance describes one version of the schema.
+ * The applier stores only committed draws.
  */
 public final class SequenceRefresher {
   private static final String LIST_SEQUENCES =
@@ -26,6 +29,15 @@ public final class SequenceRefresher {
           WHERE classid = 'pg_class'::regclass AND objid = sequence_id AND deptype = 'i'), '')
       FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id
       JOIN pg_class c ON c.oid = sequence_id JOIN pg_namespace n ON n.oid = relnamespace
+      """;
+
+  /** Renaming an identity column does not lock its sequence. */
+  private static final String LIST_CHANGED_SEQUENCES =
+      LIST_SEQUENCES
+          + """
+      WHERE sequence_id = ANY ($1::oid[] || ARRAY(SELECT objid FROM pg_depend
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY ($1) AND refobjsubid > 0
+          AND classid = 'pg_class'::regclass AND deptype = 'i'))
       """;
 
   private static final String REFRESH_STORAGE =
@@ -55,6 +67,20 @@ public final class SequenceRefresher {
                 refresher.addSequence(row);
               }
               return refresher;
+            });
+  }
+
+  /** Follows a confined change. Its result lists the counters that it has read. */
+  CompletableFuture<Set<String>> enqueueUpdate(RelationChanges changes) {
+    return connection
+        .enqueue(LIST_CHANGED_SEQUENCES, changes.formatOids())
+        .thenApply(
+            result -> {
+              changes.getOids().forEach(sequencesByOid::remove);
+              result.rows().forEach(this::addSequence);
+              return result.rows().stream()
+                  .map(row -> row.getString(1))
+                  .collect(Collectors.toSet());
             });
   }
 

@@ -3,12 +3,10 @@ package io.lazyrep.engine.postgres.catalog;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.DataType;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +86,7 @@ public final class Catalog {
   }
 
   /** Returns the relations that were created, dropped or read again for {@code newer}. */
-  public Set<Long> listChangedRelations(Catalog newer) {
+  Set<Long> listChangedRelations(Catalog newer) {
     Set<Long> oids = new HashSet<>();
     addChangedKeys(relations, newer.relations, oids);
     addChangedKeys(newer.relations, relations, oids);
@@ -106,24 +104,6 @@ public final class Catalog {
                 keys.add(entry.getLongKey());
               }
             });
-  }
-
-  /** Returns the row types and array types of the relations {@code oids}. */
-  public List<Long> listRowTypes(Collection<Long> oids) {
-    List<Long> typeOids = new ArrayList<>();
-    for (long oid : oids) {
-      CatalogRows rows = relations.get(oid);
-      typeOids.addAll(rows == null ? List.of() : rows.relation().typeOids());
-    }
-    return typeOids;
-  }
-
-  /** Whether one of the relations {@code oids} has a rule, or user code in a row expression. */
-  public boolean hasUserCode(Collection<Long> oids) {
-    return oids.stream()
-        .map(oid -> relations.get(oid.longValue()))
-        .filter(Objects::nonNull)
-        .anyMatch(rows -> rows.relation().hasUserExpressions() || rows.relation().hasWriteRules());
   }
 
   /**

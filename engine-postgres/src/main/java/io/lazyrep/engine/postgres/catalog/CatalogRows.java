@@ -32,6 +32,8 @@ record CatalogRows(
   /**
    * @param kind the relkind
    * @param leadingNumbers the first attribute of each index, unique or not
+   * @param hasOtherCode whether it has a policy, a {@code tid} column, or a default that calls a
+   *     function of a client or of the agent
    * @param parentOids the tables that it inherits from or is a partition of
    * @param typeOids its row type and the array of that
    */
@@ -46,7 +48,7 @@ record CatalogRows(
       boolean hasUserTriggers,
       boolean hasRules,
       List<Long> leadingNumbers,
-      boolean hasWriteRules,
+      boolean hasOtherCode,
       boolean hasDeferrableTriggers,
       List<Long> parentOids,
       List<Long> typeOids) {
@@ -74,7 +76,10 @@ record CatalogRows(
           relhasrules,
           array_to_string(ARRAY(
             SELECT indkey[0] FROM pg_index WHERE is_user_table AND indrelid = c.oid), ' '),
-          c.oid IN (SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_type <> '1'),
+          c.oid IN (SELECT polrelid FROM pg_policy WHERE polrelid = ANY ($1)
+            UNION ALL SELECT attrelid FROM columns WHERE atttypid IN ('tid'::regtype, 'tid[]'::regtype)
+            UNION ALL SELECT adrelid FROM pg_attrdef WHERE adrelid = ANY ($1)
+              AND adbin::text ~ (':(op)?funcid (\\d{5,}|' || 'set_config'::regproc::oid || ') ')),
           is_user_table AND c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgdeferrable),
           array_to_string(ARRAY(
             SELECT inhparent FROM pg_inherits WHERE is_user_table AND inhrelid = c.oid), ' '),
@@ -89,6 +94,10 @@ record CatalogRows(
 
     TableName name() {
       return summary.name();
+    }
+
+    boolean hasCode() {
+      return hasUserExpressions || hasUserTriggers || hasRules || hasOtherCode;
     }
 
     private static Relation read(Row row) {

@@ -12,11 +12,14 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
+import io.lazyrep.engine.postgres.analysis.DefinitionChanges;
 import io.lazyrep.engine.postgres.analysis.SchemaFacts;
 import io.lazyrep.engine.postgres.analysis.StatementAnalyzer;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.AgentCalls;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
@@ -83,11 +86,10 @@ public final class TransactionExecutor {
   private final ReadGrouper readGrouper;
   private final CommitPredictor commitPredictor = new CommitPredictor();
 
+  private final DefinitionChanges definitionChanges = new DefinitionChanges();
   private final UserTypes userTypes = new UserTypes();
   private SchemaFacts schemaFacts;
   private RoleDefaults roleDefaults = RoleDefaults.NONE;
-  private long schemaEpoch;
-  private boolean isSchemaChanging;
 
   private TransactionExecutor(
       EngineContext context,
@@ -117,7 +119,7 @@ public final class TransactionExecutor {
     applyCoordinator = new ApplyCoordinator(database, scheduler);
     inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
-    analyzer = new StatementAnalyzer(database::getCatalog, schemaFacts);
+    analyzer = new StatementAnalyzer(database::getCatalog, definitionChanges, schemaFacts);
   }
 
   /** Opens its connections and reads the schema. */
@@ -208,32 +210,58 @@ public final class TransactionExecutor {
       return inPlaceCommitter.apply(batch, applyCoordinator::apply);
     }
     CompletableFuture<SchemaFacts> nextFacts = new CompletableFuture<>();
-    analyzer.invalidate(nextFacts);
-    pool.delayLoginsUntil(nextFacts);
-    isSchemaChanging = true;
+    CommittedWriteset change = batch.get(0);
+    Catalog oldCatalog = database.getCatalog();
+    analyzer.delayAnalyses(nextFacts);
+    definitionChanges.beginChange(change);
+    if (!change.isConfined()) {
+      pool.delayLoginsUntil(nextFacts);
+    }
     CompletableFuture<Void> drained = new CompletableFuture<>();
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
         .thenCompose(ignored -> inPlaceCommitter.apply(batch, schemaChanges::apply))
-        .thenCompose(ignored -> agentCalls.reloadSequences(catalogConnection))
-        .thenCompose(ignored -> reloadTypesAndDefaults())
-        .thenCompose(ignored -> schemaFacts.reload(catalogConnection))
+        .thenCompose(
+            ignored ->
+                change.isConfined()
+                    ? updateFacts(new RelationChanges(oldCatalog, database.getCatalog()))
+                    : reloadFacts())
         .thenAccept(
             facts -> {
               if (!facts.loginState().equals(schemaFacts.loginState())) {
                 pool.updateLogins(roleDefaults);
               }
               schemaFacts = facts;
-              schemaEpoch++;
-              isSchemaChanging = false;
+              definitionChanges.endChange(change);
               nextFacts.complete(facts);
             });
   }
 
-  /** Waits until no unwrapped read runs, and ends the pipelines that still do at the deadline. */
+  private CompletableFuture<SchemaFacts> reloadFacts() {
+    return agentCalls
+        .reloadSequences(catalogConnection)
+        .thenCompose(ignored -> reloadTypesAndDefaults())
+        .thenCompose(ignored -> schemaFacts.reload(catalogConnection));
+  }
+
+  private CompletableFuture<SchemaFacts> updateFacts(RelationChanges changes) {
+    // These queries stay prepared while the catalogs grow.
+    catalogConnection.enqueue(
+        "SELECT set_config('enable_seqscan', 'off', true), set_config('plan_cache_mode', 'force_generic_plan', true)");
+    return CompletableFuture.allOf(
+            agentCalls.enqueueSequenceUpdate(changes),
+            userTypes.enqueueUpdate(catalogConnection, changes, getAppliedVersion()))
+        .thenCombine(schemaFacts.update(catalogConnection, changes), (ignored, facts) -> facts);
+  }
+
+  /**
+   * Waits until no unwrapped read of an earlier epoch runs, and ends those that do at the deadline.
+   */
   private void drainUnwrappedReads(CompletableFuture<Void> drained, long deadlineNanos) {
     List<PooledBackend> readers =
-        pool.getBackends().stream().filter(backend -> backend.runsUnwrappedReads).toList();
+        pool.getBackends().stream()
+            .filter(backend -> backend.runsUnwrappedReads && backend.schemaEpoch < getSchemaEpoch())
+            .toList();
     if (readers.isEmpty()) {
       drained.complete(null);
       return;
@@ -338,12 +366,16 @@ public final class TransactionExecutor {
     return schemaFacts;
   }
 
-  /** Changes with every schema change. */
+  public DefinitionChanges getDefinitionChanges() {
+    return definitionChanges;
+  }
+
+  /** Changes when the apply of a schema change begins, and when it ends. */
   public long getSchemaEpoch() {
-    return schemaEpoch;
+    return definitionChanges.getEpoch();
   }
 
   public boolean isSchemaChanging() {
-    return isSchemaChanging;
+    return definitionChanges.isChanging();
   }
 }

@@ -77,7 +77,7 @@ public final class ReadGrouper {
         return false;
       }
     }
-    return !executor.isSchemaChanging();
+    return true;
   }
 
   /**

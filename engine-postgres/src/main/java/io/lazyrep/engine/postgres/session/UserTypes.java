@@ -1,7 +1,10 @@
 package io.lazyrep.engine.postgres.session;
 
 import io.lazyrep.core.execution.Signature.UserType;
+import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.OidArrays;
+import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,13 +20,13 @@ public final class UserTypes {
       """
       SELECT t.oid::int8, format('%I.%I', nspname, typname)
       FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
-      WHERE t.oid >= 16384 AND NOT starts_with(nspname, 'pg_temp_')
+      WHERE NOT starts_with(nspname, 'pg_temp_') AND t.oid
       """;
 
   /** {@code creationVersion} is 0 for a type that existed when the engine started. */
   private record Entry(String name, long creationVersion) {}
 
-  private Map<Integer, Entry> entries = Map.of();
+  private Map<Integer, Entry> entries = new HashMap<>();
   private long loadedVersion = -1;
 
   public static boolean isUserType(int typeId) {
@@ -33,20 +36,33 @@ public final class UserTypes {
   /** Reads the types of {@code version}, at the start and after each schema change. */
   public CompletableFuture<Void> reload(BackendConnection connection, long version) {
     return connection
-        .query(LIST_TYPES)
+        .query(LIST_TYPES + ">= 16384")
+        .thenAccept(result -> entries = readEntries(result, version));
+  }
+
+  /** Like {@link #reload}, after a confined change. It adds its query to the segment. */
+  public CompletableFuture<Void> enqueueUpdate(
+      BackendConnection connection, RelationChanges changes, long version) {
+    return connection
+        .enqueue(LIST_TYPES + "= ANY ($1::oid[])", OidArrays.format(changes.listTypes()))
         .thenAccept(
             result -> {
-              long newTypeVersion = loadedVersion < 0 ? 0 : version;
-              Map<Integer, Entry> loaded = new HashMap<>();
-              for (Row row : result.rows()) {
-                int typeId = (int) row.getLong(0);
-                Entry known = entries.get(typeId);
-                long creationVersion = known == null ? newTypeVersion : known.creationVersion();
-                loaded.put(typeId, new Entry(row.getString(1), creationVersion));
-              }
-              entries = loaded;
-              loadedVersion = version;
+              changes.listDroppedTypes().forEach(oid -> entries.remove(oid.intValue()));
+              entries.putAll(readEntries(result, version));
             });
+  }
+
+  private Map<Integer, Entry> readEntries(QueryResult result, long version) {
+    long newTypeVersion = loadedVersion < 0 ? 0 : version;
+    loadedVersion = version;
+    Map<Integer, Entry> loaded = new HashMap<>();
+    for (Row row : result.rows()) {
+      int typeId = (int) row.getLong(0);
+      Entry known = entries.get(typeId);
+      long creationVersion = known == null ? newTypeVersion : known.creationVersion();
+      loaded.put(typeId, new Entry(row.getString(1), creationVersion));
+    }
+    return loaded;
   }
 
   public UserType describeType(int typeId) {

@@ -51,7 +51,7 @@ public final class OperationWriter {
 
   private static final String COMMAND_PORTAL = "lazyrep:command";
 
-  private record StatementKey(Statement statement, String parsingKey) {}
+  private record StatementKey(Statement statement, String parsingKey, long epoch) {}
 
   private final TransactionExecutor executor;
   private final TransactionStart start;
@@ -148,10 +148,10 @@ public final class OperationWriter {
     snapshotCheck.beginRun();
     effects.getDrawPlanner().beginRun();
     unnamedStatement = null;
-    if (backend.schemaEpoch != executor.getSchemaEpoch()) {
-      backend.schemaEpoch = executor.getSchemaEpoch();
+    if (backend.schemaEpoch < executor.getDefinitionChanges().getGlobalEpoch()) {
       connection.clearStatementCache();
     }
+    backend.schemaEpoch = executor.getSchemaEpoch();
     writeRemainingOperations();
   }
 
@@ -233,7 +233,10 @@ public final class OperationWriter {
     boolean isShared = effects.canSharePlan(facts) && !isRuleQuery(operation, profile, facts);
     String name =
         prepareStatement(
-            index, entry, isShared, clause == null ? null : entry.getReturningText(clause));
+            index,
+            entry,
+            isShared ? executor.getDefinitionChanges().getPreparationEpoch(facts) : -1,
+            clause == null ? null : entry.getReturningText(clause));
     UnaryOperator<ReplyHandler> filter = handler -> Portals.hideColumn(clause, handler);
     Signature signature = profile.statement().signature();
     Runnable use = () -> writeStatementUse(index, operation, entry, facts, name, clause);
@@ -351,21 +354,24 @@ public final class OperationWriter {
     }
   }
 
-  /** Returns the name under which the backend has the statement, after a Parse if it needs one. */
+  /**
+   * Returns the name under which the backend has the statement, after a Parse if it needs one.
+   *
+   * @param epoch part of the key of a shared statement, or -1 if it must not be shared
+   */
   private String prepareStatement(
-      int index, ProfileCache.Entry entry, boolean isShared, @Nullable String rewrittenText) {
+      int index, ProfileCache.Entry entry, long epoch, @Nullable String rewrittenText) {
     Statement original = entry.profile.statement();
     Statement statement =
         rewrittenText == null
             ? original
             : new Statement(rewrittenText, original.parameterTypes(), original.signature());
-    if (isShared
+    if (epoch >= 0
         && entry.isWorthPreparing()
         && !effects.isParsingAltered()
-        && !executor.isSchemaChanging()
         && SignatureWriter.acceptsSettings(statement, context.settings())) {
       return connection.prepare(
-          new StatementKey(statement, context.getParsingKey()),
+          new StatementKey(statement, context.getParsingKey(), epoch),
           statement.text(),
           statement.parameterTypes(),
           createHiddenHandler(index));

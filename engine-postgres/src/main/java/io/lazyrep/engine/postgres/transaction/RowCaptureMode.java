@@ -5,6 +5,8 @@ import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.sql.StatementKind;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,12 @@ final class RowCaptureMode {
 
   private final BackendConnection connection;
   private final boolean isReadCommitted;
+
+  /** The analyses by which the current run has done without triggers. */
+  private final List<StatementFacts> trustedFacts = new ArrayList<>(2);
+
   private State state = State.RETURNING;
   private boolean hasOpaqueStatement;
-  private boolean runReliesOnAnalysis;
   private boolean mayHaveMissedRows;
 
   RowCaptureMode(BackendConnection connection, boolean isReadCommitted) {
@@ -44,7 +49,7 @@ final class RowCaptureMode {
     hasOpaqueStatement |= facts.isOpaque();
     ReturningClause clause = facts.returningClause();
     if (clause != null && canReturnLocksBesideTriggers(clause)) {
-      runReliesOnAnalysis = true;
+      trustedFacts.add(facts);
       return clause;
     }
     if (state == State.TRIGGERS || kind == StatementKind.LOCK) {
@@ -58,7 +63,7 @@ final class RowCaptureMode {
     boolean needsNoTriggers =
         clause == null ? !facts.mayWriteRows() : state == State.RETURNING && isClientUtf8();
     if (needsNoTriggers) {
-      runReliesOnAnalysis = true;
+      trustedFacts.add(facts);
       return clause;
     }
     resumeTriggers(errorHandler);
@@ -105,8 +110,10 @@ final class RowCaptureMode {
    * A schema change that overlaps a run can give its statements effects that their analysis lacks.
    */
   void afterRun(boolean hasSchemaChanged) {
-    mayHaveMissedRows |= runReliesOnAnalysis && hasSchemaChanged;
-    runReliesOnAnalysis = false;
+    for (StatementFacts facts : trustedFacts) {
+      mayHaveMissedRows |= hasSchemaChanged && !facts.validity().isCurrent();
+    }
+    trustedFacts.clear();
   }
 
   boolean mayHaveMissedRows() {

@@ -34,7 +34,8 @@ class AnalysisTest extends SharedReplica {
                   List.of(),
                   !text.contains("FOR SHARE"),
                   true,
-                  null));
+                  null,
+                  session.analyze("TABLE b").definitions()));
     }
   }
 

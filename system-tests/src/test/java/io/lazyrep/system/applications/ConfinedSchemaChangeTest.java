@@ -1,0 +1,217 @@
+package io.lazyrep.system.applications;
+
+import static io.lazyrep.system.Sql.assertFails;
+import static io.lazyrep.system.Sql.execute;
+import static io.lazyrep.system.Sql.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.cli.admin.Polling;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A schema change delays and aborts the transactions that depend on it, and no others. */
+class ConfinedSchemaChangeTest {
+  /** A probe that takes longer to start proves less, but cannot fail for that reason. */
+  private static final Duration LAG = Duration.ofMillis(40);
+
+  @RegisterExtension static final ApplicationCluster CLUSTER = new ApplicationCluster();
+
+  private Connection first;
+  private Connection second;
+
+  @BeforeEach
+  void openSessions() throws SQLException {
+    first = openSession(1, "replica-1");
+    second = openSession(2, "replica-2");
+    execute(
+        first,
+        """
+        CREATE SCHEMA IF NOT EXISTS early;
+        CREATE TYPE mood AS ENUM ('sad', 'glad');
+        CREATE DOMAIN amount AS int;
+        CREATE TABLE marker (id int);
+        CREATE TABLE venues (id int PRIMARY KEY);
+        CREATE TABLE orders (id serial PRIMARY KEY, state mood);
+        CREATE TABLE payments (id int PRIMARY KEY, total amount, target regclass);
+        CREATE VIEW totals AS SELECT count(*) AS total FROM orders;
+        INSERT INTO venues VALUES (1), (2)
+        """);
+  }
+
+  @AfterEach
+  void closeSessions() throws SQLException {
+    second.close();
+    first.close();
+    CLUSTER.get().execute("DROP SCHEMA early CASCADE");
+  }
+
+  private static Connection openSession(int dispatcherNumber, String replicaId)
+      throws SQLException {
+    Connection connection = CLUSTER.get().connect(dispatcherNumber);
+    execute(connection, "SET lazyrep.replica = '" + replicaId + "'");
+    execute(connection, "SET search_path = public");
+    return connection;
+  }
+
+  @Test
+  void doesNotDelayStatementsOnOtherTables() throws Exception {
+    String[] queries = {
+      "SELECT total + 0 * random() FROM totals",
+      "SELECT count(now()) FROM orders WHERE state = 'sad'"
+    };
+    for (String query : queries) {
+      waitForAnalysis(query);
+    }
+    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.venues")) {
+      execute(first, "ALTER TABLE venues ADD city text");
+      execute(
+          first, "CREATE TABLE tickets (id serial PRIMARY KEY, venue_id int REFERENCES venues)");
+      for (String query : queries) {
+        assertThat(queryValue(second, query)).isEqualTo("0");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT to_json(v)::text FROM venues v WHERE id = 1 | ALTER TABLE venues ADD n int | {"id":1,"n":null}
+          SELECT total FROM totals | CREATE OR REPLACE VIEW totals AS SELECT count(*) AS total FROM venues | 2
+          SELECT count(*) FROM venues | CREATE TABLE early.venues () | 0
+          SELECT count(*) FROM venues | ALTER TABLE venues RENAME TO halls | 42P01
+          SELECT to_json(NULL::venues) IS NULL | DROP TABLE venues | 42704
+          SELECT 'venues'::regclass IS NULL | DROP TABLE venues | 42P01
+          SELECT to_regclass('halls') IS NULL | CREATE TABLE halls () | f
+          SELECT count(*) FROM pg_class WHERE relname = 'halls' | CREATE TABLE halls () | 1
+          INSERT INTO orders DEFAULT VALUES RETURNING id | ALTER SEQUENCE orders_id_seq RESTART 500 | 500
+          SELECT nextval('orders_id_seq') | ALTER SEQUENCE orders_id_seq RESTART 500 | 500
+          """)
+  void delaysStatementsThatItAffects(String probe, String change, String expectedOutcome)
+      throws Exception {
+    execute(second, "SET search_path = early, public");
+    waitForAnalysis(probe);
+    CompletableFuture<String> outcome;
+    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.marker")) {
+      execute(first, "INSERT INTO marker VALUES (1)");
+      execute(first, change);
+      outcome = CompletableFuture.supplyAsync(() -> runProbe(probe));
+      Polling.sleep(LAG);
+    }
+    assertThat(outcome.join()).isEqualTo(expectedOutcome);
+  }
+
+  /** The dispatcher and the replica analyze a statement in the background. */
+  private void waitForAnalysis(String statement) throws SQLException {
+    for (int count = 0; count < 3; count++) {
+      execute(second, statement);
+      Polling.sleep(LAG);
+    }
+  }
+
+  private String runProbe(String probe) {
+    try {
+      return queryValue(second, probe);
+    } catch (SQLException exception) {
+      return exception.getSQLState();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replica-1", "replica-2"})
+  void commitsConcurrentChangesOfDifferentRelations(String replicaId) throws SQLException {
+    execute(second, "SET lazyrep.replica = '" + replicaId + "'");
+    execute(second, "BEGIN");
+    execute(second, "CREATE TABLE early.halls (id serial PRIMARY KEY, state mood)");
+    execute(second, "INSERT INTO early.halls (state) VALUES ('sad')");
+    execute(second, "ALTER TABLE orders ADD note text CHECK (note <> '')");
+    execute(first, "CREATE TABLE halls (id serial PRIMARY KEY, venue_id int REFERENCES venues)");
+    execute(
+        first, "CREATE INDEX ON venues (id); COMMENT ON TABLE venues IS 'all'; DROP TABLE marker");
+    execute(second, "COMMIT");
+    assertThat(queryValue(first, "SELECT state FROM early.halls")).isEqualTo("sad");
+  }
+
+  /** Replicas could not run the second text after the first, or it would mean something else. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CREATE SEQUENCE halls | CREATE TABLE halls ()
+          CREATE VIEW halls_pkey AS SELECT | CREATE TABLE halls (id int PRIMARY KEY)
+          CREATE TABLE early.marker () | SET search_path = early, public; CREATE TABLE halls (LIKE marker)
+          CREATE VIEW halls AS SELECT | DROP TABLE IF EXISTS halls, marker
+          DROP TABLE marker | CREATE TABLE halls (content marker[])
+          DROP TABLE marker | CREATE TABLE halls (name text DEFAULT 'public.marker'::regclass::text)
+          CREATE VIEW halls AS TABLE totals | DROP VIEW totals
+          DROP INDEX early.halls_id_idx | CREATE TABLE early.halls (id int); CREATE INDEX ON early.halls (id)
+          DROP TYPE mood CASCADE | CREATE TABLE halls (state mood)
+          CREATE TABLE halls (state mood) | ALTER TYPE mood RENAME TO feeling
+          """)
+  void abortsTheSecondOfTwoDependentChanges(String firstChange, String secondChange)
+      throws Exception {
+    execute(
+        first, "CREATE TABLE early.other (id int); CREATE INDEX halls_id_idx ON early.other (id)");
+    execute(second, "BEGIN");
+    execute(second, secondChange);
+    // Its trial succeeds on the old schema, so only certification can find the conflict.
+    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.payments")) {
+      execute(first, "INSERT INTO payments VALUES (1)");
+      execute(first, firstChange);
+      assertFails(second, "COMMIT", "40001");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood ADD VALUE 'calm' | true
+          INSERT INTO orders (state) VALUES ('sad') | GRANT SELECT ON venues TO PUBLIC | true
+          INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue' | false
+          INSERT INTO payments VALUES (1, 5, 'venues') | CREATE TABLE halls () | true
+          INSERT INTO payments VALUES (1, 5, 'venues') | ALTER TABLE venues RENAME TO halls | false
+          INSERT INTO payments VALUES (1, 5, 'venues_pkey') | ALTER INDEX venues_pkey RENAME TO halls | false
+          INSERT INTO payments VALUES (1, 5) | ALTER DOMAIN amount ADD CHECK (VALUE > 9) | false
+          """)
+  void abortsOnlyWritersWhoseRowsItInvalidates(String write, String change, boolean commits)
+      throws Exception {
+    execute(second, "BEGIN");
+    // A transaction that reveals its id is never replayed.
+    execute(second, "SELECT lazyrep.transaction_id()");
+    execute(second, write);
+    execute(first, change);
+    if (commits) {
+      execute(second, "COMMIT");
+    } else {
+      assertFails(second, "COMMIT", "40001");
+    }
+  }
+
+  @Test
+  void generatesTheSameNamesBesideAnUncommittedRelation() throws SQLException {
+    execute(second, "BEGIN");
+    execute(second, "CREATE TABLE halls_pkey ()");
+    execute(first, "CREATE TABLE halls (id int PRIMARY KEY)");
+    try (Connection reader = openSession(2, "replica-2")) {
+      assertThat(queryValue(reader, "SELECT indexname FROM pg_indexes WHERE tablename = 'halls'"))
+          .isEqualTo("halls_pkey");
+    }
+    assertFails(second, "COMMIT", "40001");
+  }
+}
