@@ -91,7 +91,7 @@ class ChangeGroupsTest {
       int indexVersion = 0;
       for (int step = 0; step < 16; step++) {
         int snapshotVersion = Math.max(0, history.getVersion() - random.nextInt(4));
-        long value = 1 + random.nextInt(8);
+        long value = 1 + random.nextLong(8);
         int choice = random.nextInt(5);
         if (choice == 0 && indexVersion == 0) {
           indexVersion = history.commitIndex(snapshotVersion) ? history.getVersion() : 0;

@@ -20,6 +20,7 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
+import io.lazyrep.engine.postgres.index.IndexChanges;
 import io.lazyrep.engine.postgres.schema.SchemaInstaller;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.replica.engine.EngineSnapshot;
@@ -220,6 +221,14 @@ public final class ReplicatedDatabase {
 
   public EarlyApplier getEarlyApplier() {
     return applier.getEarlyApplier();
+  }
+
+  /** Creates the one registry of index changes, which the applier then consults. */
+  public IndexChanges createIndexChanges(BackendConnection catalogConnection, Scheduler scheduler) {
+    IndexChanges changes =
+        new IndexChanges(connector, catalogConnection, applier, scheduler, captureContext.secret());
+    applier.setPendingIndexes(changes);
+    return changes;
   }
 
   public int getApplierProcessId() {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ public final class Applier {
   private CompletableFuture<?> lastJob = CompletableFuture.completedFuture(null);
   private int jobCount;
   private Runnable busyListener = () -> {};
+  private PendingIndexes pendingIndexes = PendingIndexes.NONE;
 
   private Applier(
       BackendConnection connection,
@@ -165,6 +167,43 @@ public final class Applier {
     busyListener = listener;
   }
 
+  public PendingIndexes getPendingIndexes() {
+    return pendingIndexes;
+  }
+
+  public void setPendingIndexes(PendingIndexes indexes) {
+    pendingIndexes = indexes;
+  }
+
+  /**
+   * Runs {@code job} on the applier's connection between two batches, and rolls back what it leaves
+   * open.
+   */
+  public <T> CompletableFuture<T> runLocalJob(
+      Function<BackendConnection, CompletableFuture<T>> job) {
+    CompletableFuture<BackendConnection> turn = new CompletableFuture<>();
+    CompletableFuture<T> result = turn.thenCompose(job);
+    return submitJob(
+            () -> {
+              turn.complete(connection);
+              return result
+                  .handle((value, failure) -> connection.getTransactionStatus() == 'I')
+                  .thenCompose(
+                      isIdle -> isIdle ? CompletableFuture.completedFuture(null) : rollBack());
+            })
+        .thenCompose(ended -> result);
+  }
+
+  /** Reads what has changed in the system catalogs without a schema change. */
+  public CompletableFuture<Void> reloadCatalog() {
+    return runLocalJob(
+        job -> {
+          job.enqueue("BEGIN");
+          return CatalogLoader.reload(job, getCatalog())
+              .thenAccept(catalog -> planner = new RowPlanner(catalog));
+        });
+  }
+
   /** Implements {@code Engine.planApply}. */
   public void planApply(List<CommittedWriteset> batch) {
     parallelApplier.planAhead(planner, batch);
@@ -177,7 +216,12 @@ public final class Applier {
         CommittedWriteset writeset = batch.get(index);
         List<CommittedWriteset> rest = batch.subList(index + 1, batch.size());
         return applyBatch(batch.subList(0, index))
-            .thenCompose(applied -> submitJob(() -> commitLarge(commit, writeset)))
+            .thenCompose(
+                applied ->
+                    submitJob(
+                        () ->
+                            new PendingIndexRecovery(connection, pendingIndexes)
+                                .runWork(() -> commitLarge(commit, writeset))))
             .thenCompose(committed -> apply(rest));
       }
     }
@@ -193,8 +237,7 @@ public final class Applier {
     return submitJob(
         () ->
             (incompleteEpoch == null
-                    ? parallelApplier.apply(
-                        planner, position, batch, () -> applySerially(batch, target))
+                    ? applyBesidePendingIndexes(batch, target)
                     : completeEpoch(incompleteEpoch, batch)
                         .thenCompose(completed -> earlyApplier.recoverTransactions(connection)))
                 .thenRun(
@@ -228,6 +271,17 @@ public final class Applier {
             })
         .whenComplete((committed, failure) -> earlyApplier.endCommit())
         .thenRun(() -> position = writeset.getPosition());
+  }
+
+  private CompletableFuture<Void> applyBesidePendingIndexes(
+      List<CommittedWriteset> batch, LogPosition target) {
+    Supplier<CompletableFuture<Void>> serialApply =
+        () ->
+            new PendingIndexRecovery(connection, pendingIndexes)
+                .applyBatch(batch, tried -> applySerially(tried, target));
+    return pendingIndexes.hasUniqueIndex(batch)
+        ? serialApply.get()
+        : parallelApplier.apply(planner, position, batch, serialApply);
   }
 
   private CompletableFuture<Void> applySerially(List<CommittedWriteset> batch, LogPosition target) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.apply.SchemaHash;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
@@ -45,6 +46,7 @@ public final class CapturedChanges {
 
   private final CaptureContext context;
   private final Catalog initialCatalog;
+  private final List<IndexMembership> memberships;
   private final Map<String, Long> statementVersions;
   private final List<CaptureEvent> events = new ArrayList<>();
   private @Nullable CaptureEvent schemaHash;
@@ -61,11 +63,13 @@ public final class CapturedChanges {
   CapturedChanges(
       CaptureContext context,
       Catalog initialCatalog,
+      List<IndexMembership> memberships,
       Map<String, Long> statementVersions,
       CallEffects callEffects) {
     this.callEffects = callEffects;
     this.context = context;
     this.initialCatalog = initialCatalog;
+    this.memberships = memberships;
     this.statementVersions = statementVersions;
   }
 
@@ -154,7 +158,8 @@ public final class CapturedChanges {
    */
   public CompletableFuture<@Nullable Writeset> buildWriteset(long snapshotVersion) {
     if (largeRows == null) {
-      return buildInMemory(snapshotVersion, this::runTrial);
+      return buildInMemory(
+          snapshotVersion, GroupMember.of(memberships, snapshotVersion), this::runTrial);
     }
     submission = new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion));
     return submission
@@ -166,15 +171,17 @@ public final class CapturedChanges {
                     : result.commitRecord());
   }
 
-  private CompletableFuture<@Nullable Writeset> buildInMemory(long snapshotVersion, Trial trial) {
-    Catalog catalog = context.applier().getCatalog();
+  private CompletableFuture<@Nullable Writeset> buildInMemory(
+      long snapshotVersion, GroupMember member, Trial trial) {
+    Catalog catalog = member.chooseCatalog(initialCatalog, context.applier().getCatalog());
     boolean isCatalogNewer = context.applier().getSchemaVersion() > snapshotVersion;
     boolean hasNewerGlobalChange = context.applier().getGlobalSchemaVersion() > snapshotVersion;
     CompletableFuture<@Nullable Writeset> result = new CompletableFuture<>();
     Changes.computeInlineIfSmall(
             byteCount,
             context.eventLoop(),
-            () -> createDraft(catalog, isCatalogNewer, hasNewerGlobalChange, snapshotVersion))
+            () ->
+                createDraft(catalog, member, isCatalogNewer, hasNewerGlobalChange, snapshotVersion))
         .thenCompose(
             draft ->
                 draft
@@ -189,6 +196,7 @@ public final class CapturedChanges {
                         verified ->
                             context.indexKeyVerifier().verifyKeys(catalog, draft.indexedRows()))
                     .thenCompose(verified -> finishDraft(draft, snapshotVersion, trial)))
+        .thenCompose(writeset -> member.join(writeset, context))
         .whenComplete(
             (writeset, failure) -> {
               if (failure != null && context.applier().getSchemaVersion() > snapshotVersion) {
@@ -208,7 +216,11 @@ public final class CapturedChanges {
   }
 
   private Draft createDraft(
-      Catalog catalog, boolean isCatalogNewer, boolean hasNewerGlobalChange, long snapshotVersion) {
+      Catalog catalog,
+      GroupMember member,
+      boolean isCatalogNewer,
+      boolean hasNewerGlobalChange,
+      long snapshotVersion) {
     events.sort(Comparator.comparingInt(CaptureEvent::commandId));
     StepBuilder steps = new StepBuilder(catalog, events);
     boolean changesSchema = steps.changesSchema();
@@ -218,7 +230,7 @@ public final class CapturedChanges {
             && Long.parseLong(schemaHash.getText(0)) != catalog.getObjectNamesHash();
     boolean dependsOnSchema = changesSchema || !hasOnlySelfContainedTables(catalog);
     if ((hasNewerGlobalChange && dependsOnSchema)
-        || (isCatalogNewer && (hasHiddenDdl || haveKeysChanged(catalog)))) {
+        || (isCatalogNewer && (hasHiddenDdl || haveKeysChanged(catalog, member)))) {
       throw CaptureErrors.createSchemaConflict();
     }
     if (hasHiddenDdl) {
@@ -248,7 +260,7 @@ public final class CapturedChanges {
    * Whether a table has joined a tree, for example, between the end of the transaction and now. Its
    * new keys would miss the conflicts with the commits before that.
    */
-  private boolean haveKeysChanged(Catalog catalog) {
+  private boolean haveKeysChanged(Catalog catalog, GroupMember member) {
     return events.stream()
         .filter(event -> event.isRowWrite() || event.isRowLock())
         .mapToLong(CaptureEvent::relationOid)
@@ -257,7 +269,10 @@ public final class CapturedChanges {
             oid -> {
               Table initial = initialCatalog.findTable(oid);
               Table current = catalog.findTable(oid);
-              return initial != null && current != null && !current.hasSameKeys(initial);
+              return initial != null
+                  && current != null
+                  && !current.hasSameKeys(initial)
+                  && !member.isChangedTable(current);
             });
   }
 
@@ -384,6 +399,7 @@ public final class CapturedChanges {
       samples.forEach(CapturedChanges.this::addEvent);
       return buildInMemory(
               snapshotVersion,
+              GroupMember.NONE,
               (header, changes, hash) -> {
                 expectedHash = hash;
                 return CompletableFuture.completedFuture(header);

@@ -40,6 +40,9 @@ final class ConflictKeyBuilder {
   private static final long NULL_MARKER = 0x6e756c6cL;
   private static final long MAINTENANCE_SEED = 2;
 
+  /** No client can create a table in this schema. */
+  private static final String MAINTENANCE_TABLE = "lazyrep_internal.maintenance";
+
   /** The keys of one table. */
   private static final class Access {
     TableAccess.Mode mode = TableAccess.Mode.REFERENCE;
@@ -140,9 +143,9 @@ final class ConflictKeyBuilder {
 
   private void addMaintenanceKey(String rootName) {
     if (!isExclusive(rootName)) {
-      Access access = getAccess(rootName);
-      access.mode = TableAccess.Mode.WRITE;
-      access.exclusiveKeys.add(Hashing.hash(MAINTENANCE_SEED, rootName));
+      getAccess(rootName).mode = TableAccess.Mode.WRITE;
+      // A key of the table itself would abort a validation that outlasts the conflict window.
+      getAccess(MAINTENANCE_TABLE).exclusiveKeys.add(Hashing.hash(MAINTENANCE_SEED, rootName));
     }
   }
 
@@ -285,7 +288,7 @@ final class ConflictKeyBuilder {
   }
 
   /** Returns nothing if there is no row, or if the row takes no part in the constraint. */
-  private static OptionalLong hashKey(KeyDefinition key, @Nullable RowImage record) {
+  static OptionalLong hashKey(KeyDefinition key, @Nullable RowImage record) {
     if (record == null
         || (key.predicateField() >= 0
             && record.getBytes()[record.getOffset(key.predicateField())] == 0)) {

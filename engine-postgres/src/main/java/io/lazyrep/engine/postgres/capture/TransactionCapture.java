@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.capture;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
+import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -45,6 +46,7 @@ public final class TransactionCapture {
 
   private final CaptureContext context;
   private final Catalog initialCatalog;
+  private final List<IndexMembership> memberships;
   private final Map<String, Long> statementVersions = new HashMap<>(0);
   private final CaptureMemory memory = new CaptureMemory(MemoryBudget.getNodeBudget());
   private final RowStore store;
@@ -61,6 +63,7 @@ public final class TransactionCapture {
     rows = new CapturedRows(store);
     this.context = context;
     initialCatalog = context.applier().getCatalog();
+    memberships = context.applier().getPendingIndexes().getMemberships();
   }
 
   /**
@@ -84,7 +87,10 @@ public final class TransactionCapture {
         || kind == StatementKind.TRUNCATE
         || kind == StatementKind.PROCEDURAL) {
       statementVersions.putIfAbsent(computeMd5(text), lockVersion);
-      firstDdlNanos = firstDdlNanos == null ? Long.valueOf(System.nanoTime()) : firstDdlNanos;
+      // The commit of an index is short on every replica, and early apply would stop the writers.
+      if (firstDdlNanos == null && !text.startsWith("CALL lazyrep_internal.commit_index_change(")) {
+        firstDdlNanos = System.nanoTime();
+      }
     }
     if (kind == StatementKind.DDL && tokens.get(0).isWord("reassign")) {
       unrecordedDdl = text;
@@ -134,7 +140,8 @@ public final class TransactionCapture {
 
   /** Takes the place of an extraction that is not needed. Throws if the changes are too large. */
   public CapturedChanges collectReturnedRows() {
-    return addRows(new CapturedChanges(context, initialCatalog, statementVersions, callEffects));
+    return addRows(
+        new CapturedChanges(context, initialCatalog, memberships, statementVersions, callEffects));
   }
 
   private CapturedChanges addRows(CapturedChanges changes) {
@@ -213,7 +220,7 @@ public final class TransactionCapture {
    */
   public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
     CapturedChanges changes =
-        new CapturedChanges(context, initialCatalog, statementVersions, callEffects);
+        new CapturedChanges(context, initialCatalog, memberships, statementVersions, callEffects);
     Consumer<Row> consumer =
         row -> {
           CaptureEvent event = CaptureEvent.read(row);

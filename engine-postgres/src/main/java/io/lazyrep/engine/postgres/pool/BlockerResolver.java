@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /** Aborts the local transactions whose locks the applier or a large transaction waits for. */
 public final class BlockerResolver {
@@ -36,6 +37,7 @@ public final class BlockerResolver {
   /** When each current blocker was first seen, by process id. */
   private final Map<Integer, Long> blockerNanos = new HashMap<>();
 
+  private IntConsumer otherBlockerListener = processId -> {};
   private long busySinceNanos;
   private boolean isWatching;
   private boolean isWatchingEarly;
@@ -55,6 +57,11 @@ public final class BlockerResolver {
     database.setApplierBusyListener(this::onApplierBusy);
     database.getEarlyApplier().setStartListener(this::onEarlyApply);
     onEarlyApply();
+  }
+
+  /** The listener gets the process id of each blocker that is no backend of the pool. */
+  public void setOtherBlockerListener(IntConsumer listener) {
+    otherBlockerListener = listener;
   }
 
   public void close() {
@@ -126,6 +133,9 @@ public final class BlockerResolver {
 
   private void resolveBlocker(int processId, long pollNanos) {
     PooledBackend backend = pool.findBackend(processId);
+    if (backend == null) {
+      otherBlockerListener.accept(processId);
+    }
     // A backend that has changed its owner since the poll was sent no longer holds that lock.
     if (backend == null || backend.ownerChangeNanos - pollNanos > 0) {
       return;

@@ -62,7 +62,7 @@ public final class ServerMonitor {
   }
 
   /** Like {@link Scheduler#schedule}, but a pause of the agent itself does not count. */
-  static Cancellable scheduleTimeout(Scheduler scheduler, Duration timeout, Runnable task) {
+  public static Cancellable scheduleTimeout(Scheduler scheduler, Duration timeout, Runnable task) {
     long[] remainingIntervals = {Math.max(2, timeout.dividedBy(TIMEOUT_STEP))};
     return scheduler.scheduleRepeating(
         TIMEOUT_STEP,

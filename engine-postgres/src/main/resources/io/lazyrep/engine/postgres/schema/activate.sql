@@ -30,5 +30,6 @@ BEGIN
 END $$;
 ALTER EVENT TRIGGER lazyrep_applier_guard ENABLE REPLICA;
 
+SELECT lazyrep_internal.discard_index_changes();
 SELECT lazyrep_internal.hide_objects();
 SELECT lazyrep_internal.finish_schema_change();

@@ -82,6 +82,9 @@ DECLARE
     domain_checks oid[] := ARRAY(
         SELECT oid FROM pg_constraint WHERE oid >= 16384 AND contypid <> 0 AND contype = 'c');
 BEGIN
+    IF EXISTS (SELECT FROM lazyrep_internal.list_pending_indexes() WHERE indrelid = table_id AND indisready) THEN
+        RAISE 'a pending index of % may have rejected a row', table_id::regclass;
+    END IF;
     SELECT relchecks, relispartition INTO STRICT saved FROM pg_class WHERE oid = table_id;
     UPDATE pg_class SET relchecks = 0, relispartition = false WHERE oid = table_id;
     UPDATE pg_constraint SET contype = 't' WHERE oid = ANY (domain_checks);
@@ -125,7 +128,8 @@ BEGIN
         PERFORM lazyrep_internal.refuse(
             format('index %s is invalid, so it enforces no constraint', indexrelid::regclass),
             'Make its functions immutable, then use REINDEX.')
-        FROM pg_index WHERE indrelid = table_id AND NOT indisready AND (indisunique OR indisexclusion);
+        FROM pg_index WHERE indrelid = table_id AND NOT indisready AND (indisunique OR indisexclusion)
+            AND NOT lazyrep_internal.is_pending_index(indexrelid);
     END IF;
     SELECT relowner, relacl, relforcerowsecurity, relnamespace, nspacl INTO STRICT saved
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = table_id;
@@ -243,7 +247,7 @@ DECLARE
     fillfactor integer := current_setting('lazyrep_internal.fillfactor');
     table_id regclass;
 BEGIN
-    PERFORM lazyrep_internal.run_ddl_with_stable_names(
+    PERFORM lazyrep_internal.run_ddl_beside_pending_indexes(
         settings || '{"enable_seqscan": "on"}', statement, is_trial, first_id);
     last_id := lazyrep_internal.take_oid();
     FOR table_id IN

@@ -247,6 +247,9 @@ BEGIN
     END IF;
     relation_ids := lazyrep_internal.list_changed_relations(TG_TAG);
     PERFORM lazyrep_internal.check_definitions(TG_TAG, relation_ids);
+    IF source ~* 'lazyrep_pending_' THEN
+        PERFORM lazyrep_internal.check_index_names(relation_ids);
+    END IF;
     PERFORM lazyrep_internal.check_side_effects(CASE WHEN TG_TAG ~ 'TABLE$' THEN source END);
     PERFORM lazyrep_internal.check_relative_dates(start_id, source);
     PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
@@ -269,6 +272,9 @@ BEGIN
         PERFORM lazyrep_internal.record_agent_statement(
             format('SELECT lazyrep_internal.begin_table_copy(%L)', table_id::regclass));
     END LOOP;
+    IF TG_TAG = 'ALTER TABLE' AND source ~* '\mvalidate\M' THEN
+        PERFORM lazyrep_internal.record_validations(start_id);
+    END IF;
     PERFORM lazyrep_internal.record_fallible_ddl(TG_TAG, start_id, source, relation_ids);
     INSERT INTO lazyrep_internal.events (kind, first_value)
     VALUES (']', lazyrep_internal.encode_fields(VARIADIC ARRAY[

@@ -24,7 +24,8 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.list_part_names(table_id oid) RETURN
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN ARRAY(
-        SELECT (SELECT relname FROM pg_class WHERE oid = indexrelid) FROM pg_index WHERE indrelid = table_id
+        SELECT (SELECT relname FROM pg_class WHERE oid = indexrelid) FROM pg_index
+        WHERE indrelid = table_id AND NOT lazyrep_internal.is_pending_index(indexrelid)
         UNION SELECT conname FROM pg_constraint
             WHERE conrelid = table_id AND conname ~ '_(fkey|check|not_null)\d*$'
         ORDER BY 1);
@@ -43,7 +44,8 @@ BEGIN
     RETURN (
         SELECT coalesce(bit_xor(lazyrep_internal.hash_name(nspname, relname, relkind, relowner)), 0)
         FROM lazyrep_internal.user_relations
-        WHERE oid = ANY (table_id || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_id)));
+        WHERE oid = ANY (table_id || ARRAY(SELECT indexrelid FROM pg_index
+            WHERE indrelid = table_id AND NOT lazyrep_internal.is_pending_index(indexrelid))));
 END $$;
 
 -- A hash of the names and owners of the schema's objects. Its terms are combined by XOR, so that a
@@ -56,6 +58,7 @@ BEGIN
         FROM (
             SELECT oid, nspname, 'N'::"char", nspowner FROM pg_namespace
             UNION ALL SELECT relnamespace, relname, relkind, relowner FROM pg_class WHERE oid >= 16384
+                AND NOT (relname ~ '^lazyrep_pending_|_cc' AND lazyrep_internal.is_pending_index(oid))
             UNION ALL SELECT pronamespace, md5(oid::regprocedure::text), 'F', proowner FROM pg_proc
                 WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
             UNION ALL SELECT typnamespace, typname, 'T', typowner FROM pg_type

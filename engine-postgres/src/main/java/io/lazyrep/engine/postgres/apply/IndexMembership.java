@@ -1,0 +1,57 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.writeset.ChangeGroup;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the transactions that a complete pending index checks join the {@link ChangeGroup} of its
+ * commit. A transaction must obtain it before its first write.
+ */
+public final class IndexMembership {
+  /**
+   * What a member's writeset needs.
+   *
+   * @param changedTable the table after the change
+   * @param newKey the conflict key that the change adds to it, if any
+   */
+  public record Terms(
+      String changeId, ChangeGroup group, Table changedTable, @Nullable KeyDefinition newKey) {}
+
+  private @Nullable Terms terms;
+  private boolean isRevoked;
+  private long maxSnapshotVersion = Long.MAX_VALUE;
+
+  /** Has no effect if the change gives the table's rows another identity. */
+  public void activate(String changeId, String token, Table table, Table changedTable) {
+    if (table.identity().equals(changedTable.identity())) {
+      List<Long> seeds = table.keys().constraintKeys().stream().map(KeyDefinition::seed).toList();
+      terms =
+          new Terms(
+              changeId,
+              new ChangeGroup(table.rootName(), token),
+              changedTable,
+              changedTable.keys().constraintKeys().stream()
+                  .filter(key -> !seeds.contains(key.seed()))
+                  .findAny()
+                  .orElse(null));
+    }
+  }
+
+  /** Must precede the moment at which the index stops checking rows. */
+  public void revoke() {
+    isRevoked = true;
+  }
+
+  /** The change has committed as {@code version} or earlier, so later snapshots need no group. */
+  public void limitTo(long version) {
+    maxSnapshotVersion = version - 1;
+  }
+
+  /** Returns null unless a transaction with {@code snapshotVersion} is a member. */
+  public @Nullable Terms findTerms(long snapshotVersion) {
+    return isRevoked || snapshotVersion > maxSnapshotVersion ? null : terms;
+  }
+}

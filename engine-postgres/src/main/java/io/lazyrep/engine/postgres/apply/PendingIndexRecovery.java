@@ -1,0 +1,94 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.engine.postgres.catalog.CatalogLoader;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.UpdateSplitter;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Repeats a batch that a pending index may have rejected. A committed row always wins. */
+final class PendingIndexRecovery {
+  private static final String UNIQUE_VIOLATION = "23505";
+
+  private final BackendConnection connection;
+  private final PendingIndexes indexes;
+
+  /** {@code connection} is the applier's, which a failure can leave in a transaction block. */
+  PendingIndexRecovery(BackendConnection connection, PendingIndexes indexes) {
+    this.connection = connection;
+    this.indexes = indexes;
+  }
+
+  /** A unique value may only have moved between two rows that were updated in place. */
+  CompletableFuture<Void> applyBatch(
+      List<CommittedWriteset> batch,
+      Function<List<CommittedWriteset>, CompletableFuture<Void>> applier) {
+    return applier
+        .apply(batch)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof PostgresException error
+                        && error.getSqlState().equals(UNIQUE_VIOLATION)
+                    ? retry(
+                        failure,
+                        () ->
+                            applier.apply(
+                                batch.stream().map(PendingIndexRecovery::splitUpdates).toList()))
+                    : CompletableFuture.failedFuture(failure))
+        .exceptionallyCompose(failure -> retryWithoutIndexes(failure, () -> applier.apply(batch)));
+  }
+
+  CompletableFuture<Void> runWork(Supplier<CompletableFuture<Void>> work) {
+    return work.get().exceptionallyCompose(failure -> retryWithoutIndexes(failure, work));
+  }
+
+  /**
+   * It runs again even if no index is left, because one may have been dropped since the failure.
+   */
+  private CompletableFuture<Void> retryWithoutIndexes(
+      Throwable failure, Supplier<CompletableFuture<Void>> work) {
+    return retry(
+        failure,
+        () ->
+            indexes
+                .stopBuilds()
+                .thenCompose(
+                    stopped ->
+                        connection.query(
+                            "SELECT lazyrep_internal.disable_pending_indexes(NULL, true)"))
+                .thenCompose(disabled -> work.get()));
+  }
+
+  private CompletableFuture<Void> retry(Throwable failure, Supplier<CompletableFuture<Void>> work) {
+    if (!(Futures.unwrap(failure) instanceof PostgresException error)
+        || error.isConnectionFailure()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    connection.retainStatements(CatalogLoader.getQueries());
+    return connection.executeScript("ROLLBACK").thenCompose(rolledBack -> work.get());
+  }
+
+  private static CommittedWriteset splitUpdates(CommittedWriteset writeset) {
+    if (LargeRecord.decode(writeset.changes()) != null) {
+      return writeset;
+    }
+    return new CommittedWriteset(
+        writeset.version(),
+        writeset.hash(),
+        writeset.changesSchema(),
+        writeset.tables(),
+        writeset.notifications(),
+        new Changes(
+                Changes.decode(writeset.changes()).steps().stream()
+                    .map(UpdateSplitter::splitUpdates)
+                    .toList())
+            .encode());
+  }
+}

@@ -1,0 +1,358 @@
+package io.lazyrep.engine.postgres.index;
+
+import io.lazyrep.core.Hashing;
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.IndexChangeRequest;
+import io.lazyrep.core.execution.IndexChangeRequest.Phase;
+import io.lazyrep.core.execution.IndexChangeStatus;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.apply.Applier;
+import io.lazyrep.engine.postgres.apply.IndexMembership;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.CatalogLoader;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.execution.AnalysisContext;
+import io.lazyrep.sql.ConcurrentStatement;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try of a concurrent statement on this replica. It writes system catalogs only as jobs of the
+ * applier, which therefore meets no concurrent update there.
+ */
+final class IndexChange {
+  static final String PENDING_PREFIX = "lazyrep_pending_";
+
+  /** How long a transaction that has not used the table can delay a phase. */
+  private static final String UNRELATED_TIMEOUT = "1s";
+
+  private static final String REGISTER =
+      """
+      INSERT INTO lazyrep_internal.index_changes
+      VALUES ($1::text, $2::name, $3::oid, $4::name, $5::text, $6::boolean, $7::text, $8::int4)
+      RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END
+      """;
+
+  private final IndexChangeRequest request;
+  private final ConcurrentStatement statement;
+  private final AnalysisContext session;
+  private final Applier applier;
+  private final IndexBackends backends;
+  private final byte[] secret;
+  private final Map<Phase, CompletableFuture<?>> phases = new EnumMap<>(Phase.class);
+  private final IndexMembership membership = new IndexMembership();
+  private final Consumer<IndexMembership> membershipListener;
+  private IndexPlan plan;
+  private @Nullable BackendConnection connection;
+  private boolean isStopped;
+  private long buildStartVersion = Long.MAX_VALUE;
+
+  /** {@code membershipListener} is called once the index checks every later write. */
+  IndexChange(
+      IndexChangeRequest request,
+      ConcurrentStatement statement,
+      AnalysisContext session,
+      Applier applier,
+      IndexBackends backends,
+      byte[] secret,
+      Consumer<IndexMembership> membershipListener) {
+    this.membershipListener = membershipListener;
+    this.request = request;
+    this.statement = statement;
+    this.session = session;
+    this.applier = applier;
+    this.backends = backends;
+    this.secret = secret;
+    plan = new IndexPlan(0, "", null, false, request.statement().text());
+  }
+
+  /** Whether the pending index {@code indexName} may belong to this change. */
+  boolean needsIndex(String indexName) {
+    return !isStopped
+        && switch (statement.kind()) {
+          case CREATE_INDEX -> indexName.equals(getPendingName());
+          case REINDEX -> !indexName.startsWith(PENDING_PREFIX) && connection != null;
+          case DROP_INDEX -> false;
+        };
+  }
+
+  /** Returns the table on which it may have a pending unique index, or 0. */
+  long getUniqueTableOid() {
+    return statement.isUnique() ? plan.tableOid() : 0;
+  }
+
+  /** The applied version at the start of its running build, or {@code Long.MAX_VALUE}. */
+  long getBuildStartVersion() {
+    return buildStartVersion;
+  }
+
+  /** Starts whatever {@code phase} lacks. The future completes with a final status. */
+  CompletableFuture<IndexChangeStatus> advanceTo(Phase phase) {
+    Statement commit =
+        Statement.of("CALL lazyrep_internal.commit_index_change('" + request.changeId() + "')");
+    return runPhase(phase)
+        .handle(
+            (done, failure) ->
+                failure != null
+                    ? convertFailure(Futures.unwrap(failure))
+                    : isStopped ? createStop().getStatus() : new IndexChangeStatus.Reached(commit));
+  }
+
+  private CompletableFuture<?> runPhase(Phase phase) {
+    CompletableFuture<?> future = phases.get(phase);
+    if (future == null) {
+      future =
+          switch (phase) {
+            case BUILD -> runBuildPhase();
+            case ENFORCE -> runAfter(runPhase(Phase.BUILD), this::enforce);
+            case DRAIN ->
+                runAfter(runPhase(Phase.ENFORCE), () -> awaitTransactions(UNRELATED_TIMEOUT));
+            case END -> throw new IllegalArgumentException("phase END is no step of a change");
+          };
+      phases.put(phase, future);
+    }
+    return future;
+  }
+
+  private CompletableFuture<?> runBuildPhase() {
+    long schemaVersion = applier.getSchemaVersion();
+    if (statement.kind() == ConcurrentStatement.Kind.REINDEX) {
+      return build("reindexing", schemaVersion);
+    }
+    CompletableFuture<?> planned =
+        session
+            .useConnection(
+                backend ->
+                    new IndexPlanner(
+                            backend,
+                            secret,
+                            statement,
+                            request.statement().text(),
+                            getPendingName())
+                        .createPlan())
+            .thenAccept(created -> plan = created);
+    if (statement.kind() == ConcurrentStatement.Kind.DROP_INDEX) {
+      return runAfter(planned, () -> register("ready", schemaVersion))
+          .thenRun(() -> membershipListener.accept(membership));
+    }
+    CompletableFuture<?> built = runAfter(planned, () -> build("building", schemaVersion));
+    CompletableFuture<?> hidden =
+        runAfter(built, this::completeBuild).thenRun(() -> membershipListener.accept(membership));
+    return runAfter(runAfter(hidden, () -> awaitTransactions("0")), () -> setState("ready"));
+  }
+
+  private CompletableFuture<?> setState(String state) {
+    return applier.runLocalJob(
+        job ->
+            job.query(
+                "UPDATE lazyrep_internal.index_changes SET state = $2::text WHERE change_id = $1::text"
+                    + " AND state <> 'committed'",
+                request.changeId(),
+                state));
+  }
+
+  private CompletableFuture<?> build(String state, long schemaVersion) {
+    return useConnection(
+        backends.connectAsClient(session.settings(), request.isClusterBusy()),
+        () ->
+            runAfter(
+                    register(state, schemaVersion),
+                    () -> {
+                      BackendConnection builder = Objects.requireNonNull(connection);
+                      if (statement.kind() == ConcurrentStatement.Kind.CREATE_INDEX) {
+                        builder.query(
+                            "SELECT lazyrep_internal.begin_index_build($1::pg_catalog.bytea)",
+                            secret);
+                      }
+                      buildStartVersion = applier.getPosition().version();
+                      return builder.executeClientStatement(
+                          Objects.requireNonNull(plan.buildSql()));
+                    })
+                .whenComplete((done, failure) -> buildStartVersion = Long.MAX_VALUE));
+  }
+
+  /** The catalog then tells the applier to write the table with its owner's rights, if needed. */
+  private CompletableFuture<?> register(String state, long schemaVersion) {
+    CompletableFuture<?> registered =
+        applier.runLocalJob(
+            job -> {
+              if (plan.runsUserCode() && applier.getSchemaVersion() != schemaVersion) {
+                throw StatusException.ofInterruption("the schema has changed");
+              }
+              return job.query(
+                  REGISTER,
+                  request.changeId(),
+                  request.state().user(),
+                  plan.tableOid(),
+                  plan.indexName(),
+                  plan.definition(),
+                  plan.runsUserCode(),
+                  state,
+                  connection == null ? 0 : connection.getProcessId());
+            });
+    return plan.runsUserCode() ? runAfter(registered, applier::reloadCatalog) : registered;
+  }
+
+  private CompletableFuture<?> completeBuild() {
+    return applier
+        .runLocalJob(
+            job ->
+                job.query(
+                    "SELECT lazyrep_internal.complete_index_build($1::text)", request.changeId()))
+        .thenAccept(result -> requireIndex(!result.getOnlyRow().isNull(0)));
+  }
+
+  /** The reload shows the index to the checks of large rows and of extreme keys. */
+  private CompletableFuture<?> enforce() {
+    CompletableFuture<?> reloaded = runAfter(setState("enforcing"), applier::reloadCatalog);
+    CompletableFuture<?> activated =
+        runAfter(reloaded, () -> applier.runLocalJob(this::activateMembership));
+    return runAfter(activated, () -> awaitTransactions(UNRELATED_TIMEOUT));
+  }
+
+  /** Tries the commit, to learn which conflict keys the table will have. */
+  private CompletableFuture<Void> activateMembership(BackendConnection job) {
+    Catalog catalog = applier.getCatalog();
+    job.enqueue("BEGIN");
+    return job.query("SELECT lazyrep_internal.format_index_commit($1::text)", request.changeId())
+        .thenCompose(
+            result -> {
+              requireIndex(!result.getOnlyRow().isNull(0));
+              return job.executeScript(result.getOnlyRow().getString(0));
+            })
+        .thenCompose(committed -> CatalogLoader.reloadLockedRelations(job, catalog))
+        .thenAccept(
+            changed ->
+                membership.activate(
+                    request.changeId(),
+                    request.changeId()
+                        + "-"
+                        + Long.toHexString(
+                            Hashing.hash(0, plan.indexName() + "\0" + plan.definition())),
+                    Objects.requireNonNull(catalog.findTable(plan.tableOid())),
+                    Objects.requireNonNull(changed.findTable(plan.tableOid()))));
+  }
+
+  private CompletableFuture<?> awaitTransactions(String unrelatedTimeout) {
+    return useConnection(
+        backends.connectAsSuperuser(),
+        () ->
+            Objects.requireNonNull(connection)
+                .executeScript(
+                    "CALL lazyrep_internal.await_transactions(%d, '%s')"
+                        .formatted(plan.tableOid(), unrelatedTimeout)));
+  }
+
+  private CompletableFuture<?> useConnection(
+      CompletableFuture<BackendConnection> opened, Supplier<CompletableFuture<?>> step) {
+    return runAfter(opened.thenAccept(backend -> connection = backend), step)
+        .whenComplete(
+            (done, failure) -> {
+              connection = null;
+              opened.thenAccept(BackendConnection::close);
+            });
+  }
+
+  /** Prevents further steps. The future completes once its backend has ended. */
+  CompletableFuture<?> stop() {
+    membership.revoke();
+    return stopSteps();
+  }
+
+  private CompletableFuture<?> stopSteps() {
+    isStopped = true;
+    return connection == null
+        ? CompletableFuture.completedFuture(null)
+        : backends.terminate(connection.getProcessId());
+  }
+
+  /** Stops it, and removes its pending indexes and its row. */
+  CompletableFuture<?> discard(PendingIndexSweeper sweeper) {
+    stopSteps();
+    String changeId = request.changeId();
+    return CompletableFuture.allOf(phases.values().toArray(CompletableFuture<?>[]::new))
+        .exceptionally(failure -> null)
+        .thenCompose(ended -> applier.runLocalJob(this::abandonUnlessCommitted))
+        .handle((disabled, failure) -> sweeper.sweep())
+        .thenCompose(swept -> swept)
+        .thenCompose(
+            swept ->
+                applier.runLocalJob(
+                    job ->
+                        job.query(
+                            "DELETE FROM lazyrep_internal.index_changes WHERE change_id = $1::text"
+                                + " RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END",
+                            changeId)))
+        .thenCompose(
+            deleted ->
+                // The table may need its owner's rights no longer, and REINDEX changes object ids.
+                applier.reloadCatalog());
+  }
+
+  private CompletableFuture<QueryResult> abandonUnlessCommitted(BackendConnection job) {
+    return job.query(
+            "SELECT FROM lazyrep_internal.index_changes WHERE change_id = $1::text AND state = 'committed'",
+            request.changeId())
+        .thenCompose(
+            committed -> {
+              membership.limitTo(applier.getPosition().version());
+              if (committed.rows().isEmpty()) {
+                membership.revoke();
+              }
+              return job.query(
+                  "SELECT lazyrep_internal.abandon_index_change($1::text)", request.changeId());
+            });
+  }
+
+  IndexMembership getMembership() {
+    return membership;
+  }
+
+  private CompletableFuture<?> runAfter(
+      CompletableFuture<?> previous, Supplier<CompletableFuture<?>> step) {
+    return previous.thenCompose(
+        done -> isStopped ? CompletableFuture.failedFuture(createStop()) : step.get());
+  }
+
+  private IndexChangeStatus convertFailure(Throwable cause) {
+    if (cause instanceof StatusException exception) {
+      return exception.getStatus();
+    } else if (cause instanceof PostgresException error
+        && !error.isConnectionFailure()
+        && !error.getSqlState().startsWith("40")) {
+      SqlError reported = error.toSqlError();
+      return new IndexChangeStatus.Failed(
+          new SqlError(
+              reported.sqlState(),
+              reported.message().replace(getPendingName(), plan.indexName()),
+              reported.detail(),
+              reported.hint()));
+    } else if (cause instanceof PostgresException || cause instanceof SqlErrorException) {
+      return new IndexChangeStatus.Interrupted(String.valueOf(cause.getMessage()));
+    }
+    return new IndexChangeStatus.Failed(SqlError.of("XX000", cause.toString()));
+  }
+
+  private String getPendingName() {
+    return PENDING_PREFIX + request.changeId();
+  }
+
+  private static void requireIndex(boolean exists) {
+    if (!exists) {
+      throw StatusException.ofInterruption("a schema change has affected the index");
+    }
+  }
+
+  private static StatusException createStop() {
+    return StatusException.ofInterruption("the index has rejected a committed row");
+  }
+}
