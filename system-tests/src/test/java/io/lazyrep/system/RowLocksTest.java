@@ -1,0 +1,188 @@
+package io.lazyrep.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lazyrep.core.config.EngineKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lock waits and isolation levels, between the sessions of two dispatchers. */
+class RowLocksTest {
+  @RegisterExtension
+  static final SharedClusters CLUSTERS = new SharedClusters(builder -> builder.certifiers(1));
+
+  private static final String LOCK_FIRST = "SELECT id FROM stock WHERE id = 1 FOR UPDATE";
+  private static final String LOCK_SECOND = "SELECT id FROM stock WHERE id = 2 FOR UPDATE";
+  private static final String SELL_FIRST =
+      "UPDATE stock SET sold = sold + 1 WHERE id = 1 RETURNING sold";
+  private static final String READ_FIRST = "SELECT sold FROM stock WHERE id = 1";
+  private static final String BEGIN_READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED";
+
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
+  private Connection first;
+  private Connection second;
+
+  @BeforeEach
+  void createStock() throws SQLException {
+    cluster.execute(
+        "DROP TABLE IF EXISTS stock",
+        "CREATE TABLE stock (id int PRIMARY KEY, sold int NOT NULL DEFAULT 0)",
+        "INSERT INTO stock VALUES (1), (2)");
+    first = cluster.connect(1);
+    second = cluster.connect(2);
+  }
+
+  @AfterEach
+  void closeSessions() throws SQLException {
+    executor.shutdownNow();
+    first.close();
+    second.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
+  void aWaitEndsWithTheErrorOfOneServer(String level) throws Exception {
+    String begin = "BEGIN ISOLATION LEVEL " + level;
+    executeEach(first, begin, "SELECT now()", LOCK_FIRST);
+    executeEach(second, "SET default_transaction_isolation = '" + level + "'");
+    Sql.assertFails(second, LOCK_FIRST + " NOWAIT", "55P03");
+    assertThat(
+            Sql.queryValue(
+                second, "SELECT min(id) FROM (SELECT id FROM stock FOR UPDATE SKIP LOCKED) free"))
+        .isEqualTo("2");
+    executeEach(second, "SET lock_timeout = 100");
+    Sql.assertFails(second, SELL_FIRST, "55P03");
+    executeEach(second, "RESET lock_timeout", "SET statement_timeout = 300");
+    Sql.assertFails(second, SELL_FIRST, "57014");
+    executeEach(second, "RESET statement_timeout");
+    try (Statement statement = second.createStatement()) {
+      Future<Boolean> waiter = executor.submit(() -> statement.execute(SELL_FIRST));
+      assertWaits(waiter);
+      statement.cancel();
+      assertThat(findSqlState(waiter)).isEqualTo("57014");
+    }
+    Future<String> writer = executor.submit(() -> Sql.queryValue(second, SELL_FIRST));
+    assertWaits(writer);
+    executeEach(first, SELL_FIRST, "COMMIT");
+    assertThat(writer.get()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
+  void oneMemberOfADeadlockFails(String level) throws Exception {
+    executeEach(first, "BEGIN ISOLATION LEVEL " + level, LOCK_FIRST);
+    executeEach(second, "BEGIN ISOLATION LEVEL " + level, LOCK_SECOND);
+    List<String> sqlStates = new ArrayList<>();
+    for (Future<String> waiter :
+        List.of(
+            executor.submit(() -> Sql.queryValue(first, LOCK_SECOND)),
+            executor.submit(() -> Sql.queryValue(second, LOCK_FIRST)))) {
+      sqlStates.add(findSqlState(waiter));
+    }
+    assertThat(sqlStates).containsExactlyInAnyOrder("40P01", "00000");
+  }
+
+  @Test
+  void aWaiterAtSnapshotIsolationMovesUnlessItsClientHasSeenTheOldRow() throws Exception {
+    executeEach(first, "BEGIN", LOCK_FIRST, SELL_FIRST);
+    executeEach(second, "BEGIN", "SELECT sold FROM stock WHERE id = 2");
+    Future<String> mover = executor.submit(() -> Sql.queryValue(second, SELL_FIRST));
+    assertWaits(mover);
+    executeEach(first, "COMMIT");
+    assertThat(mover.get()).isEqualTo("2");
+
+    executeEach(first, "BEGIN", READ_FIRST);
+    Future<String> loser = executor.submit(() -> Sql.queryValue(first, SELL_FIRST));
+    assertWaits(loser);
+    executeEach(second, "COMMIT");
+    assertThatThrownBy(loser::get).hasMessageContaining("concurrent update of table public.stock");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        BEGIN_READ_COMMITTED,
+        "START TRANSACTION ISOLATION LEVEL READ UNCOMMITTED, READ ONLY",
+        "BEGIN|SET LOCAL work_mem = '8MB'|SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
+        "BEGIN|SET transaction_isolation = 'read committed'",
+        BEGIN_READ_COMMITTED + "|COMMIT AND CHAIN",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED|BEGIN",
+        "SELECT set_config('default_transaction_isolation', 'read committed', false)|BEGIN"
+      })
+  void eachStatementIsFreshAfterARequestForReadCommitted(String statements) throws SQLException {
+    executeEach(first, statements.split("\\|"));
+    assertReadCommitted(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DATABASE lazyrep", "ROLE lazyrep"})
+  void theDefaultOfADatabaseOrRoleAppliesToNewSessions(String target) throws SQLException {
+    cluster.execute("ALTER " + target + " SET default_transaction_isolation = 'read committed'");
+    try (Connection session = cluster.connect(1)) {
+      assertThat(session.getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      executeEach(session, "BEGIN");
+      assertReadCommitted(session);
+      executeEach(session, "COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      String sold = Sql.queryValue(session, READ_FIRST);
+      executeEach(second, SELL_FIRST);
+      assertThat(Sql.queryValue(session, READ_FIRST)).isEqualTo(sold);
+      assertThat(first.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_REPEATABLE_READ);
+    } finally {
+      cluster.execute("ALTER " + target + " RESET default_transaction_isolation");
+    }
+  }
+
+  /** Alternates detached reads and statements that start the transaction on its replica. */
+  private void assertReadCommitted(Connection session) throws SQLException {
+    String startTime = null;
+    for (int round = 0; round < 6; round++) {
+      String sold = Sql.queryValue(second, SELL_FIRST);
+      assertThat(Sql.queryValue(session, READ_FIRST)).isEqualTo(sold);
+      if (round >= 3) {
+        String now = Sql.queryValue(session, "SELECT now()");
+        startTime = startTime == null ? now : startTime;
+        assertThat(now).isEqualTo(startTime);
+      }
+    }
+    assertThat(Sql.queryValue(session, "SHOW transaction_isolation")).isEqualTo("read committed");
+  }
+
+  private static void assertWaits(Future<?> statement) {
+    assertThatThrownBy(() -> statement.get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+  }
+
+  /** Returns 00000 for a success. */
+  private static String findSqlState(Future<?> statement) throws InterruptedException {
+    try {
+      statement.get();
+      return "00000";
+    } catch (ExecutionException exception) {
+      return ((SQLException) exception.getCause()).getSQLState();
+    }
+  }
+
+  private static void executeEach(Connection session, String... statements) throws SQLException {
+    for (String sql : statements) {
+      Sql.execute(session, sql);
+    }
+  }
+}
