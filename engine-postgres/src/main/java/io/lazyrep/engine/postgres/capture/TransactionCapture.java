@@ -34,6 +34,8 @@ public final class TransactionCapture {
       "SELECT * FROM lazyrep_internal.extract_rows($1::pg_catalog.bytea)";
   private static final String EXTRACT_ALL =
       "SELECT * FROM lazyrep_internal.extract_all($1::pg_catalog.bytea)";
+  private static final String BEGIN_ROW_LOCK_SEARCH =
+      "SELECT * FROM lazyrep_internal.begin_row_lock_search($1::pg_catalog.bytea)";
   private static final String EXTRACT_ROW_LOCKS =
       "SELECT * FROM lazyrep_internal.extract_row_locks($1::pg_catalog.bytea,"
           + " $2::pg_catalog.text, $3::pg_catalog.pg_lsn[])";
@@ -70,8 +72,7 @@ public final class TransactionCapture {
    * Must precede each statement that is not a plain read.
    *
    * @param text the statement as the backend gets it, one char for each byte
-   * @param isPlainDml whether it can reach no client code and locks only the rows that it writes or
-   *     returns
+   * @param isPlainDml whether it can reach no client code
    * @param lockVersion the version after which its table locks conflict, unless the snapshot is
    *     newer
    */
@@ -102,7 +103,6 @@ public final class TransactionCapture {
    * adds a query to the segment.
    */
   public void trackRowLocks(BackendConnection connection) {
-    hasOnlyPlainDml = false;
     if (walRanges == null) {
       walRanges = context.walTracker().openRanges(connection);
     }
@@ -135,7 +135,7 @@ public final class TransactionCapture {
 
   /** Whether it needs {@link #enqueueExtraction} even if the row triggers have stayed suspended. */
   public boolean needsExtraction() {
-    return mayHaveDeferredChecks();
+    return walRanges != null || mayHaveDeferredChecks();
   }
 
   /** Takes the place of an extraction that is not needed. Throws if the changes are too large. */
@@ -242,6 +242,11 @@ public final class TransactionCapture {
             hasOnlyPlainDml ? EXTRACT_ROWS : EXTRACT_ALL, consumer, context.secret());
     if (walRanges == null) {
       return events;
+    }
+    if (hasOnlyPlainDml) {
+      CompletableFuture<QueryResult> search =
+          connection.enqueueStreaming(BEGIN_ROW_LOCK_SEARCH, consumer, context.secret());
+      events = events.thenCompose(done -> search);
     }
     // The next query waits until the agent has seen the flush request among those events.
     connection.writeWithoutReply(FrontendMessages::writeFlush);

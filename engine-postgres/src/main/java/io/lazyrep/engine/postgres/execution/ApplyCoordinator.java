@@ -4,8 +4,10 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,21 +30,23 @@ public final class ApplyCoordinator {
 
   private static final long NO_VERSION = -1;
 
-  /** A transaction's changes, and its version once it is known. */
-  private record PendingCommit(byte[] changes, CompletableFuture<Long> version) {}
+  /** A transaction's writeset, and its version once it is known. */
+  private record PendingCommit(Writeset writeset, CompletableFuture<Long> version) {}
 
   private final ReplicatedDatabase database;
+  private final InPlaceCommitter committer;
   private final Scheduler scheduler;
   private final Map<PostgresTransaction, PendingCommit> pendingCommits = new LinkedHashMap<>();
 
-  ApplyCoordinator(ReplicatedDatabase database, Scheduler scheduler) {
+  ApplyCoordinator(ReplicatedDatabase database, InPlaceCommitter committer, Scheduler scheduler) {
+    this.committer = committer;
     this.database = database;
     this.scheduler = scheduler;
   }
 
-  /** Must be called before the writeset with {@code changes} is submitted. */
-  public void addPendingCommit(PostgresTransaction transaction, byte[] changes) {
-    pendingCommits.put(transaction, new PendingCommit(changes, new CompletableFuture<>()));
+  /** Must be called before {@code writeset} is submitted. */
+  public void addPendingCommit(PostgresTransaction transaction, Writeset writeset) {
+    pendingCommits.put(transaction, new PendingCommit(writeset, new CompletableFuture<>()));
   }
 
   public void removePendingCommit(PostgresTransaction transaction) {
@@ -54,7 +58,7 @@ public final class ApplyCoordinator {
 
   public void resolvePendingCommit(PostgresTransaction transaction, long version) {
     PendingCommit pending = Objects.requireNonNull(pendingCommits.get(transaction));
-    if (pending.changes().length == 0) {
+    if (pending.writeset().changes().length == 0) {
       // It only took locks, so its order does not matter.
       pendingCommits.remove(transaction);
       transaction.commit(database::commitLocally);
@@ -89,7 +93,7 @@ public final class ApplyCoordinator {
         .filter(
             entry ->
                 writeset.changes().length > 0
-                    && Arrays.equals(entry.getValue().changes(), writeset.changes()))
+                    && Arrays.equals(entry.getValue().writeset().changes(), writeset.changes()))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -115,8 +119,13 @@ public final class ApplyCoordinator {
               if (version != writeset.version() || pendingCommits.remove(transaction) == null) {
                 return commitOrApply(writeset, candidates);
               }
-              return transaction
-                  .commit(connection -> database.commitInPlace(connection, writeset))
+              return committer
+                  .recordCommit(
+                      pending.writeset(),
+                      version,
+                      () ->
+                          transaction.commit(
+                              connection -> database.commitInPlace(connection, writeset)))
                   .exceptionallyCompose(failure -> applyAfterFailedCommit(writeset, failure));
             },
             scheduler);

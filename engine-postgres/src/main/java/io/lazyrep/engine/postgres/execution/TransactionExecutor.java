@@ -116,8 +116,8 @@ public final class TransactionExecutor {
         new BackendPool(connector, database, monitor, scheduler, context.cluster(), failureHandler);
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler);
-    applyCoordinator = new ApplyCoordinator(database, scheduler);
     inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
+    applyCoordinator = new ApplyCoordinator(database, inPlaceCommitter, scheduler);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
     analyzer = new StatementAnalyzer(database::getCatalog, definitionChanges, schemaFacts);
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ public final class InPlaceCommitter {
   /** The keys of later versions are in the history while their commits can still fail. */
   private long confirmedVersion;
 
+  private long releasedVersion;
+
+  /** Completes once the commits that are in progress have succeeded or failed. */
   private CompletableFuture<Void> chainEnd = CompletableFuture.completedFuture(null);
 
   public InPlaceCommitter(
@@ -59,23 +63,52 @@ public final class InPlaceCommitter {
     rollbackCounter = metrics.counter("lazyrep.postgres.rollbacks_in_place");
   }
 
+  /** The last version whose transaction can have released its locks by a commit. */
+  public long getReleasedVersion() {
+    return releasedVersion;
+  }
+
   /**
-   * Returns {@code writeset} without its conflicts with the earlier holders of its locks, which its
-   * transaction must still hold. Returns null if that must wait for {@link #getChainEnd}.
+   * Returns a future of {@code writeset}, of a transaction at READ COMMITTED, without its conflicts
+   * with the earlier holders of its locks. It waits for the commits that it relies on.
+   *
+   * @param maxVersion the result of {@link #getReleasedVersion} while it held all of them
    */
-  public @Nullable Writeset skipEarlierHolders(Writeset writeset, boolean isReadCommitted) {
+  public CompletableFuture<Writeset> skipEarlierHolders(Writeset writeset, long maxVersion) {
     if (lossyCatalog != applier.getCatalog()) {
       lossyCatalog = applier.getCatalog();
       lossyTables = KeyVersions.listLossyTables(lossyCatalog);
     }
-    KeyVersions versions = new KeyVersions(history, lossyTables, isReadCommitted);
+    KeyVersions versions = new KeyVersions(history, lossyTables, maxVersion);
     List<TableAccess> accesses = versions.listAccesses(writeset);
-    return versions.getHighestVersion() > confirmedVersion ? null : writeset.withTables(accesses);
+    return versions.getHighestVersion() > confirmedVersion
+        ? chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion))
+        : CompletableFuture.completedFuture(writeset.withTables(accesses));
   }
 
-  /** Completes once the commits that are in progress have succeeded or failed. */
-  public CompletableFuture<Void> getChainEnd() {
-    return chainEnd;
+  /**
+   * Runs {@code commit}, with which the transaction of {@code writeset} becomes {@code version}.
+   */
+  public CompletableFuture<Void> recordCommit(
+      Writeset writeset, long version, Supplier<CompletableFuture<Void>> commit) {
+    history.recordCommitInPlace(writeset, version);
+    releasedVersion = version;
+    CompletableFuture<Void> result =
+        commit
+            .get()
+            .whenComplete(
+                (committed, failure) -> {
+                  if (failure == null) {
+                    confirmedVersion = Math.max(confirmedVersion, version);
+                    commitCounter.increment();
+                  } else {
+                    history.forgetKeys();
+                    rollbackCounter.increment();
+                  }
+                });
+    CompletableFuture<Void> ended = result.exceptionally(failure -> null);
+    chainEnd = chainEnd.isDone() ? ended : CompletableFuture.allOf(chainEnd, ended);
+    return result;
   }
 
   /** Must precede the submission of the result's writeset, which replaces {@code writeset}. */
@@ -141,7 +174,7 @@ public final class InPlaceCommitter {
       List<CommittedWriteset> batch,
       Function<List<CommittedWriteset>, CompletableFuture<Void>> applyRows) {
     if (commitsByTag.isEmpty()) {
-      batch.forEach(history::recordApply);
+      history.recordApply(batch.get(batch.size() - 1).version());
       return applyRows.apply(batch);
     }
     List<PendingCommit> chain = listChain(batch);
@@ -149,7 +182,7 @@ public final class InPlaceCommitter {
     if (chain.isEmpty()) {
       int count = 0;
       do {
-        history.recordApply(batch.get(count++));
+        history.recordApply(batch.get(count++).version());
       } while (count < batch.size() && findCommit(batch.get(count)) == null);
       part = applyRows.apply(batch.subList(0, count));
     } else {
@@ -201,8 +234,6 @@ public final class InPlaceCommitter {
   /** Returns a future of the position that the commits have reached. */
   private CompletableFuture<LogPosition> sendCommits(
       List<CommittedWriteset> batch, List<PendingCommit> chain) {
-    CompletableFuture<Void> ended = new CompletableFuture<>();
-    chainEnd = ended;
     CompletableFuture<LogPosition> reached =
         CompletableFuture.completedFuture(applier.getPosition());
     long predecessorId = 0;
@@ -210,30 +241,24 @@ public final class InPlaceCommitter {
       PendingCommit commit = chain.get(index);
       LogPosition position = batch.get(index).getPosition();
       unregister(commit);
-      history.recordCommitInPlace(commit.getWriteset(), position.version());
       reached =
           reached.thenCombine(
               sendCommit(commit, position, predecessorId),
               (previous, hasCommitted) -> hasCommitted ? position : previous);
       predecessorId = commit.transactionId;
     }
-    return reached.whenComplete((position, failure) -> ended.complete(null));
+    return reached;
   }
 
   /** Returns a future of whether the transaction has committed, which implies its predecessors. */
   private CompletableFuture<Boolean> sendCommit(
       PendingCommit commit, LogPosition position, long predecessorId) {
-    return commit
-        .sendCommit(secret, position, predecessorId)
+    return recordCommit(
+            commit.getWriteset(),
+            position.version(),
+            () -> commit.sendCommit(secret, position, predecessorId))
         .handle(
             (committed, failure) -> {
-              if (failure == null) {
-                confirmedVersion = Math.max(confirmedVersion, position.version());
-                commitCounter.increment();
-              } else {
-                history.forgetKeys();
-                rollbackCounter.increment();
-              }
               commit.owner.endCommitInPlace();
               // A backend can commit and then lose its connection.
               return failure == null

@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Certifies the keys of one writeset from the last versions that held them in this server, instead
- * of from its snapshot. See {@link LockHistory}.
+ * Certifies the keys of a transaction at READ COMMITTED from the last versions that held them in
+ * this server, instead of from its snapshot. See {@link LockHistory}.
  */
 final class KeyVersions {
   private record Keys(LongArrayList exclusive, LongArrayList shared) {
@@ -27,14 +27,17 @@ final class KeyVersions {
 
   private final LockHistory history;
   private final Set<String> lossyTables;
-  private final boolean isReadCommitted;
+  private final long maxVersion;
   private long highestVersion;
 
-  /** {@code lossyTables} is the result of {@link #listLossyTables}. */
-  KeyVersions(LockHistory history, Set<String> lossyTables, boolean isReadCommitted) {
+  /**
+   * {@code lossyTables} is the result of {@link #listLossyTables}. A holder after {@code
+   * maxVersion} may have followed the transaction.
+   */
+  KeyVersions(LockHistory history, Set<String> lossyTables, long maxVersion) {
+    this.maxVersion = maxVersion;
     this.history = history;
     this.lossyTables = lossyTables;
-    this.isReadCommitted = isReadCommitted;
   }
 
   /** Returns the tables in which different values that a foreign key can reference share a key. */
@@ -48,7 +51,6 @@ final class KeyVersions {
         .collect(Collectors.toSet());
   }
 
-  /** The transaction of {@code writeset} must still hold its locks. */
   List<TableAccess> listAccesses(Writeset writeset) {
     List<TableAccess> accesses = new ArrayList<>();
     for (TableAccess access : writeset.tables()) {
@@ -69,26 +71,29 @@ final class KeyVersions {
 
   /**
    * Skipping a holder also skips the applied writesets before it. They preceded this transaction's
-   * lock if that waited for the holder, which two different values with one lossy key do not. At
-   * snapshot isolation a holder conflicts even so, because the snapshot lacks its other writes.
+   * lock if that waited for the holder, which two different values with one lossy key do not.
    */
   private boolean canSkipHolders(TableAccess access, long baseVersion) {
     return access.mode() != TableAccess.Mode.EXCLUSIVE
         && !access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)
-        && isReadCommitted
         && (history.getLastAppliedVersion() <= baseVersion
             || !lossyTables.contains(access.table()));
+  }
+
+  private long findVersion(long key, boolean isExclusive, long baseVersion) {
+    long version = history.findHolderVersion(key, isExclusive);
+    return version > baseVersion && version <= maxVersion ? version : baseVersion;
   }
 
   private void splitByHolder(TableAccess access, long baseVersion, List<TableAccess> accesses) {
     Long2ObjectLinkedOpenHashMap<Keys> keysByVersion = new Long2ObjectLinkedOpenHashMap<>(2);
     keysByVersion.put(baseVersion, new Keys());
     for (long key : access.exclusiveKeys()) {
-      long version = Math.max(baseVersion, history.findHolderVersion(key, true));
+      long version = findVersion(key, true, baseVersion);
       keysByVersion.computeIfAbsent(version, absent -> new Keys()).exclusive().add(key);
     }
     for (long key : access.sharedKeys()) {
-      long version = Math.max(baseVersion, history.findHolderVersion(key, false));
+      long version = findVersion(key, false, baseVersion);
       keysByVersion.computeIfAbsent(version, absent -> new Keys()).shared().add(key);
     }
     for (var entry : keysByVersion.long2ObjectEntrySet()) {

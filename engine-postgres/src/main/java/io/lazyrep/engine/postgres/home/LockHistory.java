@@ -1,10 +1,8 @@
 package io.lazyrep.engine.postgres.home;
 
-import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
  * Which recent versions held their conflict keys as locks in this server.
@@ -20,8 +18,6 @@ final class LockHistory {
   /** Separates the shared uses of a key from its exclusive uses. */
   private static final long SHARED_KEY_MASK = 0x9e3779b97f4a7c15L;
 
-  private final Object2LongOpenHashMap<String> appliedWriteVersions =
-      new Object2LongOpenHashMap<>();
   private Long2LongOpenHashMap newKeys = new Long2LongOpenHashMap();
   private Long2LongOpenHashMap oldKeys = new Long2LongOpenHashMap();
   private long lastAppliedVersion;
@@ -48,16 +44,9 @@ final class LockHistory {
     oldKeys = new Long2LongOpenHashMap();
   }
 
-  /** Must precede the apply of {@code writeset}. */
-  void recordApply(CommittedWriteset writeset) {
-    lastAppliedVersion = writeset.version();
-    if (writeset.changesSchema()) {
-      appliedWriteVersions.clear();
-      appliedWriteVersions.defaultReturnValue(lastAppliedVersion);
-    }
-    for (String table : writeset.tables()) {
-      appliedWriteVersions.put(table, lastAppliedVersion);
-    }
+  /** Must precede the apply of writesets up to {@code version}. */
+  void recordApply(long version) {
+    lastAppliedVersion = version;
   }
 
   /** Returns the last version that held {@code key} here in a conflicting mode, or 0. */
@@ -69,11 +58,6 @@ final class LockHistory {
   private long findVersion(long key) {
     long version = newKeys.get(key);
     return version != 0 ? version : oldKeys.get(key);
-  }
-
-  /** At least the last version that wrote or locked rows of {@code table} and was applied. */
-  long getAppliedWriteVersion(String table) {
-    return appliedWriteVersions.getLong(table);
   }
 
   /** The last version that did not commit in place. */

@@ -5,6 +5,8 @@ import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.PendingCommit;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,16 +42,24 @@ final class HomeCommit implements PendingCommit.Owner {
   }
 
   /**
-   * Returns what the dispatcher must submit for {@code writeset}, or null until {@link
-   * InPlaceCommitter#getChainEnd}.
+   * Must directly follow the last reply of a run. Returns the function that removes from its
+   * writeset the conflicts with the transactions that it has waited for. At snapshot isolation they
+   * remain, because the snapshot lacks the other writes of those.
    */
-  @Nullable Writeset tryOffer(CapturedChanges changes, Writeset writeset) {
-    Writeset adjusted =
-        wasRunPaused ? writeset : committer.skipEarlierHolders(writeset, isReadCommitted);
-    if (adjusted == null) {
-      return null;
-    }
-    offer = committer.add(this, adjusted, changes.listSequenceBounds());
+  Function<@Nullable Writeset, CompletableFuture<@Nullable Writeset>> createHolderFilter() {
+    long maxVersion = committer.getReleasedVersion();
+    boolean skipsHolders = isReadCommitted && !wasRunPaused;
+    return writeset ->
+        writeset != null && skipsHolders
+            ? committer
+                .skipEarlierHolders(writeset, maxVersion)
+                .<@Nullable Writeset>thenApply(skipped -> skipped)
+            : CompletableFuture.<@Nullable Writeset>completedFuture(writeset);
+  }
+
+  /** Returns what the dispatcher must submit for {@code writeset}. */
+  Writeset offerWriteset(CapturedChanges changes, Writeset writeset) {
+    offer = committer.add(this, writeset, changes.listSequenceBounds());
     return offer.getWriteset();
   }
 

@@ -402,8 +402,11 @@ public final class PostgresTransaction
     if (homeCommit == null || writeset == null) {
       return new Outcome.Finished(writeset, null, false, false);
     }
-    Writeset offered = homeCommit.tryOffer(preview.changes(), writeset);
-    return offered == null ? null : new Outcome.Finished(offered, null, false, false);
+    Writeset filtered = homeCommit.createHolderFilter().apply(writeset).getNow(null);
+    return filtered == null
+        ? null
+        : new Outcome.Finished(
+            homeCommit.offerWriteset(preview.changes(), filtered), null, false, false);
   }
 
   @Override

@@ -80,9 +80,7 @@ final class TransactionEffects {
       onSubtransactionRollback();
     }
     capture.onStatement(
-        executedText,
-        !facts.isOpaque() && !hasUnreportedLocks,
-        mayHaveReleasedLocks ? 0 : executor.getAppliedVersion());
+        executedText, !facts.isOpaque(), mayHaveReleasedLocks ? 0 : executor.getAppliedVersion());
     // SET and LOCK lock no row, and a query before them would take the snapshot.
     if (hasUnreportedLocks
         && captureMode != null

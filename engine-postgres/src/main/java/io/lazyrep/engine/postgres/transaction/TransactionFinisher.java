@@ -48,6 +48,8 @@ final class TransactionFinisher {
   private @Nullable CompletableFuture<CapturedChanges> extraction;
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
+  private Function<@Nullable Writeset, CompletableFuture<@Nullable Writeset>> holderFilter =
+      CompletableFuture::completedFuture;
 
   TransactionFinisher(
       PostgresTransaction transaction,
@@ -84,6 +86,9 @@ final class TransactionFinisher {
 
   /** Continues after that segment has succeeded. */
   void finish() {
+    if (transaction.isAtHome()) {
+      holderFilter = transaction.getHomeCommit().createHolderFilter();
+    }
     TransactionCapture capture = effects.getCapture();
     if (extraction != null) {
       transaction.continueAfter(extraction, this::finishWithChanges);
@@ -159,25 +164,22 @@ final class TransactionFinisher {
   /** Leaves the transaction open for its commit in place. */
   private void submitWithLocks(CapturedChanges changes) {
     transaction.continueAfter(
-        buildWriteset(changes), writeset -> submitWithLocks(changes, writeset));
-  }
-
-  private void submitWithLocks(CapturedChanges changes, @Nullable Writeset writeset) {
-    Writeset offered =
-        writeset == null ? null : transaction.getHomeCommit().tryOffer(changes, writeset);
-    if (writeset != null && offered == null) {
-      transaction.continueAfter(
-          executor.getInPlaceCommitter().getChainEnd(),
-          ended -> submitWithLocks(changes, writeset));
-    } else {
-      transaction.completeRun(
-          new Outcome.Finished(offered, newSettings, start.isPinned(), false),
-          transaction.getInitialParameters());
-    }
+        buildWriteset(changes),
+        writeset -> {
+          Writeset offered =
+              writeset == null
+                  ? null
+                  : transaction.getHomeCommit().offerWriteset(changes, writeset);
+          transaction.completeRun(
+              new Outcome.Finished(offered, newSettings, start.isPinned(), false),
+              transaction.getInitialParameters());
+        });
   }
 
   private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
-    return writer.buildWriteset(changes, snapshotVersion);
+    return writer
+        .buildWriteset(changes, snapshotVersion)
+        .<@Nullable Writeset>thenCompose(holderFilter);
   }
 
   private void keepLocalState(CapturedChanges changes) {
@@ -196,7 +198,7 @@ final class TransactionFinisher {
           if (writeset == null) {
             commit(executor.getDatabase()::commitLocally);
           } else {
-            executor.getApplyCoordinator().addPendingCommit(transaction, writeset.changes());
+            executor.getApplyCoordinator().addPendingCommit(transaction, writeset);
             transaction.completeRun(new Outcome.Finished(writeset, newSettings, true, true));
           }
         });

@@ -1,8 +1,21 @@
 -- Refusals of definitions that could make replicas differ, or make every applier fail.
 
--- Whether this transaction wrote a catalog row. It can be true for others' rows too.
+-- The originals of two functions that transaction-ids.sql replaces.
+CREATE OR REPLACE FUNCTION lazyrep_internal.find_local_transaction_id() RETURNS bigint
+LANGUAGE internal STABLE AS 'pg_current_xact_id_if_assigned';
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_local_transaction_status(bigint) RETURNS text
+LANGUAGE internal STRICT STABLE AS 'pg_xact_status';
+
+-- Whether this transaction wrote a visible row. It can be true for others' rows too. At READ
+-- COMMITTED, the rows of later transactions are visible once those have ended.
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(row_xmin xid) RETURNS boolean
-LANGUAGE sql STABLE AS 'SELECT pg_catalog.age(row_xmin) OPERATOR(pg_catalog.<=) 0';
+LANGUAGE sql STABLE
+RETURN CASE WHEN age(row_xmin) > 0 THEN false
+    WHEN current_setting('transaction_isolation') = 'repeatable read' THEN true
+    ELSE coalesce(lazyrep_internal.get_local_transaction_status(
+        lazyrep_internal.find_local_transaction_id() + (
+            (row_xmin::text::bigint - lazyrep_internal.find_local_transaction_id()) << 32 >> 32)
+        ) = 'in progress', false) END;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_called_functions(expression pg_node_tree)
 RETURNS SETOF oid LANGUAGE sql IMMUTABLE AS $$

@@ -61,6 +61,32 @@ BEGIN
     END IF;
 END $$;
 
+-- Takes the place of list_table_locks for a transaction whose statements have reached no client code.
+-- Without a savepoint, every lock record has its own id, so no table need be named.
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_row_lock_search(secret bytea)
+RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    is_writer boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
+BEGIN
+    IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can extract row locks';
+    END IF;
+    command_id := '2147483647';
+    IF current_setting('lazyrep_internal.savepoint_number', true) <> '' THEN
+        RETURN QUERY SELECT l.kind, l.relation_id, command_id, first_value, second_value
+        FROM lazyrep_internal.list_table_locks(is_writer) l;
+        RETURN;
+    END IF;
+    PERFORM lazyrep_set_config('lazyrep_internal.row_lock_search',
+        concat(CASE WHEN is_writer THEN 'own ' ELSE '{} ' END, pg_current_wal_insert_lsn()), true);
+    IF is_writer THEN
+        kind := 'W';
+        relation_id := 0;
+        RETURN NEXT;
+    END IF;
+END $$;
+
 -- Returns the event kind of the lock that a LOCK record gives to locker. The flags of a multixact
 -- are those of its strongest member, which may be another transaction.
 CREATE OR REPLACE FUNCTION lazyrep_internal.parse_lock_kind(description text, locker xid)
@@ -79,32 +105,37 @@ END $$;
 
 -- Returns the row locks that this transaction can hold in the tables. subtransaction is null if it
 -- certainly does. Otherwise it is a live subtransaction, whose parent the server does not reveal.
--- range_bounds has the start and the end of each WAL range.
+-- table_ids is null for all tables of a transaction without subtransactions. range_bounds has the
+-- start and the end of each WAL range.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_lock_records(table_ids oid[], range_bounds pg_lsn[])
 RETURNS TABLE (table_id oid, row_id tid, kind "char", subtransaction xid8) LANGUAGE plpgsql AS $$
 DECLARE
     own_id xid8 := pg_current_xact_id();
     own_number bigint := own_id::text;
-    file_nodes oid[] := ARRAY(SELECT pg_relation_filenode(id) FROM unnest(table_ids) id);
 BEGIN
     RETURN QUERY
     WITH lock_records AS MATERIALIZED (
         -- block_ref is like "blkref #0: rel 1663/5/16384 fork main blk 7".
         SELECT locker, description, block_ref, (locker::text::bigint - own_number) & 4294967295 AS distance,
-            table_ids[array_position(file_nodes, split_part(split_part(block_ref, ' ', 4), '/', 3)::oid)] AS id
+            pg_filenode_relation(split_part(split_part(block_ref, ' ', 4), '/', 1)::oid,
+                split_part(split_part(block_ref, ' ', 4), '/', 3)::oid)::oid AS id
         FROM generate_series(1, cardinality(range_bounds), 2) i,
             LATERAL (SELECT range_bounds[i], range_bounds[i + 1]
                 WHERE range_bounds[i] < range_bounds[i + 1] OFFSET 0) bounds (range_start, range_end),
             lazyrep_internal.read_wal_records(range_start, range_end)
-        WHERE record_type = 'LOCK' AND resource_manager = 'Heap'),
+        WHERE record_type = 'LOCK' AND resource_manager = 'Heap'
+            -- A subtransaction has a higher id than its parent. The status is read after the list of
+            -- other transactions, which lacks those that have just ended.
+            AND CASE WHEN locker = own_id::xid THEN true
+                WHEN table_ids IS NULL OR (locker::text::bigint - own_number) & 4294967295 > 2147483647
+                    THEN false
+                WHEN locker = ANY (ARRAY(SELECT transactionid FROM pg_lock_status()
+                    WHERE locktype = 'transactionid' AND granted AND pid <> pg_backend_pid())) THEN false
+                ELSE true END),
     candidates AS MATERIALIZED (
         SELECT *, (own_number + distance)::text::xid8 AS full_id FROM lock_records
-        -- A subtransaction has a higher id than its parent. The status is read after the list of
-        -- other transactions, which lacks those that have just ended.
-        WHERE CASE WHEN id IS NULL OR distance > 2147483647 THEN false
+        WHERE CASE WHEN id IS NULL OR id <> ALL (table_ids) THEN false
             WHEN distance = 0 THEN true
-            WHEN locker = ANY (ARRAY(SELECT transactionid FROM pg_lock_status()
-                WHERE locktype = 'transactionid' AND granted AND pid <> pg_backend_pid())) THEN false
             ELSE pg_xact_status((own_number + distance)::text::xid8) = 'in progress' END)
     SELECT id,
         format('(%s,%s)', substring(block_ref FROM 'blk (\d+)'), substring(description FROM 'off:? (\d+)'))::tid,
@@ -116,18 +147,57 @@ EXCEPTION WHEN undefined_file THEN
         HINT = 'Retry the transaction, and keep it shorter.';
 END $$;
 
--- Returns the row locks as events. It must directly follow extract_all. range_bounds lacks the end of
--- the last range, and start_parameter is the argument of mark_wal_start.
+-- Like get_image_expression, and cheaper for most tables.
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_lock_image_expression(table_id oid) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF pg_client_encoding() = 'UTF8'
+        AND EXISTS (SELECT FROM pg_trigger
+            WHERE tgrelid = table_id AND tgfoid = 'lazyrep_internal.capture_binary_row'::regproc)
+        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 'v')
+    THEN
+        RETURN 'record_send(t.*)';
+    END IF;
+    RETURN lazyrep_internal.get_image_expression(table_id);
+END $$;
+
+-- At READ COMMITTED, others can update a row that this transaction holds FOR KEY SHARE, and pruning can
+-- then remove the version that the WAL names. The transaction needs no key for such a lock if it has
+-- deleted the row, or if its new rows reference it with values that give the same key.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_lost_key_share(table_id oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_stat_get_xact_tuples_deleted(table_id) = 0 AND (
+        SELECT bool_and(conpfeqop = conppeqop OR NOT EXISTS (
+            SELECT FROM pg_operator WHERE oid = ANY (conpfeqop) AND oprleft <> oprright
+                AND oprleft <> ALL ('{int2,int4,int8}'::regtype[])))
+        FROM pg_constraint WHERE confrelid = table_id AND (
+            pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) > 0
+            OR EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = conrelid))) IS NOT TRUE
+    THEN
+        RAISE serialization_failure USING MESSAGE = format(
+            'could not serialize access: a row of %s was updated while it was locked FOR KEY SHARE',
+            table_id::regclass);
+    END IF;
+END $$;
+
+-- Returns the row locks as events. It must directly follow extract_all or begin_row_lock_search.
+-- range_bounds lacks the end of the last range, and start_parameter is the argument of mark_wal_start.
 CREATE OR REPLACE FUNCTION lazyrep_internal.extract_row_locks(
     secret bytea, start_parameter text, range_bounds pg_lsn[])
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_tidscan = on
-    SET enable_nestloop = on @EVENT_PLANNER_SETTINGS@ AS $$
+    SET enable_nestloop = on SET plan_cache_mode = force_generic_plan @EVENT_PLANNER_SETTINGS@ AS $$
 DECLARE
     search text := current_setting('lazyrep_internal.row_lock_search');
-    table_ids oid[] := split_part(search, ' ', 1);
+    table_ids oid[] := nullif(split_part(search, ' ', 1), 'own');
+    is_read_committed boolean := current_setting('transaction_isolation') <> 'repeatable read';
     wal_end pg_lsn := split_part(search, ' ', 2);
     locked record;
+    image_query text;
+    row_lock record;
+    latest_id tid;
+    moved_ids tid[];
 BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can extract row locks';
@@ -140,6 +210,7 @@ BEGIN
     WHILE pg_current_wal_flush_lsn() <= wal_end LOOP
         PERFORM pg_sleep(0.001);
     END LOOP;
+    command_id := '2147483647';
     FOR locked IN
         SELECT table_id, array_agg(row_id) AS row_ids, array_agg(lock_kind) AS kinds,
             array_agg(subtransaction) AS subtransactions,
@@ -147,23 +218,45 @@ BEGIN
         FROM (
             -- If the transaction has updated a locked row, the write covers every mode but FOR UPDATE.
             SELECT DISTINCT r.table_id, r.kind AS lock_kind, r.subtransaction,
-                CASE r.kind WHEN 'U' THEN currtid2(r.table_id::regclass::text, r.row_id) ELSE r.row_id END AS row_id
+                CASE WHEN r.kind = 'U' THEN currtid2(r.table_id::regclass::text, r.row_id) ELSE r.row_id END AS row_id
             FROM lazyrep_internal.list_lock_records(table_ids, range_bounds || wal_end) r) row_locks
         GROUP BY table_id
     LOOP
+        relation_id := locked.table_id;
         -- An exclusive lock is this transaction's own if it does not block a share lock. A shared lock
         -- of an unknown subtransaction counts as its own.
-        RETURN QUERY EXECUTE format(
-            'SELECT l.kind, $1, ''2147483647''::cid, image, NULL::bytea '
-                'FROM unnest($2, $3, $4) l (row_id, kind, subtransaction), '
-                'LATERAL (SELECT %s FROM ONLY %s t WHERE t.ctid = l.row_id OFFSET 0) images (image) %s',
-            lazyrep_internal.get_image_expression(locked.table_id), locked.table_id::regclass,
+        image_query := format(
+            'SELECT l.*, (SELECT %s FROM ONLY %s t WHERE t.ctid = l.row_id) AS image '
+                'FROM unnest($1, $2, $3) l (row_id, kind, subtransaction) %s',
+            lazyrep_internal.get_lock_image_expression(relation_id), relation_id::regclass,
             CASE WHEN locked.needs_probe THEN format(
                 'WHERE CASE WHEN l.subtransaction IS NULL OR l.kind IN (''k'', ''s'') THEN true '
                     'WHEN EXISTS (SELECT FROM ONLY %s t WHERE t.ctid = l.row_id FOR SHARE SKIP LOCKED) '
                     'THEN pg_xact_status(l.subtransaction) = ''in progress'' END',
-                locked.table_id::regclass) END)
-        USING locked.table_id, locked.row_ids, locked.kinds, locked.subtransactions;
+                relation_id::regclass) END);
+        -- Each round follows the rows that others have updated since the previous one.
+        LOOP
+            moved_ids := '{}';
+            FOR row_lock IN EXECUTE image_query USING locked.row_ids, locked.kinds, locked.subtransactions
+            LOOP
+                IF row_lock.image IS NOT NULL THEN
+                    kind := row_lock.kind;
+                    first_value := row_lock.image;
+                    RETURN NEXT;
+                ELSIF row_lock.kind = 'k' AND is_read_committed THEN
+                    latest_id := currtid2(relation_id::regclass::text, row_lock.row_id);
+                    IF latest_id = row_lock.row_id THEN
+                        PERFORM lazyrep_internal.check_lost_key_share(relation_id);
+                    ELSE
+                        moved_ids := moved_ids || latest_id;
+                    END IF;
+                END IF;
+            END LOOP;
+            EXIT WHEN moved_ids = '{}';
+            locked.row_ids := moved_ids;
+            locked.kinds := array_fill('k'::"char", ARRAY[cardinality(moved_ids)]);
+            locked.subtransactions := NULL;
+        END LOOP;
     END LOOP;
 END $$;
 

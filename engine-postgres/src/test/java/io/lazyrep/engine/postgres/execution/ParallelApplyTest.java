@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.execution;
 
+import static io.lazyrep.engine.postgres.execution.TestReplica.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,18 +8,11 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.connection.Connector;
-import io.lazyrep.engine.postgres.schema.SessionSettings;
-import io.lazyrep.engine.postgres.server.PostgresServer;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,7 +44,7 @@ class ParallelApplyTest {
                 Integer.toString(LANE_COUNT),
                 PostgresSettings.WRITESETS_PER_LANE.key(),
                 "0"));
-    connectSuperuser();
+    superuser = replica.connectSuperuser();
   }
 
   @AfterAll
@@ -116,6 +110,37 @@ class ParallelApplyTest {
     TestSession.Result result = readBetweenCommits(reader);
     assertThat(result.getSqlState()).isEqualTo("40001");
     assertThat(result.getRows()).isEmpty();
+  }
+
+  @Test
+  void noEpochStartsDuringAStatementAtReadCommitted() {
+    Writeset writeset = capture(UPDATE_ALL);
+    executeScript("BEGIN; LOCK TABLE public.locked");
+    TestSession.Transaction reader = session.beginAtHome();
+    reader.send(TestSession.toQueries("TABLE locked", LIST_VALUES), true);
+    waitUntil(() -> queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1);
+    double laneSum = getLaneSum();
+
+    replica.commit(writeset, version -> {});
+    executeScript("COMMIT");
+
+    assertThat(getLaneSum()).isEqualTo(laneSum + 1);
+    assertThat(reader.awaitResult().getRows()).containsExactly("1|100");
+  }
+
+  @Test
+  void statementAtReadCommittedWaitsForTheRunningEpoch() {
+    Writeset writeset = capture(UPDATE_ALL);
+    TestSession.Transaction reader = session.beginAtHome();
+    assertThat(reader.query(LIST_VALUES)).containsExactly("0|100");
+    addLaneTrigger("DEFERRED", "1", "PERFORM pg_sleep(0.3);");
+
+    CompletableFuture<Void> applied = replica.startBatch(writeset);
+    waitUntil(() -> queryNumber("SELECT count(*) FROM public.counters WHERE value = 1") > 0);
+
+    assertThat(reader.query(LIST_VALUES)).containsExactly("1|100");
+    reader.commit();
+    applied.join();
   }
 
   @Test
@@ -283,20 +308,8 @@ class ParallelApplyTest {
   private static long restartEngine() throws IOException {
     executeScript("CHECKPOINT");
     long version = replica.start();
-    connectSuperuser();
+    superuser = replica.connectSuperuser();
     return version;
-  }
-
-  private static void connectSuperuser() throws IOException {
-    Path pidFile = directory.resolve(PostgresServer.DATA).resolve("postmaster.pid");
-    Connector connector =
-        new Connector(
-            replica.reactor.getEventLoop(),
-            replica.reactor.getUnixChannelType(),
-            Path.of(Files.readAllLines(pidFile).get(4), ".s.PGSQL.5432"),
-            "lazyrep");
-    superuser =
-        replica.await(() -> connector.connectAsSuperuser(SessionSettings.createAgentSettings()));
   }
 
   private static void executeScript(String sql) {
@@ -313,13 +326,5 @@ class ParallelApplyTest {
 
   private static double getLaneSum() {
     return replica.metrics.summary("lazyrep.postgres.apply_lanes").totalAmount();
-  }
-
-  private static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(deadlineNanos - System.nanoTime()).as("remaining nanoseconds").isPositive();
-      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
-    }
   }
 }

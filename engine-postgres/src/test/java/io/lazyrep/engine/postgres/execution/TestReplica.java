@@ -14,19 +14,29 @@ import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.PostgresEngine;
 import io.lazyrep.engine.postgres.TestPostgres;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NettyTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A {@link PostgresEngine} whose caller is the only certifier: every writeset commits. */
 final class TestReplica implements AutoCloseable {
@@ -34,11 +44,13 @@ final class TestReplica implements AutoCloseable {
   final NettyReactor reactor;
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+  private final Path directory;
   private final NettyTransport transport;
   private long version;
   private long sessionCount;
 
   TestReplica(Path directory, Map<String, String> settings) {
+    this.directory = directory;
     ClusterConfig cluster = TestPostgres.createCluster(settings);
     NodeConfig node = new NodeConfig("replica-1", Role.REPLICA, "127.0.0.1", 0, 0, 0, directory);
     transport = NettyTransport.createClient(cluster);
@@ -85,16 +97,46 @@ final class TestReplica implements AutoCloseable {
 
   /** Applies {@code writeset} as the next version, after passing that to {@code onVerdict}. */
   synchronized void commit(Writeset writeset, LongConsumer onVerdict) {
-    List<String> tables = writeset.tables().stream().map(TableAccess::table).toList();
-    CommittedWriteset committed =
-        new CommittedWriteset(
-            ++version, version, writeset.changesSchema(), tables, List.of(), writeset.changes());
+    CommittedWriteset committed = appendWriteset(writeset);
     await(
         () -> {
           CompletableFuture<Void> applied = engine.apply(List.of(committed));
           onVerdict.accept(committed.version());
           return applied;
         });
+  }
+
+  /** Starts to apply {@code writesets} as one batch of the next versions. */
+  synchronized CompletableFuture<Void> startBatch(Writeset... writesets) {
+    List<CommittedWriteset> batch = Stream.of(writesets).map(this::appendWriteset).toList();
+    return CompletableFuture.supplyAsync(() -> engine.apply(batch), reactor)
+        .thenCompose(applied -> applied);
+  }
+
+  private synchronized CommittedWriteset appendWriteset(Writeset writeset) {
+    List<String> tables = writeset.tables().stream().map(TableAccess::table).toList();
+    return new CommittedWriteset(
+        ++version, version, writeset.changesSchema(), tables, List.of(), writeset.changes());
+  }
+
+  /** The connection ends with the next restart. */
+  BackendConnection connectSuperuser() throws IOException {
+    Path pidFile = directory.resolve(PostgresServer.DATA).resolve("postmaster.pid");
+    Connector connector =
+        new Connector(
+            reactor.getEventLoop(),
+            reactor.getUnixChannelType(),
+            Path.of(Files.readAllLines(pidFile).get(4), ".s.PGSQL.5432"),
+            "lazyrep");
+    return await(() -> connector.connectAsSuperuser(SessionSettings.createAgentSettings()));
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime()).as("remaining nanoseconds").isPositive();
+      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    }
   }
 
   <T> T await(Supplier<CompletableFuture<T>> action) {

@@ -95,9 +95,21 @@ final class TestSession {
     private final EngineTransaction transaction;
 
     private Transaction(boolean isExplicit) {
+      this(isExplicit, false, false);
+    }
+
+    private Transaction(boolean isExplicit, boolean isReadCommitted, boolean isAtHome) {
       TransactionStart start =
           new TransactionStart(
-              id, state, 0, isExplicit, false, isPinned, TransactionStart.Mode.NORMAL);
+              id,
+              state,
+              0,
+              isExplicit,
+              false,
+              isPinned,
+              TransactionStart.Mode.NORMAL,
+              isReadCommitted,
+              isAtHome);
       transaction =
           replica.await(() -> CompletableFuture.completedFuture(replica.engine.begin(start, this)));
     }
@@ -204,6 +216,11 @@ final class TestSession {
 
   Transaction begin() {
     return new Transaction(true);
+  }
+
+  /** Begins a transaction at READ COMMITTED that commits in place. */
+  Transaction beginAtHome() {
+    return new Transaction(true, true, true);
   }
 
   /** Starts {@code statements} as one implicit transaction. */

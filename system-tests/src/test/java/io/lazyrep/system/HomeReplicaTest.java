@@ -1,0 +1,117 @@
+package io.lazyrep.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.EngineKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Locks of one replica protect nothing from the writesets of another, or after its failure. */
+class HomeReplicaTest {
+  @RegisterExtension
+  static final SharedClusters CLUSTERS =
+      new SharedClusters(builder -> builder.replicas(2).certifiers(1));
+
+  private TestCluster cluster;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    cluster = CLUSTERS.get(EngineKind.POSTGRES);
+    cluster.execute(
+        "DROP TABLE IF EXISTS orders, events, visits",
+        "CREATE TABLE events (id int PRIMARY KEY, sold_count int)",
+        "CREATE TABLE orders (id int PRIMARY KEY, event_id int REFERENCES events)",
+        "CREATE TABLE visits (id int)",
+        "INSERT INTO events VALUES (1, 0)");
+  }
+
+  /** The applier passes the first transaction without a wait, and a later statement sees that. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM events                        | INSERT INTO orders VALUES (1, 1)
+          DELETE FROM events                        | SELECT id FROM events FOR KEY SHARE
+          UPDATE events SET sold_count = 1          | SELECT id FROM events FOR UPDATE
+          SELECT id FROM events OFFSET 0 FOR UPDATE | SELECT id FROM events FOR SHARE
+          """)
+  void keyThatTheApplierDoesNotLockStillConflicts(String heldStatement, String otherStatement)
+      throws SQLException {
+    try (Connection holder = connectTo("replica-1");
+        Connection other = connectTo("replica-2")) {
+      Sql.execute(holder, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      Sql.execute(holder, heldStatement);
+      Sql.execute(other, "BEGIN; " + otherStatement + "; INSERT INTO visits VALUES (1); COMMIT");
+      assertThat(Sql.queryValue(holder, "SELECT count(*) FROM visits")).isEqualTo("1");
+      Sql.execute(holder, "INSERT INTO visits VALUES (2)");
+
+      Sql.assertFails(holder, "COMMIT", "40001");
+    }
+  }
+
+  @Test
+  void rowOfAnotherReplicaIsNoConflictBeforeItsTableIsWritten() throws SQLException {
+    try (Connection writer = connectTo("replica-1");
+        Connection other = connectTo("replica-2")) {
+      Sql.execute(writer, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      Sql.execute(writer, "INSERT INTO visits VALUES (1)");
+      Sql.execute(other, "UPDATE events SET sold_count = sold_count + 1");
+      Sql.execute(writer, "UPDATE events SET sold_count = sold_count + 1");
+      Sql.execute(writer, "COMMIT");
+
+      assertThat(Sql.queryValue(other, "SELECT sold_count FROM events")).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void historyIsValidWhileTheHomeIsKilledAndPaused() throws Exception {
+    FaultHistory.checkHistory(
+        cluster,
+        () -> {
+          String homeId = waitForHome();
+          cluster.restart(homeId);
+          cluster.waitUntilUp();
+          homeId = waitForHome();
+          cluster.pause(homeId);
+          String successorId = homeId.equals("replica-1") ? "replica-2" : "replica-1";
+          double commitCount = countCommitsInPlace(successorId);
+          cluster.waitUntil(
+              "the home has moved", () -> countCommitsInPlace(successorId) > commitCount + 20);
+          cluster.resume(homeId);
+        });
+  }
+
+  /** Returns the first replica that commits 50 further transactions in place. */
+  private String waitForHome() {
+    double firstCount = countCommitsInPlace("replica-1");
+    double secondCount = countCommitsInPlace("replica-2");
+    cluster.waitUntil(
+        "a replica commits in place",
+        () ->
+            countCommitsInPlace("replica-1") > firstCount + 50
+                || countCommitsInPlace("replica-2") > secondCount + 50);
+    return countCommitsInPlace("replica-1") > firstCount + 50 ? "replica-1" : "replica-2";
+  }
+
+  private double countCommitsInPlace(String replicaId) {
+    return cluster
+        .fetchHttp(replicaId, "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("lazyrep_postgres_commits_in_place_total"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
+  private Connection connectTo(String replicaId) throws SQLException {
+    Connection connection = cluster.connect();
+    Sql.execute(connection, "SET lazyrep.replica = '" + replicaId + "'");
+    return connection;
+  }
+}
