@@ -5,6 +5,7 @@ import io.lazyrep.check.model.ModelKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,8 +42,9 @@ public final class CheckSettings {
       names = "--models",
       split = ",",
       paramLabel = "NAME",
-      description = "${COMPLETION-CANDIDATES}. Default: all.")
-  public List<ModelKind> models = new ArrayList<>(List.of(ModelKind.values()));
+      description = "${COMPLETION-CANDIDATES}. Default: all but migrations.")
+  public List<ModelKind> models =
+      new ArrayList<>(Stream.of(ModelKind.values()).filter(ModelKind::isDefault).toList());
 
   @Option(
       names = "--max-commit-gap-ms",

@@ -10,7 +10,8 @@ public enum ModelKind {
   SEATS(1),
   UNIQUE(1),
   FOREIGN_KEY(1),
-  ROW_LOCKS(2);
+  ROW_LOCKS(2),
+  MIGRATIONS(4);
 
   private final int weight;
 
@@ -23,9 +24,15 @@ public enum ModelKind {
     return weight;
   }
 
+  /** Whether it runs on every engine, and without a request. */
+  public boolean isDefault() {
+    return this != MIGRATIONS;
+  }
+
   public Model createModel(Checks checks) {
     return switch (this) {
       case LIST_APPEND -> new ListAppendModel(checks);
+      case MIGRATIONS -> new MigrationModel(checks);
       case BANK -> new BankModel(checks);
       case SEATS -> new SeatsModel(checks);
       case UNIQUE -> new UniqueModel(checks);
