@@ -2,6 +2,8 @@ package io.lazyrep.engine.postgres;
 
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.IndexChangeRequest;
+import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
@@ -197,6 +199,16 @@ public final class PostgresEngine implements Engine {
   @Override
   public CompletableFuture<Analysis> analyze(SessionState state, Statement statement) {
     return getExecutor().analyze(state, statement);
+  }
+
+  @Override
+  public CompletableFuture<IndexChangeStatus> advanceIndexChange(IndexChangeRequest request) {
+    return getExecutor().advanceIndexChange(request);
+  }
+
+  @Override
+  public long getOldestBuildVersion() {
+    return run.executor == null ? Long.MAX_VALUE : run.executor.getOldestBuildVersion();
   }
 
   @Override

@@ -18,6 +18,7 @@ class SqlCasesTest {
   @ParameterizedTest
   @CsvSource({
     "POSTGRES, sql_cases_locks",
+    "POSTGRES, sql_cases_migrations",
     "POSTGRES, sql_cases_public",
     "POSTGRES, sql_cases_sessions",
     "POSTGRES, sql_cases_wrong_results",

@@ -69,6 +69,7 @@ record CatalogRows(
               OR NOT lazyrep_internal.is_repeatable(expression))
             UNION ALL SELECT indrelid FROM pg_index
               WHERE indrelid = ANY ($1) AND indrelid >= 16384 AND lazyrep_internal.has_fallible_keys(indexrelid)
+            UNION ALL SELECT table_id FROM lazyrep_internal.index_changes WHERE runs_user_code
             UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgenabled IN ('A', 'R')
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_enabled IN ('A', 'R')),
           c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND NOT tgisinternal
@@ -222,6 +223,7 @@ record CatalogRows(
             WHERE class.oid = indclass[k - 1]) END
         WHERE (indisunique OR indisexclusion) AND indrelid = ANY (ARRAY(
           SELECT oid FROM lazyrep_internal.user_relations WHERE oid = ANY ($1::oid[])))
+          AND NOT lazyrep_internal.is_pending_index(indexrelid)
         ORDER BY indrelid, indisprimary DESC, 3, k
         """;
 

@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.IndexChangeRequest;
+import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
@@ -23,6 +25,7 @@ import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
+import io.lazyrep.engine.postgres.index.IndexChanges;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.BlockerResolver;
 import io.lazyrep.engine.postgres.pool.LockWaitResolver;
@@ -67,6 +70,7 @@ public final class TransactionExecutor {
   private final ServerMonitor monitor;
   private final BackendPool pool;
   private final BlockerResolver blockerResolver;
+  private final IndexChanges indexChanges;
   private final LockWaitResolver lockWaitResolver;
   private final ApplyCoordinator applyCoordinator;
   private final InPlaceCommitter inPlaceCommitter;
@@ -115,6 +119,8 @@ public final class TransactionExecutor {
     pool =
         new BackendPool(connector, database, monitor, scheduler, context.cluster(), failureHandler);
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
+    indexChanges = database.createIndexChanges(catalogConnection, scheduler);
+    blockerResolver.setOtherBlockerListener(indexChanges::onApplierBlocked);
     lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler);
     inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, inPlaceCommitter, scheduler);
@@ -186,6 +192,17 @@ public final class TransactionExecutor {
         .thenApply(StatementFacts::analysis);
   }
 
+  /** Implements {@code Engine.advanceIndexChange}. */
+  public CompletableFuture<IndexChangeStatus> advanceIndexChange(IndexChangeRequest request) {
+    SessionState state = request.state();
+    return indexChanges.advance(
+        request, new AnalysisContext(findSettings(state, state.settings()), pool));
+  }
+
+  public long getOldestBuildVersion() {
+    return indexChanges.getOldestBuildVersion();
+  }
+
   /** Returns the SCRAM verifier of {@code user}, or nothing if that role cannot log in. */
   public CompletableFuture<Optional<String>> fetchVerifier(String user) {
     return catalogConnection
@@ -234,6 +251,7 @@ public final class TransactionExecutor {
               schemaFacts = facts;
               definitionChanges.endChange(change);
               nextFacts.complete(facts);
+              indexChanges.onSchemaChanged();
             });
   }
 
