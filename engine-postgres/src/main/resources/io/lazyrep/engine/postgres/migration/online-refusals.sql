@@ -17,3 +17,6 @@ SELECT format('table %s has a virtual column and no key as its replica identity,
   'is published. Give it a primary key and REPLICA IDENTITY DEFAULT.', oid::regclass)
 FROM (@SOURCE_TABLES@) t
 WHERE oid = ANY (@TABLES@) AND has_virtual_column AND (needs_full_identity OR relreplident = 'f')
+UNION ALL
+SELECT format('a generated column of table %s uses tableoid, which differs in the copy. Drop it.', adrelid::regclass)
+FROM pg_attrdef WHERE adrelid = ANY (@TABLES@) AND adbin::text ~ ':varattno -'
