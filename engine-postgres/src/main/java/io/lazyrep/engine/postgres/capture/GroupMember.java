@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -151,7 +150,7 @@ final class GroupMember {
 
   private static CompletableFuture<LongOpenHashSet> computeKeys(
       Table table, KeyDefinition key, List<byte[]> images, CaptureContext context) {
-    Map<byte[], RowImage> records = new IdentityHashMap<>();
+    IdentityHashMap<byte[], RowImage> records = new IdentityHashMap<>();
     CompletableFuture<Void> derived = CompletableFuture.completedFuture(null);
     if (table.keys().derivation() == null) {
       images.forEach(image -> records.put(image, RowImage.parseBinary(ByteBuffer.wrap(image))));

@@ -38,7 +38,7 @@ public final class RowSizeVerifier {
         WHERE attrelid = $1::int8::oid AND attnum > 0 AND NOT attisdropped) a
       WHERE attlen = -1 AND (attstorage = 'p' OR EXISTS (
         SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = relam
-        WHERE indrelid = attrelid AND amname IN ('btree', 'brin') AND (attnum = ANY (indkey)
+        WHERE indrelid = attrelid AND indisready AND amname IN ('btree', 'brin') AND (attnum = ANY (indkey)
           OR indexprs::text ~ format(':varattno (0|%s) ', attnum))))
       """;
 
