@@ -6,6 +6,9 @@ import io.lazyrep.bench.report.BenchReport;
 import io.lazyrep.cli.local.Processes;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -44,8 +47,12 @@ class MembershipTest {
 
   @ParameterizedTest
   @EnumSource(EngineKind.class)
-  void everyNodeIsRestartedInTurnUnderLoad(EngineKind engine) {
+  void everyNodeIsRestartedInTurnUnderLoadWithASecondSecret(EngineKind engine) throws Exception {
     TestCluster cluster = CLUSTERS.get(engine);
+    String earlierId = commitTransaction(cluster);
+    Path secretFile = cluster.getDirectory().resolve("secret");
+    String newSecret = "the second secret, which is long enough\n";
+    Files.writeString(secretFile, newSecret, StandardOpenOption.APPEND);
     BackgroundOnSale load = BackgroundOnSale.start(cluster, 30);
     for (NodeConfig node : cluster.getConfig().nodes()) {
       cluster.runOnDirectory("cluster", "stop-node", node.id()).requireSuccess();
@@ -54,6 +61,27 @@ class MembershipTest {
     }
     load.assertPassed();
     cluster.assertReplicasIdentical();
+
+    String laterId = commitTransaction(cluster);
+    Files.writeString(secretFile, newSecret);
+    cluster.restart("dispatcher-2");
+    cluster.waitUntilUp();
+    try (Connection withBoth = cluster.connect(1);
+        Connection withNew = cluster.connect(2)) {
+      String query = "SELECT lazyrep.transaction_status('%s')";
+      assertThat(Sql.queryValue(withBoth, query.formatted(earlierId))).isEqualTo("committed");
+      assertThat(Sql.queryValue(withNew, query.formatted(laterId))).isEqualTo("committed");
+      Sql.assertFails(withNew, query.formatted(earlierId), "22023");
+    }
+  }
+
+  private static String commitTransaction(TestCluster cluster) throws SQLException {
+    try (Connection connection = cluster.connect(1)) {
+      connection.setAutoCommit(false);
+      String id = Sql.queryValue(connection, "SELECT lazyrep.transaction_id()");
+      connection.commit();
+      return id;
+    }
   }
 
   @ParameterizedTest

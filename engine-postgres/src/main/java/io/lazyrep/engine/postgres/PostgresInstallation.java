@@ -29,21 +29,41 @@ public record PostgresInstallation(Path binDirectory, int majorVersion) {
    * @throws IllegalStateException with installation instructions if there is none
    */
   public static PostgresInstallation locate(ClusterConfig cluster) {
+    return locate(cluster, MIN_VERSION, MAX_VERSION);
+  }
+
+  /** Like the other overload, for the major version that has written {@code dataDirectory}. */
+  public static PostgresInstallation locate(ClusterConfig cluster, Path dataDirectory)
+      throws IOException {
+    String text = Files.readString(dataDirectory.resolve("PG_VERSION")).strip();
+    if (!text.matches("[0-9]{2}")) {
+      // The server reports the corruption.
+      return locate(cluster);
+    }
+    try {
+      return locate(cluster, Integer.parseInt(text), Integer.parseInt(text));
+    } catch (IllegalStateException missing) {
+      throw new IOException(
+          "the data needs PostgreSQL " + text + ", and lazyrep " + missing.getMessage(), missing);
+    }
+  }
+
+  private static PostgresInstallation locate(
+      ClusterConfig cluster, int minVersion, int maxVersion) {
     String configured = cluster.get(PostgresSettings.BIN_DIRECTORY);
     List<String> candidates = configured.isEmpty() ? listCandidates() : List.of(configured);
     for (String candidate : candidates) {
       Path directory = Path.of(candidate).toAbsolutePath();
       int version = readMajorVersion(directory);
-      if (version >= MIN_VERSION && version <= MAX_VERSION) {
+      if (version >= minVersion && version <= maxVersion) {
         return new PostgresInstallation(directory, version);
       }
     }
     throw new IllegalStateException(
         String.format(
-            "found no postgres and initdb of PostgreSQL %d to %d %s. Install the server, on Debian"
+            "found no postgres and initdb of PostgreSQL %s %s. Install the server, on Debian"
                 + " or Ubuntu with \"apt-get install postgresql\", or set %s to its bin directory",
-            MIN_VERSION,
-            MAX_VERSION,
+            minVersion == maxVersion ? minVersion : minVersion + " to " + maxVersion,
             configured.isEmpty() ? "on PATH or in a package directory" : "in " + configured,
             PostgresSettings.BIN_DIRECTORY.key()));
   }

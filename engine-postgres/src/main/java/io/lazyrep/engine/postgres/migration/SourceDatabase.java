@@ -16,8 +16,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One read-only snapshot of the database that is imported. The methods block. */
+/**
+ * One read-only snapshot of the database that is imported. The methods block.
+ *
+ * <p>The source may be another cluster, to move to a new major version. Its sessions then have
+ * snapshots of their own, and the comparison fails if a writer is still running.
+ */
 public final class SourceDatabase implements AutoCloseable {
   /** The settings that any client may store and that the agent's sessions tolerate. */
   private static final String IS_IMPORTED_SETTING =
@@ -34,11 +40,18 @@ public final class SourceDatabase implements AutoCloseable {
   private static final String HAS_PASSWORD_ACCESS =
       "SELECT has_table_privilege('pg_authid', 'SELECT')::text";
 
+  /** A client of a dispatcher is no superuser, and its server has the agent's objects. */
+  private static final String IS_CLUSTER =
+      "SELECT (NOT rolsuper AND to_regproc('pg_catalog.lazyrep_raise') IS NOT NULL)::text"
+          + " FROM pg_roles WHERE rolname = current_user";
+
   private final ClusterConfig cluster;
   private final ClientPrograms programs;
   private final List<String> dumpOptions;
   private final PsqlSession session;
-  private final String snapshotId;
+
+  /** Null if the source is a cluster, whose sessions cannot share a snapshot. */
+  private final @Nullable String snapshotId;
 
   /** {@code exclusions} are options of pg_dump, such as {@code --exclude-table=logs}. */
   public SourceDatabase(ClusterConfig cluster, String connectionString, List<String> exclusions)
@@ -53,11 +66,14 @@ public final class SourceDatabase implements AutoCloseable {
     programs = new ClientPrograms(PostgresInstallation.locate(cluster), connectionString, Map.of());
     session = new PsqlSession(programs);
     session.executeScript(beginScript);
-    snapshotId = session.queryValue("SELECT pg_export_snapshot()");
+    boolean isCluster = Boolean.parseBoolean(session.queryValue(IS_CLUSTER));
+    snapshotId = isCluster ? null : session.queryValue("SELECT pg_export_snapshot()");
     dumpOptions = new ArrayList<>(exclusions);
+    if (snapshotId != null) {
+      dumpOptions.add("--snapshot=" + snapshotId);
+    }
     dumpOptions.addAll(
         List.of(
-            "--snapshot=" + snapshotId,
             "--exclude-schema=" + SourcePublication.NAME,
             "--no-blobs",
             "--no-publications",
@@ -97,6 +113,9 @@ public final class SourceDatabase implements AutoCloseable {
 
   /** Returns what prevents the import, beyond what {@link StagingDatabase} finds in the schema. */
   public List<String> listRefusals() throws IOException {
+    if (snapshotId == null) {
+      return List.of();
+    }
     return session.queryColumn(
         """
         SELECT format('the name of role %%I is reserved. Rename it.', rolname) FROM pg_roles WHERE rolname = '%s'
@@ -177,7 +196,7 @@ public final class SourceDatabase implements AutoCloseable {
             "--file=" + archive,
             "--compress=1",
             "--no-sync",
-            "--jobs=" + jobCount));
+            "--jobs=" + (snapshotId == null ? 1 : jobCount)));
   }
 
   /** Reads only the objects of {@code importedNames}, as {@link ContentSummary} names them. */
@@ -204,7 +223,9 @@ public final class SourceDatabase implements AutoCloseable {
 
   /** Returns the statements with which another session starts a transaction in the snapshot. */
   String getSnapshotImport() {
-    return BEGIN + "; SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(snapshotId);
+    return snapshotId == null
+        ? BEGIN
+        : BEGIN + "; SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(snapshotId);
   }
 
   /**
@@ -239,6 +260,7 @@ public final class SourceDatabase implements AutoCloseable {
   private String readQuery(String name) throws IOException {
     return PsqlSession.readScript(name)
         .replace("@IS_IMPORTED_SETTING@", IS_IMPORTED_SETTING)
+        .replace("@AGENT@", SqlText.quoteLiteral(Connector.SUPERUSER))
         .replace("@OWNER@", SqlText.quoteLiteral(cluster.owner()))
         .replace("@DATABASE@", SqlText.quoteLiteral(cluster.database()));
   }

@@ -72,10 +72,11 @@ public final class PostgresServer implements DatabaseServer {
    */
   @Override
   public Path start() throws IOException, InterruptedException {
-    PostgresInstallation installation = PostgresInstallation.locate(cluster);
     stop("QUIT");
     ServerAccount account = prepareData();
     Path data = directory.resolve(DATA);
+    // A newer major version may have been installed beside the one that wrote the data.
+    PostgresInstallation installation = PostgresInstallation.locate(cluster, data);
     // No process of this server runs, and another process may have the recorded id by now.
     Files.deleteIfExists(data.resolve(PostmasterFile.NAME));
 

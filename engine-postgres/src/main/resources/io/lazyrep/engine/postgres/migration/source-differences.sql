@@ -2,7 +2,7 @@
 SELECT format('role %I loses the attribute %s', rolname, attribute)
 FROM pg_roles, LATERAL (VALUES (rolsuper, 'SUPERUSER'), (rolbypassrls AND NOT rolsuper, 'BYPASSRLS'),
   (rolreplication AND NOT rolsuper, 'REPLICATION')) attributes (is_set, attribute)
-WHERE is_set AND rolname !~ '^pg_'
+WHERE is_set AND rolname !~ '^pg_' AND rolname <> @AGENT@
 UNION ALL
 SELECT format('role %s loses its membership in %s', member::regrole, roleid::regrole)
 FROM pg_auth_members WHERE pg_get_userbyid(roleid) ~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'

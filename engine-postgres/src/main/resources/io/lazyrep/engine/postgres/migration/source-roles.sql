@@ -1,7 +1,7 @@
 -- The statements that recreate the source's roles, with their settings and their privileges on the
 -- database. No role keeps an attribute with which it could write without being replicated.
 WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database()),
-roles AS (SELECT * FROM pg_roles WHERE rolname !~ '^pg_' AND rolname <> @OWNER@),
+roles AS (SELECT * FROM pg_roles WHERE rolname !~ '^pg_' AND rolname NOT IN (@OWNER@, @AGENT@)),
 stored_settings AS (
   SELECT setrole, setdatabase, setting
   FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name

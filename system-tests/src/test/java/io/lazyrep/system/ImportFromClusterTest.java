@@ -1,0 +1,41 @@
+package io.lazyrep.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.EngineKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** The way to a new major version of PostgreSQL. */
+class ImportFromClusterTest {
+  @Test
+  void copiesRowsSequencesAndRolesThroughADispatcher() throws SQLException {
+    try (TestCluster source = startCluster();
+        TestCluster target = startCluster()) {
+      source.execute(
+          "CREATE TABLE fans (id serial PRIMARY KEY, name text)",
+          "INSERT INTO fans (name) VALUES ('a'), ('b')",
+          "CREATE ROLE reader; GRANT SELECT ON fans TO reader");
+
+      String from = "--from=postgresql://lazyrep@" + source.getSqlAddresses().get(0) + "/lazyrep";
+      assertThat(target.runOnDirectory("import", from).requireSuccess())
+          .contains("equal      table public.fans: 2 rows")
+          .doesNotContain("lazyrep_");
+
+      try (Connection connection = target.connect()) {
+        Sql.execute(connection, "INSERT INTO fans (name) VALUES ('c'); SET ROLE reader");
+        assertThat(Sql.queryColumn(connection, "SELECT id || name FROM fans ORDER BY id"))
+            .containsExactly("1a", "2b", "3c");
+      }
+    }
+  }
+
+  private static TestCluster startCluster() {
+    return TestCluster.builder(EngineKind.POSTGRES)
+        .certifiers(1)
+        .replicas(1)
+        .dispatchers(1)
+        .start();
+  }
+}
