@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The backends on which client transactions run.
  *
- * <p>More running backends than cores only add context switches, so the pool grows only while few
- * of its backends make progress. One that waits for its client or runs a long statement does not
- * count, so neither delays short transactions.
+ * <p>More running backends than cores only add context switches, so the pool lends and grows only
+ * while few of its backends make progress. One that waits for its client or runs a long statement
+ * does not count, so neither delays short transactions.
  */
 public final class BackendPool {
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
@@ -263,6 +263,9 @@ public final class BackendPool {
     isDispatching = true;
     for (Deque<Waiter> queue = selectQueue(); queue != null; queue = selectQueue()) {
       Borrower borrower = queue.element().borrower();
+      if (!borrower.isAtHome() && isSaturated()) {
+        break;
+      }
       PooledBackend backend = takeIdleBackend(borrower);
       if (backend == null) {
         grow(borrower.getSettings().getLogin());
@@ -325,14 +328,32 @@ public final class BackendPool {
     return selected;
   }
 
+  /** Whether a further statement would only delay those that run. */
+  private boolean isSaturated() {
+    long now = scheduler.getNanoTime();
+    return backends.size() - idleBackends.size() >= getActiveLimit()
+        && countBackends(
+                backend ->
+                    backend.borrower != null
+                        && !backend.borrower.isAtHome()
+                        && isActive(backend, now))
+            >= getActiveLimit();
+  }
+
+  private int getActiveLimit() {
+    return maxActiveCount * (isDiskBound ? DISK_BOUND_FACTOR : 1);
+  }
+
+  private static boolean isActive(PooledBackend backend, long nowNanos) {
+    return !backend.connection.isIdle() && !backend.hasRunLong(nowNanos);
+  }
+
   private void grow(ClientSettings.Login login) {
     if (openingCount >= Math.min(MAX_OPENING_COUNT, getWaiterCount())) {
       return;
     }
     long now = scheduler.getNanoTime();
-    int activeCount =
-        countBackends(backend -> !backend.connection.isIdle() && !backend.hasRunLong(now));
-    if (activeCount + openingCount >= maxActiveCount * (isDiskBound ? DISK_BOUND_FACTOR : 1)) {
+    if (countBackends(backend -> isActive(backend, now)) + openingCount >= getActiveLimit()) {
       return;
     }
     if (backends.size() + openingCount >= maxCount) {

@@ -17,6 +17,11 @@ public interface Borrower {
   /** Whether it may keep its backend while it waits for its client. */
   boolean isInteractive();
 
+  /** Whether its statements often wait for row locks, and then use no core. */
+  default boolean isAtHome() {
+    return false;
+  }
+
   /** Whether its session would not notice that the custom parameter {@code name} is defined. */
   boolean acceptsCustomSetting(String name);
 

@@ -21,7 +21,7 @@ import java.util.Map;
  * replica adds no delay. Otherwise it grows until that one ends or it is full.
  */
 public final class ReadGrouper {
-  /** A group that has run for longer no longer delays the next one. */
+  /** A group that has run for longer no longer delays the next one, unless the pool has a queue. */
   private static final long OVERTAKE_NANOS = Duration.ofMillis(3).toNanos();
 
   private static final int MAX_GROUP_SIZE = 32;
@@ -61,7 +61,8 @@ public final class ReadGrouper {
         || (lane.waiting.size() >= DISK_BOUND_GROUP_SIZE && executor.getPool().isDiskBound())) {
       startGroup(settings, lane);
     } else if (lane.runningCount == 0
-        || executor.getScheduler().getNanoTime() - lane.lastStartNanos > OVERTAKE_NANOS) {
+        || (executor.getScheduler().getNanoTime() - lane.lastStartNanos > OVERTAKE_NANOS
+            && executor.getPool().getWaiterCount() == 0)) {
       scheduleStart(settings, lane);
     }
     return true;

@@ -429,6 +429,7 @@ public final class PostgresTransaction
     submitPreview();
   }
 
+  @Override
   public boolean isAtHome() {
     return homeCommit != null;
   }
