@@ -53,6 +53,11 @@ public final class PostgresSettings {
           1,
           "A transaction whose changed rows exceed this size, with 64 bytes more for each, is applied"
               + " on a connection of its own before it commits.");
+  public static final Setting<Duration> SLOW_DDL =
+      Setting.ofMillis(
+          "postgres.slow_ddl_ms",
+          200,
+          "A schema change that has taken this long on its origin is applied like a large transaction.");
   public static final Setting<Integer> LARGE_TRANSFER_MB =
       Setting.ofInt(
           "postgres.large_transfer_mb_per_second",
@@ -156,6 +161,7 @@ public final class PostgresSettings {
           PREFETCH_THRESHOLD_US,
           LARGE_TRANSACTION_KB,
           LARGE_TRANSFER_MB,
+          SLOW_DDL,
           CONNECTION_WAIT_TIMEOUT,
           MAX_TRANSACTION_AGE,
           RESPONSE_TIMEOUT);

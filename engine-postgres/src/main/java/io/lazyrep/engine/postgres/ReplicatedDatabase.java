@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedDatabase {
   private static final int SECRET_BYTES = 16;
+  private static final int MAX_COPIED_TABLES = 1000;
 
   /** Only a local transaction with DDL on a table blocks the computation of its keys. */
   private static final String KEY_LOCK_TIMEOUT = "250ms";
@@ -119,7 +121,11 @@ public final class ReplicatedDatabase {
                                     walTracker,
                                     eventLoop,
                                     secret,
-                                    large),
+                                    large,
+                                    Caffeine.newBuilder()
+                                        .maximumSize(MAX_COPIED_TABLES)
+                                        .executor(Runnable::run)
+                                        .build()),
                                 List.of(
                                     applierConnection,
                                     keyConnection,

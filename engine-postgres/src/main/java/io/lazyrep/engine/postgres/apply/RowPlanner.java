@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the row changes and truncations of consecutive steps into statements, for one schema. */
 final class RowPlanner {
+  static final String ANALYZE_SQL = "SELECT lazyrep_internal.analyze_if_empty($1::int8::oid)";
   private static final int MIN_ANALYZED_ROWS = 1000;
 
   private final Catalog catalog;
@@ -127,11 +128,7 @@ final class RowPlanner {
   private void addAnalysisCall(List<Supplier<Call>> calls, Step.Rows rows) {
     Table table = getTable(rows.table());
     if (rows.inserted().size() >= MIN_ANALYZED_ROWS && !table.needsOwnerRights()) {
-      calls.add(
-          () ->
-              new Call(
-                  "SELECT lazyrep_internal.analyze_if_empty($1::int8::oid)",
-                  new Object[] {table.oid()}));
+      calls.add(() -> new Call(ANALYZE_SQL, new Object[] {table.oid()}));
     }
   }
 
@@ -157,7 +154,7 @@ final class RowPlanner {
         .collect(Collectors.joining(", ", "TRUNCATE ", ""));
   }
 
-  private Table getTable(TableName name) {
+  Table getTable(TableName name) {
     Table table = catalog.findTable(name);
     if (table == null) {
       throw new IllegalStateException("the log changes table " + name + ", which does not exist");

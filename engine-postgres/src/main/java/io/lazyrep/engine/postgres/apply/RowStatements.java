@@ -148,7 +148,7 @@ record RowStatements(String delete, @Nullable String update, String insert) {
     return "unnest(" + ImageArrays.PLACEHOLDER + ") u" + aliases;
   }
 
-  private static IntStream streamStoredFields(Table table) {
+  static IntStream streamStoredFields(Table table) {
     return IntStream.range(0, table.columns().size())
         .filter(field -> !table.columns().get(field).isGenerated());
   }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.capture;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
@@ -24,8 +25,15 @@ public final class BulkCopy {
   private final byte[] secret;
   private final byte[] tableName;
   private final CapturedRows rows;
+  private final Cache<String, Long> rowCounts;
+  private final String name;
+  private final int copyNumber;
 
-  private BulkCopy(byte[] secret, String tableName, CapturedRows rows) {
+  private BulkCopy(
+      byte[] secret, String tableName, CapturedRows rows, Cache<String, Long> rowCounts) {
+    this.rowCounts = rowCounts;
+    this.name = tableName;
+    this.copyNumber = rows.beginCopy();
     this.rows = rows;
     this.secret = secret;
     this.tableName = tableName.getBytes(StandardCharsets.ISO_8859_1);
@@ -36,7 +44,7 @@ public final class BulkCopy {
    *
    * @param text one char for each byte
    */
-  static @Nullable BulkCopy parse(String text, byte[] secret, CapturedRows rows) {
+  static @Nullable BulkCopy parse(String text, CaptureContext context, CapturedRows rows) {
     List<Token> tokens = SqlLexer.tokenize(text);
     int endIndex = tokens.size() > 2 && tokens.get(2).isSymbol(".") ? 4 : 2;
     if (tokens.size() <= endIndex
@@ -46,26 +54,34 @@ public final class BulkCopy {
       return null;
     }
     String name = text.substring(tokens.get(1).start(), tokens.get(endIndex - 1).end());
-    return PLAIN_NAME.matcher(name).matches() ? new BulkCopy(secret, name, rows) : null;
+    return PLAIN_NAME.matcher(name).matches()
+        ? new BulkCopy(context.secret(), name, rows, context.copiedRowCounts())
+        : null;
   }
 
   /** Must directly precede the Execute of the statement. */
   public void writeBegin(BackendConnection connection, ReplyHandler handler) {
     connection.writeInternalStatement(
-        "SELECT lazyrep_internal.begin_bulk_copy(" + ARGUMENTS + ")", handler, secret, tableName);
+        "SELECT lazyrep_internal.begin_bulk_copy("
+            + ARGUMENTS
+            + ", $3::pg_catalog.int4, $4::pg_catalog.int8)",
+        handler,
+        secret,
+        tableName,
+        copyNumber,
+        rowCounts.getIfPresent(name));
   }
 
   /** Must directly follow its CopyDone. */
   public void writeEnd(BackendConnection connection, ReplyHandler handler) {
-    int copyNumber = rows.beginCopy();
+
     connection.writeInternalStatement(
-        "SELECT * FROM lazyrep_internal.extract_bulk_copy(" + ARGUMENTS + ", $3::pg_catalog.int4)",
+        "SELECT * FROM lazyrep_internal.extract_bulk_copy(" + ARGUMENTS + ")",
         new ReplyHandler() {
           @Override
           public void onMessage(byte type, ByteBuf message) {
             if (type == 'D') {
-              Row row = Row.read(message);
-              rows.addCopied(copyNumber, row.getLong(0) & 0xffffffffL, row.getBytes(1));
+              readRow(Row.read(message));
             } else {
               handler.onMessage(type, message);
             }
@@ -82,7 +98,14 @@ public final class BulkCopy {
           }
         },
         secret,
-        tableName,
-        copyNumber);
+        tableName);
+  }
+
+  private void readRow(Row row) {
+    if (row.isNull(1)) {
+      rowCounts.put(name, row.getLong(0));
+    } else {
+      rows.addCopied(copyNumber, row.getLong(0), row.getBytes(1));
+    }
   }
 }

@@ -16,7 +16,6 @@ import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,9 +41,6 @@ public final class TransactionCapture {
   private static final String RECORD_DDL =
       "SELECT lazyrep_internal.record_ddl($1::pg_catalog.bytea,"
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
-
-  /** A schema change that has taken this long is applied early, like a large transaction. */
-  private static final long SLOW_DDL_NANOS = Duration.ofMillis(200).toNanos();
 
   private final CaptureContext context;
   private final Catalog initialCatalog;
@@ -149,7 +145,7 @@ public final class TransactionCapture {
     boolean isSlow =
         context.large() != null
             && firstDdlNanos != null
-            && System.nanoTime() - firstDdlNanos > SLOW_DDL_NANOS
+            && System.nanoTime() - firstDdlNanos > context.large().slowDdlNanos()
             && changes.changesSchema();
     if (isSlow || rows.isLarge()) {
       changes.setLargeRows(rows);
@@ -189,7 +185,7 @@ public final class TransactionCapture {
 
   /** Returns the capture of the {@code COPY FROM STDIN} with {@code text}, if it can have one. */
   public @Nullable BulkCopy findBulkCopy(String text) {
-    return BulkCopy.parse(text, context.secret(), rows);
+    return BulkCopy.parse(text, context, rows);
   }
 
   /** Must follow a DDL statement in its pipeline segment. */

@@ -1,5 +1,4 @@
--- The capture of a COPY into an empty table. One scan after the statement replaces the row trigger,
--- because every row that the transaction then sees in the table is new.
+-- The capture of a COPY. One scan after the statement replaces the row trigger.
 
 -- Whether an insertion can run no client code, which might write other tables.
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_plain_insertions(table_id oid) RETURNS boolean
@@ -20,15 +19,23 @@ BEGIN
                     OR proname IN ('nextval', 'now', 'clock_timestamp', 'gen_random_uuid'))));
 END $$;
 
--- Precedes the COPY. It suspends the row triggers if extract_bulk_copy can take their place.
-CREATE OR REPLACE FUNCTION lazyrep_internal.begin_bulk_copy(secret bytea, table_id oid) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+-- Precedes the COPY. It suspends the row triggers if extract_bulk_copy can take their place, and is
+-- likely to be cheaper: a trigger call takes as long as the scan of a page. An event gives the rows
+-- their position, and a rollback to a savepoint removes it.
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_bulk_copy(
+    secret bytea, table_id oid, copy_number integer, last_row_count bigint)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
     SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@ AS $$
+DECLARE
+    page_count bigint;
+    event record;
 BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can suspend the row triggers';
     END IF;
-    PERFORM set_config('lazyrep_internal.copied_table', '', true);
+    -- The insertions so far; for a scan also the table, its pages, and the xmin and cmin of new rows.
+    PERFORM set_config('lazyrep_internal.bulk_copy',
+        ARRAY[pg_stat_get_xact_tuples_inserted(table_id)]::text, true);
     IF current_setting('transaction_read_only')::boolean OR pg_client_encoding() <> 'UTF8'
         OR NOT EXISTS (SELECT FROM pg_trigger
             WHERE tgrelid = table_id AND tgfoid = 'lazyrep_internal.capture_binary_row'::regproc)
@@ -36,38 +43,68 @@ BEGIN
         RETURN;
     END IF;
     EXECUTE format('LOCK TABLE ONLY %s IN ROW EXCLUSIVE MODE', table_id::regclass);
+    page_count := pg_relation_size(table_id) / current_setting('block_size')::integer;
+    -- An own row that was changed again has a combo command id in its cmin.
+    IF page_count > 0 AND (page_count > 100 + coalesce(last_row_count, 250000)
+        OR pg_stat_get_xact_tuples_updated(table_id) + pg_stat_get_xact_tuples_deleted(table_id) > 0)
+    THEN
+        RETURN;
+    END IF;
     -- Queries read the catalogs at the snapshot, but COPY uses the latest definition. Each schema
     -- change since the snapshot has deleted the row of applied_shared_objects.
-    IF pg_relation_size(table_id) = 0 AND lazyrep_internal.has_plain_insertions(table_id)
+    IF lazyrep_internal.has_plain_insertions(table_id)
         AND EXISTS (SELECT FROM lazyrep_internal.applied_shared_objects WHERE xmax = 0)
     THEN
         PERFORM lazyrep_internal.require_agent_session();
-        PERFORM set_config('lazyrep_internal.copied_table', table_id::text, true);
+        INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
+        VALUES ('K', table_id, lazyrep_internal.encode_fields(copy_number::text))
+        RETURNING xmin::text::bigint AS transaction_id, cmin::text::bigint AS command_id INTO event;
+        PERFORM set_config('lazyrep_internal.bulk_copy', ARRAY[pg_stat_get_xact_tuples_inserted(table_id),
+            table_id::bigint, page_count, event.transaction_id, event.command_id + 1]::text, true);
         SET LOCAL log_replication_commands = on;
     END IF;
 END $$;
 
--- Follows the COPY, and returns its rows unless the triggers have recorded them. An event gives them
--- their position, and a rollback to a savepoint removes it. table_id is the table that the name
+-- Follows the COPY. It returns the number of its rows without an image, and then each image with
+-- the OID of the table, unless the triggers have recorded them. table_id is the table that the name
 -- denotes now.
-CREATE OR REPLACE FUNCTION lazyrep_internal.extract_bulk_copy(secret bytea, table_id oid, copy_number integer)
-RETURNS TABLE (relation_id oid, image bytea)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_bulk_copy(secret bytea, table_id oid)
+RETURNS TABLE (number bigint, image bytea)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_tidscan = on
+    SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
-    copied_id oid := nullif(current_setting('lazyrep_internal.copied_table'), '');
+    state bigint[] := current_setting('lazyrep_internal.bulk_copy');
+    row_count bigint := pg_stat_get_xact_tuples_inserted(table_id) - state[1];
+    first_page bigint := state[3];
+    search_page_count bigint := 1;
+    found_count bigint;
+    query text := format('SELECT $1, record_send(t.*) FROM ONLY %s t', table_id::regclass);
+    own_rows text := 'WHERE t.ctid >= $2 AND t.xmin = $3 AND t.cmin = $4';
 BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can record copied rows';
     END IF;
-    IF copied_id IS NULL THEN
+    RETURN QUERY SELECT coalesce(row_count, 0), NULL::bytea;
+    IF state[2] IS NULL THEN
         RETURN;
-    ELSIF copied_id IS DISTINCT FROM table_id THEN
+    ELSIF state[2] IS DISTINCT FROM table_id::bigint THEN
         RAISE serialization_failure
             USING MESSAGE = 'a concurrent schema change has replaced the table of the COPY';
     END IF;
     SET LOCAL log_replication_commands = off;
-    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
-    VALUES ('K', table_id, lazyrep_internal.encode_fields(copy_number::text));
-    RETURN QUERY EXECUTE format('SELECT $1, record_send(t.*) FROM ONLY %s t', table_id::regclass)
-    USING table_id;
+    -- Most rows are in new pages, but some can have filled the free space of any other.
+    WHILE first_page > 0 LOOP
+        first_page := greatest(0, first_page - search_page_count);
+        search_page_count := 16 * search_page_count;
+        EXECUTE format('SELECT count(*) FROM ONLY %s t %s', table_id::regclass, own_rows) INTO found_count
+        USING 0, format('(%s,0)', first_page)::tid, state[4]::text::xid, state[5]::text::cid;
+        EXIT WHEN found_count >= row_count;
+    END LOOP;
+    RETURN QUERY EXECUTE concat_ws(' ', query, CASE WHEN state[3] > 0 THEN own_rows END)
+    USING table_id::bigint, format('(%s,0)', first_page)::tid, state[4]::text::xid, state[5]::text::cid;
+    GET DIAGNOSTICS found_count = ROW_COUNT;
+    IF found_count <> row_count THEN
+        RAISE serialization_failure
+            USING MESSAGE = format('found %s rows of the COPY, expected %s', found_count, row_count);
+    END IF;
 END $$;

@@ -37,7 +37,8 @@ class BulkCopyTest extends SharedReplica {
         "TRUNCATE t # COPY PUBLIC.\"t\" (id) FROM STDIN (FREEZE) # true",
         "ALTER TABLE t ADD n serial, ADD at timestamptz DEFAULT now() # COPY t (id) FROM STDIN # true",
         "ALTER TABLE t ADD n int GENERATED ALWAYS AS IDENTITY # COPY t (id) FROM STDIN # true",
-        "INSERT INTO t VALUES (7) # COPY t (id) FROM STDIN # false",
+        "INSERT INTO t VALUES (7) # COPY t (id) FROM STDIN # true",
+        "WITH i AS (INSERT INTO t VALUES (7)) SELECT 1 # COPY t (id) FROM STDIN # true",
         "SELECT 1 # COPY t (id) FROM STDIN WHERE log_id(id) > 1 # false",
         "ALTER TABLE t ALTER t SET DEFAULT log_id(5) # COPY t (id) FROM STDIN # false",
         "SET LOCAL client_encoding = 'LATIN1' # COPY t (id) FROM STDIN # false",
@@ -49,7 +50,7 @@ class BulkCopyTest extends SharedReplica {
     copyRows(transaction, statement, "1\n2\n");
     assertThat(
             transaction.query(
-                "SELECT current_setting('lazyrep_internal.copied_table', true) ~ '[0-9]' IS TRUE"))
+                "SELECT current_setting('lazyrep_internal.bulk_copy', true) ~ ',' IS TRUE"))
         .containsExactly(isScanned ? "t" : "f");
     transaction.query("SET LOCAL client_encoding = 'UTF8'", "SELECT log_id(9)");
     assertCommitsVisibleRows(transaction);
@@ -73,6 +74,29 @@ class BulkCopyTest extends SharedReplica {
     otherSession.query(CREATE_TRIGGER);
     copyRows(transaction, "COPY t (id) FROM STDIN", "1\n");
     assertThat(assertCommitsVisibleRows(transaction)).containsExactly("audit1");
+  }
+
+  @Test
+  void findsRowsInTheFreeSpaceOfOldPages() {
+    session.query(
+        "INSERT INTO audit SELECT generate_series(1000, 9000)",
+        "DELETE FROM audit WHERE id < 3000");
+    session.query("VACUUM audit");
+    TestSession.Transaction transaction = session.begin();
+    copyRows(transaction, "COPY audit FROM STDIN", "1\n2\n");
+    copyRows(transaction, "COPY audit FROM STDIN", "3\n");
+    assertThat(assertCommitsVisibleRows(transaction)).contains("audit1", "audit3");
+  }
+
+  @Test
+  void omitsOwnRowsWithAComboCommandId() {
+    TestSession.Transaction transaction = session.begin();
+    for (int id = 10; id < 14; id++) {
+      transaction.query("INSERT INTO audit VALUES (" + id + ")");
+    }
+    transaction.query("SAVEPOINT s", "DELETE FROM audit", "ROLLBACK TO s", "RELEASE s");
+    copyRows(transaction, "COPY audit FROM STDIN", "1\n");
+    assertThat(assertCommitsVisibleRows(transaction)).hasSize(5);
   }
 
   @Test

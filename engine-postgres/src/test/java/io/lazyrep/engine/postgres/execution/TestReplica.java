@@ -13,6 +13,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.PostgresEngine;
+import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.TestPostgres;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
@@ -27,6 +28,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -51,7 +53,12 @@ final class TestReplica implements AutoCloseable {
 
   TestReplica(Path directory, Map<String, String> settings) {
     this.directory = directory;
-    ClusterConfig cluster = TestPostgres.createCluster(settings);
+    // A large transaction needs a real certifier.
+    Map<String, String> allSettings = new HashMap<>(settings);
+    allSettings.put(
+        PostgresSettings.LARGE_TRANSACTION_KB.key(), Integer.toString(Integer.MAX_VALUE));
+    allSettings.put(PostgresSettings.SLOW_DDL.key(), Integer.toString(Integer.MAX_VALUE));
+    ClusterConfig cluster = TestPostgres.createCluster(allSettings);
     NodeConfig node = new NodeConfig("replica-1", Role.REPLICA, "127.0.0.1", 0, 0, 0, directory);
     transport = NettyTransport.createClient(cluster);
     reactor = transport.createReactor("agent");
