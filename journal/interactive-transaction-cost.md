@@ -66,3 +66,34 @@ confirmed. Prepared sysbench gave 1,377, 1,476 and 1,539 with `dispatcher.packin
 
 Not tried: a profile of warm JVMs; answering `SAVEPOINT` and `RELEASE` at the dispatcher; a preview for
 updates of key columns and for deferrable foreign keys, both of which Django has.
+
+## Polling, loops and spreading
+
+A look at the threads of warm JVMs on a quiet machine corrected that: one agent was 91% busy and both
+dispatcher loops 75%, with two thirds of the cores idle. Prepared statements, 32 clients, one run each, after 24 s
+and 8 s of warm-up:
+
+| variant | sysbench | `pgbench -N` | its `SELECT`, ms |
+|---|---|---|---|
+| 2 loops, packed on one replica | 1,350 | 4,862 | 0.97 |
+| Loops poll for 300 µs before they sleep | 1,765 | 6,291 | 0.64 |
+| 5 loops, no packing | 1,941 | 6,399 | 0.61 |
+| Both | 2,460 | 8,001 | 0.43 |
+| Both, with 8 replicas | 2,103 | 6,673 | 0.48 |
+| One plain server | 11,123 | 22,141 | 0.16 |
+
+Polling had [shown no gain](one-machine-tuning.md#wrong-guesses) on a saturated machine, where the loops seldom
+sleep, so it now depends on spare cores. A dispatcher takes one loop per 8 cores instead of 16, and interactive
+transactions use the first four replicas of a host equally. With `scripts/measure-workloads`, alternately:
+
+| per second | `a7e62a0` | `76a69f0` |
+|---|---|---|
+| sysbench, literals | 1,081, 1,170, 1,167 | 1,418, 1,461, 1,547 |
+| sysbench, prepared | 1,304, 1,435, 1,256 | 2,028, 2,185, 2,207 |
+| `pgbench -N`, literals | 4,215, 4,564, 4,519 | 5,567, 6,003, 6,022 |
+| `pgbench -N`, prepared | 4,770, 5,534, 5,164 | 7,491, 7,696, 7,866 |
+| shop, prepared | 2,632, 2,654, 2,837 | 2,058, 2,318, 2,022 |
+
+The machine used 37% more CPU. The shop locks rows, so that build also sent it to the home replica.
+A statement still crosses six sockets where a plain server has two, so a third of that server is about the limit
+of this design.
