@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Locks of one replica protect nothing from the writesets of another, or after its failure. */
-class HomeReplicaTest {
+class CommitInPlaceTest {
   @RegisterExtension
   static final SharedClusters CLUSTERS =
       new SharedClusters(builder -> builder.replicas(2).certifiers(1));
