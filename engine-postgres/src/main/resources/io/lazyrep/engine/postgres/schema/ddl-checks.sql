@@ -158,8 +158,8 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.describe_new_expressions(start_id bigint, is_confined boolean)
 RETURNS text LANGUAGE plpgsql @OUTPUT_SETTINGS@ AS $$
 DECLARE
-    table_ids oid[] := ARRAY(SELECT oid FROM lazyrep_internal.user_relations
-        WHERE oid = ANY (lazyrep_internal.list_own_changed_relations()));
+    locked_ids oid[] := lazyrep_internal.list_own_changed_relations();
+    table_ids oid[] := ARRAY(SELECT oid FROM lazyrep_internal.user_relations WHERE oid = ANY (locked_ids));
 BEGIN
     RETURN (SELECT coalesce(string_agg(line, ' ' ORDER BY line COLLATE "C"), '') FROM (
         SELECT cmin, pg_get_expr(adbin, adrelid) FROM pg_attrdef
