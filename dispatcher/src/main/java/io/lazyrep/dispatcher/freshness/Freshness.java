@@ -160,6 +160,9 @@ public final class Freshness {
   private long computeBatchVersion(Batch batch) {
     // Like that of every table, this version is at least that of the last global schema change.
     long required = versions.getTableVersion(SequenceCaches.TABLE);
+    if (versions.getSchemaVersion() > required && batch.parsesUnlistedStatement()) {
+      required = versions.getSchemaVersion();
+    }
     for (ParsedStatement statement : batch.getStatements()) {
       Analysis analysis = findAnalysis(statement);
       if (analysis == null || analysis.tables() == null) {
@@ -235,7 +238,7 @@ public final class Freshness {
         return true;
       }
     }
-    return false;
+    return batch.parsesUnlistedStatement();
   }
 
   /** A lower bound of the version of the snapshot that the results so far came from. */

@@ -108,6 +108,26 @@ public final class Batch {
     return statements;
   }
 
+  /** Whether it has the server parse a statement that {@link #getStatements} does not list. */
+  public boolean parsesUnlistedStatement() {
+    for (Operation operation : operations) {
+      Statement parsed = findParsedStatement(operation);
+      if (parsed != null
+          && statements.stream()
+              .noneMatch(listed -> listed.statement().text().equals(parsed.text()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Statement findParsedStatement(Operation operation) {
+    if (operation instanceof Operation.Parse parse) {
+      return parse.statement();
+    }
+    return operation instanceof Operation.DescribeStatement describe ? describe.statement() : null;
+  }
+
   /** Returns its statement if it has one Bind or Query, and executes nothing else. */
   public @Nullable ParsedStatement findOnlyExecution() {
     return executionCount == 1 && statements.size() == 1 ? statements.get(0) : null;

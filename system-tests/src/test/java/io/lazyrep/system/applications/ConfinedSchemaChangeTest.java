@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.cli.admin.Polling;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +111,26 @@ class ConfinedSchemaChangeTest {
       Polling.sleep(LAG);
     }
     assertThat(outcome.join()).isEqualTo(expectedOutcome);
+  }
+
+  @Test
+  void delaysAStatementThatIsOnlyDescribed() throws Exception {
+    CompletableFuture<String> columnName;
+    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.marker")) {
+      execute(first, "INSERT INTO marker VALUES (1)");
+      execute(first, "CREATE TABLE halls (name text)");
+      columnName = CompletableFuture.supplyAsync(() -> describeFirstColumn("TABLE halls"));
+      Polling.sleep(LAG);
+    }
+    assertThat(columnName.join()).isEqualTo("name");
+  }
+
+  private String describeFirstColumn(String query) {
+    try (PreparedStatement statement = second.prepareStatement(query)) {
+      return statement.getMetaData().getColumnName(1);
+    } catch (SQLException exception) {
+      return exception.getSQLState();
+    }
   }
 
   /** The dispatcher and the replica analyze a statement in the background. */
