@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher;
 
+import io.lazyrep.core.activity.SessionActivity;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.dispatcher.session.ClientConnection;
@@ -9,9 +10,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +102,19 @@ final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements
   @Override
   public boolean isWritable() {
     return channel.isWritable();
+  }
+
+  @Override
+  public SessionActivity.Client describeClient() {
+    if (!(channel.remoteAddress() instanceof InetSocketAddress remote)) {
+      return SessionActivity.Client.UNKNOWN;
+    }
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return new SessionActivity.Client(
+        NetUtil.toAddressString(remote.getAddress()),
+        remote.getPort(),
+        tls == null ? "" : tls.engine().getSession().getProtocol(),
+        tls == null ? "" : tls.engine().getSession().getCipherSuite());
   }
 
   @Override

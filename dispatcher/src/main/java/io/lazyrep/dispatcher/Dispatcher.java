@@ -4,6 +4,8 @@ import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
+import io.lazyrep.dispatcher.session.ActivityService;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
 import io.lazyrep.transport.NettyReactor;
@@ -21,10 +23,12 @@ import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -48,7 +52,13 @@ public final class Dispatcher implements RunningNode {
 
   private Dispatcher(NodeContext context, StatusView.Source statusSource) {
     ClusterConfig config = context.cluster();
-    registry = new SessionRegistry(config.get(DispatcherSettings.MAX_CONNECTIONS));
+    registry =
+        new SessionRegistry(
+            config.get(DispatcherSettings.MAX_CONNECTIONS),
+            SessionRegistry.choosePrefix(
+                context.node().id(),
+                config.getNodes(Role.DISPATCHER).stream().map(NodeConfig::id).toList()),
+            ThreadLocalRandom.current().nextInt());
     Gauge.builder("lazyrep.dispatcher.sessions", registry, SessionRegistry::getSessionCount)
         .description("Authenticated client connections")
         .register(context.metrics());
@@ -59,7 +69,11 @@ public final class Dispatcher implements RunningNode {
             : null;
     DispatcherLoop.SharedState shared =
         new DispatcherLoop.SharedState(
-            registry, new DispatcherMetrics(context.metrics()), statusSource, barrierFeeds);
+            new ActivityService.Node(context.node().id(), getLoopCount(config), Clock.systemUTC()),
+            registry,
+            new DispatcherMetrics(context.metrics()),
+            statusSource,
+            barrierFeeds);
     for (int number = 1; number <= getLoopCount(config); number++) {
       NettyReactor reactor = context.transport().createReactor("dispatcher-loop-" + number);
       loops.add(

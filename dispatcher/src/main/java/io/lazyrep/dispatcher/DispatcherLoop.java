@@ -4,9 +4,11 @@ import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.ResultCache;
+import io.lazyrep.dispatcher.session.ActivityService;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -27,6 +29,7 @@ final class DispatcherLoop {
 
   /** What the loops of a dispatcher have in common. */
   static final class SharedState {
+    private final ActivityService.Node node;
     private final SessionRegistry registry;
     private final DispatcherMetrics metrics;
     private final StatusView.Source statusSource;
@@ -35,11 +38,13 @@ final class DispatcherLoop {
     private long resultsHistoryId;
 
     SharedState(
+        ActivityService.Node node,
         SessionRegistry registry,
         DispatcherMetrics metrics,
         StatusView.Source statusSource,
         @Nullable SharedBarrierFeeds barrierFeeds) {
       this.barrierFeeds = barrierFeeds;
+      this.node = node;
       this.registry = registry;
       this.metrics = metrics;
       this.statusSource = statusSource;
@@ -55,7 +60,7 @@ final class DispatcherLoop {
     }
   }
 
-  private record Incarnation(ClusterAccess cluster, SqlServer server) {}
+  private record Incarnation(ClusterAccess cluster, SqlServer server, ActivityService activity) {}
 
   private final Reactor reactor;
   private final ClusterConfig initialConfig;
@@ -83,6 +88,7 @@ final class DispatcherLoop {
   void updateReplicas(ClusterConfig config) {
     latestConfig = config;
     incarnation.cluster().updateReplicas(config);
+    incarnation.activity().setReplicas(config.getNodes(Role.REPLICA));
   }
 
   CompletableFuture<Void> drain() {
@@ -91,6 +97,7 @@ final class DispatcherLoop {
 
   void close() {
     incarnation.server().close();
+    incarnation.activity().close();
     incarnation.cluster().certifier().close();
     incarnation.cluster().replicas().close();
   }
@@ -109,8 +116,10 @@ final class DispatcherLoop {
             shared.metrics,
             shared.getResultCache(initialConfig, historyId),
             new SecureRandom().nextLong());
-    return new Incarnation(
-        cluster, new SqlServer(initialConfig, cluster, shared.registry, shared.statusSource));
+    SqlServer server = new SqlServer(initialConfig, cluster, shared.registry, shared.statusSource);
+    ActivityService activity = new ActivityService(reactor, server, shared.node);
+    activity.setReplicas(initialConfig.getNodes(Role.REPLICA));
+    return new Incarnation(cluster, server, activity);
   }
 
   private void onHistoryChange() {

@@ -4,7 +4,10 @@ import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
 import io.lazyrep.core.storage.WorkerThread;
+import io.lazyrep.replica.activity.SessionDirectory;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.rebuild.Rebuilder;
@@ -13,6 +16,7 @@ import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -31,6 +35,9 @@ public final class Replica implements RunningNode {
     this.reactor = reactor;
     certifier = new RemoteCertifierClient(reactor, context.cluster());
     Path directory = context.node().dataDirectory().resolve("engine");
+    cluster = context.cluster();
+    SessionDirectory sessions = new SessionDirectory(reactor, this::listDispatcherIds);
+    sessions.serve(reactor);
     engine =
         engineFactory.apply(
             new EngineContext(
@@ -40,8 +47,8 @@ public final class Replica implements RunningNode {
                 reactor,
                 certifier,
                 context.metrics(),
-                this::onEngineFailure));
-    cluster = context.cluster();
+                this::onEngineFailure,
+                sessions));
     Rebuilder rebuilder =
         new Rebuilder(reactor, context.node().id(), () -> cluster, directory, imageWorker);
     agent =
@@ -58,6 +65,10 @@ public final class Replica implements RunningNode {
     return CompletableFuture.supplyAsync(
             () -> new Replica(context, reactor, engineFactory), reactor)
         .join();
+  }
+
+  private List<String> listDispatcherIds() {
+    return cluster.getNodes(Role.DISPATCHER).stream().map(NodeConfig::id).toList();
   }
 
   private void onEngineFailure(Throwable cause) {

@@ -61,7 +61,7 @@ public final class StatementGroup implements ResultListener {
       ClusterAccess cluster, ContentionControl control, QueuedBatch first, Listener listener) {
     this.cluster = cluster;
     this.listener = listener;
-    session = new SessionContext(cluster, control, first.session().getState(), Map.of());
+    session = new SessionContext(cluster, control, first.session().getState(), Map.of(), 0);
     transaction.contention.mode = TransactionStart.Mode.GROUP;
     transaction.isAdmitted = true;
     transaction.contention.analyzedSchemaVersion =

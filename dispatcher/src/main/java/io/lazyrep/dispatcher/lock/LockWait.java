@@ -56,8 +56,12 @@ final class LockWait implements Cancellable {
     this.errorCallback = errorCallback;
   }
 
-  void sendRequest() {
+  /** Returns null once the wait has ended. */
+  @Nullable LockMode findAwaitedLock() {
+    return hasEnded ? null : lock;
+  }
 
+  void sendRequest() {
     timer =
         cluster
             .scheduler()

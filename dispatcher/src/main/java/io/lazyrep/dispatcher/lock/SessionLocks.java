@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.lock;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.activity.SessionActivity;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
@@ -42,6 +43,7 @@ public final class SessionLocks {
   private final Set<LockMode> fences = new LinkedHashSet<>();
   private final LockMonitor monitor;
   private @Nullable Cancellable fenceTimer;
+  private @Nullable LockWait lastWait;
 
   /** Whether a commit since the last grant has confirmed the transaction's locks. */
   private boolean isConfirmedByCommit;
@@ -69,6 +71,17 @@ public final class SessionLocks {
     return Stream.concat(sessionCounts.keySet().stream(), transactionLocks.stream())
         .map(LockMode::name)
         .distinct()
+        .toList();
+  }
+
+  /** Returns the locks that it holds, and the one that it waits for. */
+  public List<SessionActivity.Lock> listLocks() {
+    LockMode awaited = lastWait == null ? null : lastWait.findAwaitedLock();
+    return Stream.concat(
+            Stream.of(sessionCounts.keySet(), transactionLocks, fences).flatMap(Set::stream),
+            Stream.ofNullable(awaited))
+        .distinct()
+        .map(lock -> new SessionActivity.Lock(lock.name(), lock.shared(), isHeld(lock)))
         .toList();
   }
 
@@ -231,6 +244,7 @@ public final class SessionLocks {
     } else {
       LockWait wait =
           new LockWait(cluster, session, monitor, lock, limit, grantCallback, errorCallback);
+      lastWait = wait;
       wait.sendRequest();
       return wait;
     }

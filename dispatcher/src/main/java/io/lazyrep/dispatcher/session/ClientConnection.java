@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.activity.SessionActivity;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,6 +13,7 @@ public final class ClientConnection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
   private final SqlServer server;
+  private final ClientSocket socket;
   private final ClientInput input;
   private final LockCheckingSocket checkingSocket;
   private final ClientOutput output;
@@ -22,6 +24,7 @@ public final class ClientConnection {
 
   ClientConnection(SqlServer server, ClientSocket socket) {
     this.server = server;
+    this.socket = socket;
     input = new ClientInput(socket);
     checkingSocket = new LockCheckingSocket(socket, this);
     output = new ClientOutput(checkingSocket);
@@ -80,6 +83,15 @@ public final class ClientConnection {
     session = new Session(server, this, input, output, parameters);
     checkingSocket.watchLocks(session.getLockMonitor());
     session.start();
+  }
+
+  SessionActivity.Client describeClient() {
+    return socket.describeClient();
+  }
+
+  /** Whether the client is too far behind with reading. */
+  boolean isBlockedByClient() {
+    return !socket.isWritable();
   }
 
   boolean isClosed() {

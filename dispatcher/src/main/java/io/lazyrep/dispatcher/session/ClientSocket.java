@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.session;
 
+import io.lazyrep.core.activity.SessionActivity;
 import io.netty.buffer.ByteBuf;
 
 /** The connection to one client. No method calls back into the caller. */
@@ -15,6 +16,10 @@ public interface ClientSocket {
   void setReading(boolean isReading);
 
   void close();
+
+  default SessionActivity.Client describeClient() {
+    return SessionActivity.Client.UNKNOWN;
+  }
 
   /** Like {@link #close}, for a client that reads nothing until it has sent a large message. */
   default void closeAfterInput() {

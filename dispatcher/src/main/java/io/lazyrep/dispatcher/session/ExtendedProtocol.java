@@ -39,6 +39,7 @@ final class ExtendedProtocol {
   private final Pipeline pipeline;
   private final PreparedStatements statements;
   private final StatementRunner runner;
+  private final SessionMonitor monitor;
   private final PortalTable portals;
 
   /** The name of the latest Parse in the current batch, by the hash of its statement. */
@@ -52,7 +53,9 @@ final class ExtendedProtocol {
       Pipeline pipeline,
       PreparedStatements statements,
       PortalTable portals,
-      StatementRunner runner) {
+      StatementRunner runner,
+      SessionMonitor monitor) {
+    this.monitor = monitor;
     this.cache = cache;
     this.pipeline = pipeline;
     this.statements = statements;
@@ -72,6 +75,7 @@ final class ExtendedProtocol {
       statements.replace(name, null);
     }
 
+    monitor.onQuery(text);
     ParsedStatement statement = cache.parse(new Statement(text, List.copyOf(parameterTypes)));
     runner.checkRunnable(statement);
     PreparedStatement prepared = new PreparedStatement(statement, contextChangeCount);
@@ -110,6 +114,7 @@ final class ExtendedProtocol {
 
   private void bindPortal(String name, PreparedStatement prepared, byte[] arguments) {
     ParsedStatement statement = prepared.getStatement(cache);
+    monitor.onQuery(statement.statement().text());
     prepared.recordBind();
     Portal portal = new Portal(statement, prepared.mayChangeContext());
     if (portal.isCommand()) {
@@ -186,6 +191,7 @@ final class ExtendedProtocol {
     if (portal.isAborted && portal.statement.kind() != StatementKind.EMPTY) {
       runner.checkNotFailed();
     }
+    monitor.onExecute();
     runner.checkRunnable(portal.statement);
     if (!portal.isCommand()) {
       contextChangeCount += portal.mayChangeContext ? 1 : 0;

@@ -81,7 +81,10 @@ final class Handshake implements Cancellable {
     }
     int code = body.readInt();
     if (code == FrontendMessages.CANCEL_REQUEST_CODE) {
-      server.registry.cancel(new SessionRegistry.CancelKey(body.readInt(), body.readInt()));
+      var key = new SessionRegistry.CancelKey(body.readInt(), body.readInt());
+      if (!server.registry.cancel(key)) {
+        server.cancelForwarder.accept(key);
+      }
       connection.close(null);
     } else if ((code == FrontendMessages.SSL_REQUEST_CODE
             || code == FrontendMessages.GSS_REQUEST_CODE)

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class NotificationHub {
   /** Receives the notifications of its channels in commit order. */
   public interface Subscriber {
-    void onNotification(Notification notification);
+    void onNotification(int senderId, Notification notification);
   }
 
   private final CertifierClient certifier;
@@ -52,13 +52,14 @@ public final class NotificationHub {
   }
 
   private void publish(long version, List<Notification> notifications) {
+    int senderId = Notification.findSender(notifications);
     for (Notification notification : notifications) {
       // A subscriber whose queue overflows unsubscribes during the iteration.
       new LinkedHashMap<>(channels.getOrDefault(notification.channel(), Map.of()))
           .forEach(
               (subscriber, afterVersion) -> {
                 if (version > afterVersion) {
-                  subscriber.onNotification(notification);
+                  subscriber.onNotification(senderId, notification);
                 }
               });
     }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * back.
  */
 final class NotificationQueue implements NotificationHub.Subscriber {
+  private record Entry(int senderId, Notification notification) {}
+
   private static final int MAX_CHANNELS = 10_000;
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -31,7 +33,7 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   private final ClusterAccess cluster;
   private final SessionContext context;
   private final ClientConnection connection;
-  private final Deque<Notification> queue = new ArrayDeque<>(1);
+  private final Deque<Entry> queue = new ArrayDeque<>(1);
   private final Set<String> subscriptions = new HashSet<>();
   private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private long queuedBytes;
@@ -83,19 +85,23 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   /** Call it only outside a transaction. */
   void deliver(ClientOutput output) {
     while (!queue.isEmpty() && output.hasCapacity()) {
-      Notification notification = queue.removeFirst();
+      Entry entry = queue.removeFirst();
+      Notification notification = entry.notification();
       queuedBytes -= estimateBytes(notification);
       memory.adopt(queuedBytes);
       if (subscriptions.contains(notification.channel())) {
         BackendMessages.writeNotification(
-            output.getBuffer(), 0, encode(notification.channel()), encode(notification.payload()));
+            output.getBuffer(),
+            entry.senderId(),
+            encode(notification.channel()),
+            encode(notification.payload()));
       }
     }
   }
 
   @Override
-  public void onNotification(Notification notification) {
-    queue.addLast(notification);
+  public void onNotification(int senderId, Notification notification) {
+    queue.addLast(new Entry(senderId, notification));
     queuedBytes += estimateBytes(notification);
     if (queuedBytes > MAX_QUEUED_BYTES) {
       connection.close(

@@ -25,6 +25,7 @@ import io.lazyrep.dispatcher.transaction.ReadCommitted;
 import io.lazyrep.dispatcher.transaction.ResultListener;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.dispatcher.transaction.WaitEvent;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.ConcurrentStatement;
@@ -98,6 +99,20 @@ final class Pipeline implements ResultListener {
 
   boolean isBusy() {
     return !state.acceptsMessages();
+  }
+
+  /** Returns null unless it waits for another node. */
+  @Nullable WaitEvent findWaitEvent() {
+    if (state instanceof Executing executing) {
+      return executing.execution().getWaitEvent();
+    }
+    return isBusy() ? WaitEvent.REPLY : null;
+  }
+
+  /** Whether a commit can have been submitted, and the client has not got its result yet. */
+  boolean mayBeCommitting() {
+    WaitEvent event = findWaitEvent();
+    return event == WaitEvent.CERTIFICATION || event == WaitEvent.QUEUE || event == WaitEvent.REPLY;
   }
 
   boolean isBatchEmpty() {

@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.dispatcher.lock.LockMonitor;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.SyntaxCheck;
@@ -42,6 +43,8 @@ final class Session implements Pipeline.Owner {
   private final StatementRunner runner;
   private final ExtendedProtocol extendedProtocol;
   private final SessionRegistry.CancelKey cancelKey;
+  private final SessionMonitor monitor;
+  private final Map<TrackedSetting, String> startupSettings;
 
   /** The remaining statements of the Query message in progress. */
   private @Nullable Iterator<String> script;
@@ -76,25 +79,33 @@ final class Session implements Pipeline.Owner {
             parameters.engineSettings(),
             Map.of(),
             Map.of());
+    cancelKey = server.registry.register(() -> cluster.scheduler().execute(this::cancel));
     context =
-        new SessionContext(cluster, server.contention, state, parameters.dispatcherSettings());
-    parameters.dispatcherSettings().forEach(context::checkSetting);
+        new SessionContext(
+            cluster,
+            server.contention,
+            state,
+            parameters.dispatcherSettings(),
+            cancelKey.processId());
+    startupSettings = parameters.dispatcherSettings();
     pipeline = new Pipeline(cluster, context, output, this);
+    monitor = new SessionMonitor(cluster.scheduler(), context, pipeline, connection);
     notifications = new NotificationQueue(cluster, context, connection);
     runner =
         new StatementRunner(
             cluster, context, pipeline, statements, portals, notifications, server.statusSource);
     extendedProtocol =
-        new ExtendedProtocol(server.statements, pipeline, statements, portals, runner);
-    cancelKey = server.registry.register(() -> cluster.scheduler().execute(pipeline::cancel));
+        new ExtendedProtocol(server.statements, pipeline, statements, portals, runner, monitor);
   }
 
   /** Has an engine validate the startup parameters and report the initial ones. */
   void start() {
+    startupSettings.forEach(context::checkSetting);
     pipeline.forward(new Operation.ReportParameters(), null);
     pipeline.commit(
         () -> {
           hasStarted = true;
+          server.sessions.put(cancelKey.processId(), monitor);
           context.adoptDefaults();
           context.getParameters().writeChanges(output.getBuffer());
           BackendMessages.writeBackendKeyData(
@@ -105,6 +116,9 @@ final class Session implements Pipeline.Owner {
 
   /** Throws a SqlErrorException if the connection must end. */
   void processInput() {
+    if (monitor.isTerminating() && !pipeline.isBusy()) {
+      throw new SqlErrorException(SqlServer.SHUTDOWN);
+    }
     boolean hasProgressed = true;
     while (hasProgressed && !pipeline.isBusy() && output.hasCapacity()) {
       if (isIdle && server.isDraining()) {
@@ -134,7 +148,12 @@ final class Session implements Pipeline.Owner {
     return context.getLocks().getMonitor();
   }
 
+  private void cancel() {
+    pipeline.cancel();
+  }
+
   void release() {
+    server.sessions.remove(cancelKey.processId());
     server.registry.unregister(cancelKey);
     pipeline.close();
     notifications.release();
@@ -168,6 +187,7 @@ final class Session implements Pipeline.Owner {
   @Override
   public void onTransactionEnd() {
     portals.onTransactionEnd();
+    monitor.onTransactionEnd();
     notifications.onTransactionEnd();
   }
 
@@ -262,6 +282,7 @@ final class Session implements Pipeline.Owner {
     String text = WireFormat.readString(body);
     WireFormat.requireEnd(body);
 
+    monitor.onQuery(text);
     statements.replace("", null);
     Iterator<String> texts = text.indexOf(';') < 0 ? List.of(text).iterator() : new SqlScript(text);
     script = texts.hasNext() ? texts : List.of("").iterator();
@@ -310,6 +331,7 @@ final class Session implements Pipeline.Owner {
     hasSyntaxError = false;
     pipeline.setInScript(false);
     isIdle = !transaction.isExplicit();
+    monitor.onReadyForQuery(!isIdle);
     if (isIdle) {
       notifications.deliver(output);
     }

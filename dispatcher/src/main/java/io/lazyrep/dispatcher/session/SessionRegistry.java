@@ -2,44 +2,95 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlErrorException;
 import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The sessions of all event loops by their cancel keys. It is safe for use by several threads. */
 public final class SessionRegistry {
   /** The contents of a BackendKeyData message. */
   record CancelKey(int processId, int secret) {}
 
-  private final Map<CancelKey, Runnable> cancelActions = new ConcurrentHashMap<>();
+  private record Entry(int secret, Runnable cancelAction) {}
+
+  /** A process id has a prefix above these bits, and so exceeds every id of Linux. */
+  private static final int COUNTER_BITS = 23;
+
+  private static final int MAX_PREFIX = 255;
+
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
-  private final AtomicInteger lastProcessId = new AtomicInteger();
   private final int maxSessions;
+  private final int prefix;
+
+  private int counter;
 
   public SessionRegistry(int maxSessions) {
+    this(maxSessions, 1, 0);
+  }
+
+  /**
+   * {@code prefix} is the result of {@link #choosePrefix}. A random {@code counterStart} keeps a
+   * restarted dispatcher from repeating recent ids.
+   */
+  public SessionRegistry(int maxSessions, int prefix, int counterStart) {
+    counter = counterStart;
     this.maxSessions = maxSessions;
+    this.prefix = prefix;
+  }
+
+  /**
+   * Gives each of {@code dispatcherIds} its own range of process ids. That of {@code dispatcher-N}
+   * does not depend on the others.
+   */
+  public static int choosePrefix(String ownId, List<String> dispatcherIds) {
+    Set<Integer> taken = new HashSet<>();
+    for (String id : dispatcherIds.stream().sorted().toList()) {
+      int number =
+          id.matches("dispatcher-\\d{1,9}")
+              ? Integer.parseInt(id.substring("dispatcher-".length())) - 1
+              : id.hashCode();
+      int index = Math.floorMod(number, MAX_PREFIX);
+      while (!taken.add(index) && taken.size() < MAX_PREFIX) {
+        index = (index + 1) % MAX_PREFIX;
+      }
+      if (id.equals(ownId)) {
+        return index + 1;
+      }
+    }
+    throw new IllegalArgumentException(ownId + " is not among the dispatchers " + dispatcherIds);
   }
 
   public int getSessionCount() {
-    return cancelActions.size();
+    return entries.size();
   }
 
   /** Throws 53300 at the limit. {@code cancelAction} may be run on any thread. */
   synchronized CancelKey register(Runnable cancelAction) {
-    if (cancelActions.size() >= maxSessions) {
+    if (entries.size() >= maxSessions) {
       throw new SqlErrorException("53300", "sorry, too many clients already");
     }
-    CancelKey key =
-        new CancelKey(lastProcessId.incrementAndGet() & Integer.MAX_VALUE, random.nextInt());
-    cancelActions.put(key, cancelAction);
+    int processId;
+    do {
+      processId = (prefix << COUNTER_BITS) | (++counter & ((1 << COUNTER_BITS) - 1));
+    } while (entries.containsKey(processId));
+    CancelKey key = new CancelKey(processId, random.nextInt());
+    entries.put(processId, new Entry(key.secret(), cancelAction));
     return key;
   }
 
   void unregister(CancelKey key) {
-    cancelActions.remove(key);
+    entries.remove(key.processId());
   }
 
-  void cancel(CancelKey key) {
-    cancelActions.getOrDefault(key, () -> {}).run();
+  /** Returns false if the process id is not that of a session of this dispatcher. */
+  boolean cancel(CancelKey key) {
+    Entry entry = entries.get(key.processId());
+    if (entry != null && entry.secret() == key.secret()) {
+      entry.cancelAction().run();
+    }
+    return entry != null;
   }
 }

@@ -3,21 +3,27 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.DispatcherSettings;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.statement.StatementCache;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The client connections of one event loop, and what they share. */
 public final class SqlServer {
   static final SqlError SHUTDOWN =
       SqlError.of("57P01", "terminating connection due to administrator command");
+
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(250);
 
   final ClusterConfig config;
   final ClusterAccess cluster;
@@ -28,7 +34,16 @@ public final class SqlServer {
   final int maxMessageBytes;
   final Duration authenticationTimeout;
 
+  /** The sessions that have started, by process id. */
+  final Map<Integer, SessionMonitor> sessions = new LinkedHashMap<>();
+
+  /**
+   * Takes a CancelRequest that a load balancer has sent to another than the session's dispatcher.
+   */
+  Consumer<SessionRegistry.CancelKey> cancelForwarder = key -> {};
+
   private final int maxUnauthenticated;
+  private final Cancellable idleTimer;
   private final Set<ClientConnection> unauthenticated = new LinkedHashSet<>();
   private final Set<ClientConnection> authenticated = new LinkedHashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -47,6 +62,7 @@ public final class SqlServer {
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
     authenticationTimeout = config.get(DispatcherSettings.AUTHENTICATION_TIMEOUT);
     maxUnauthenticated = config.get(DispatcherSettings.MAX_UNAUTHENTICATED_CONNECTIONS);
+    idleTimer = cluster.scheduler().scheduleRepeating(IDLE_CHECK_INTERVAL, this::checkIdleTimeouts);
   }
 
   /**
@@ -75,6 +91,7 @@ public final class SqlServer {
 
   /** Ends every connection at once. */
   public void close() {
+    idleTimer.cancel();
     Stream.concat(unauthenticated.stream(), authenticated.stream())
         .toList()
         .forEach(connection -> connection.close(SHUTDOWN));
@@ -93,6 +110,11 @@ public final class SqlServer {
     unauthenticated.remove(connection);
     authenticated.remove(connection);
     completeDrain();
+  }
+
+  private void checkIdleTimeouts() {
+    long nowNanos = cluster.getNanoTime();
+    List.copyOf(sessions.values()).forEach(session -> session.checkIdleTimeout(nowNanos));
   }
 
   private void completeDrain() {

@@ -10,7 +10,9 @@ public enum TrackedSetting {
   /** The tables that an interactive transaction will touch. */
   TABLES("lazyrep.tables"),
   LOCK_TIMEOUT("lock_timeout"),
-  STATEMENT_TIMEOUT("statement_timeout");
+  STATEMENT_TIMEOUT("statement_timeout"),
+  IDLE_SESSION_TIMEOUT("idle_session_timeout"),
+  IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout");
 
   /** The prefix of the settings that engines never see. */
   public static final String PREFIX = "lazyrep.";

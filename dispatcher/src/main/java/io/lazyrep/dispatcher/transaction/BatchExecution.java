@@ -146,6 +146,10 @@ public final class BatchExecution
     }
   }
 
+  public WaitEvent getWaitEvent() {
+    return WaitEvent.of(machine.getState());
+  }
+
   /** Handles a CancelRequest. A commit that has begun completes. */
   public void cancel() {
     if (transaction.contention.cancelInQueue(transaction)) {

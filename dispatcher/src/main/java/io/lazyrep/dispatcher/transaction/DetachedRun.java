@@ -37,7 +37,7 @@ final class DetachedRun implements Attempt.Listener, Watchdog.Watched, Cancellab
     cluster.watchdog().add(this);
     TransactionStart start =
         new TransactionStart(
-            cluster.ids().createSessionId(),
+            cluster.ids().createSessionId(0),
             session.getState(),
             requiredVersion,
             false,

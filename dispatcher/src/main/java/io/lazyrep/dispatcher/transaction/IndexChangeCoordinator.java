@@ -107,7 +107,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   }
 
   private void startAttempt() {
-    SessionId id = cluster.ids().createSessionId();
+    SessionId id = cluster.ids().createSessionId(0);
     changeId = "%016x%x".formatted(id.issuer(), id.number());
     attemptCount++;
     isEnding = false;

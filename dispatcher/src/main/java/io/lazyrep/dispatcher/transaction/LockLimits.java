@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the limit of a wait for a cluster-wide lock from the session's timeouts. */
-final class LockLimits {
+public final class LockLimits {
   private static final Pattern DURATION =
       Pattern.compile("\\s*\\+?(\\d+\\.?\\d*|\\.\\d+)\\s*(us|ms|s|min|h|d|)\\s*");
   private static final Map<String, Double> NANOS_PER_UNIT =
@@ -56,7 +56,8 @@ final class LockLimits {
         session.getSetting(TrackedSetting.STATEMENT_TIMEOUT), startNanos, STATEMENT_TIMEOUT);
   }
 
-  private static @Nullable WaitLimit parseLimit(String value, long startNanos, SqlError error) {
+  /** Returns null if {@code value}, a duration in the syntax of a setting, is 0 or empty. */
+  public static @Nullable WaitLimit parseLimit(String value, long startNanos, SqlError error) {
     Matcher matcher = DURATION.matcher(value);
     if (!matcher.matches()) {
       return null;

@@ -59,10 +59,11 @@ public final class SessionContext {
       ClusterAccess cluster,
       ContentionControl contention,
       SessionState state,
-      Map<TrackedSetting, String> startupSettings) {
+      Map<TrackedSetting, String> startupSettings,
+      int processId) {
     this.cluster = cluster;
     this.contention = contention;
-    id = cluster.ids().createSessionId();
+    id = cluster.ids().createSessionId(processId);
     locks = new SessionLocks(cluster, id);
     this.state = state;
     this.startupSettings = startupSettings;

@@ -29,6 +29,7 @@ public final class TransactionIds {
   private final VersionVector versions;
   private final List<Mac> macs;
   private long sequence;
+  private long sessionCount;
 
   TransactionIds(long issuer, VersionVector versions, List<String> clusterSecrets) {
     this.issuer = issuer;
@@ -48,8 +49,9 @@ public final class TransactionIds {
     }
   }
 
-  public SessionId createSessionId() {
-    return new SessionId(issuer, ++sequence);
+  /** {@code processId} is 0 for a session without a client. */
+  public SessionId createSessionId(int processId) {
+    return new SessionId(issuer, (++sessionCount << Integer.SIZE) | processId);
   }
 
   /** Call it after a barrier, so that the certifier's window covers the origin version. */

@@ -59,8 +59,8 @@ public final class ApplyFailures {
       report.addDetail(
           () -> "changes of %s that cannot be decoded: %s".formatted(writeset.tables(), exception));
     }
-    writeset
-        .notifications()
+    writeset.notifications().stream()
+        .filter(notification -> !notification.isSender())
         .forEach(
             notification ->
                 report.addDetail(

@@ -3,9 +3,11 @@ package io.lazyrep.replica.engine;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.replica.activity.SessionDirectory;
 import io.lazyrep.transport.NettyReactor;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -24,4 +26,25 @@ public record EngineContext(
     NettyReactor reactor,
     CertifierClient certifier,
     MeterRegistry metrics,
-    Consumer<Throwable> failureHandler) {}
+    Consumer<Throwable> failureHandler,
+    SessionDirectory sessions) {
+  /** Creates the context of an engine that no dispatcher uses. */
+  public EngineContext(
+      ClusterConfig cluster,
+      NodeConfig node,
+      Path directory,
+      NettyReactor reactor,
+      CertifierClient certifier,
+      MeterRegistry metrics,
+      Consumer<Throwable> failureHandler) {
+    this(
+        cluster,
+        node,
+        directory,
+        reactor,
+        certifier,
+        metrics,
+        failureHandler,
+        new SessionDirectory(reactor, List::of));
+  }
+}

@@ -100,6 +100,10 @@ class RetainedValuesTest {
       assertThat(run(session, alteration + "SET " + name + " = 0.5")).contains("C ALTER ROLE");
       assertRefused(run(session, query));
       assertRefused(run(session, "SHOW " + name));
+      run(
+          session,
+          "CREATE FUNCTION get_threshold() RETURNS text LANGUAGE sql AS $$" + query + "$$");
+      assertRefused(run(session, "SELECT get_threshold()"));
       assertThat(run(session, "SET " + name + " = 0.7; " + query)).contains("D 0.7");
       try (WireSession later = openClusterSession()) {
         assertThat(run(later, query)).contains("D 0.5");

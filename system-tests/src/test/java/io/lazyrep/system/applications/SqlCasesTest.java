@@ -19,6 +19,7 @@ class SqlCasesTest {
   @CsvSource({
     "POSTGRES, sql_cases_locks",
     "POSTGRES, sql_cases_migrations",
+    "POSTGRES, sql_cases_operations",
     "POSTGRES, sql_cases_public",
     "POSTGRES, sql_cases_sessions",
     "POSTGRES, sql_cases_wrong_results",

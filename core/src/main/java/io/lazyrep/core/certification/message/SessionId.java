@@ -5,4 +5,9 @@ package io.lazyrep.core.certification.message;
  *
  * @param issuer as in {@code TransactionId}
  */
-public record SessionId(long issuer, long number) {}
+public record SessionId(long issuer, long number) {
+  /** Its {@code pg_backend_pid()}, which is the low half of the number; 0 without a client. */
+  public int getProcessId() {
+    return (int) number;
+  }
+}

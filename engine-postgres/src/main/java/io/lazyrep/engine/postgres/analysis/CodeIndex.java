@@ -6,6 +6,7 @@ import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class CodeIndex {
    * What a statement can reach.
    *
    * @param sequenceOids the shared sequences whose storage it can read
+   * @param settingNames the parameters that it can read with {@code current_setting}
    * @param readsAddress whether a view, a routine or a {@code DO} block in it uses {@code ctid}
    * @param hasForeignAddress whether it has a {@code tid} that is a literal, computed or stored
    * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
@@ -36,6 +38,7 @@ public final class CodeIndex {
    */
   public record Reach(
       Set<Long> sequenceOids,
+      Set<String> settingNames,
       boolean readsAddress,
       boolean hasForeignAddress,
       boolean setsNamedConstraints,
@@ -175,8 +178,12 @@ public final class CodeIndex {
     sequenceOids.addAll(implicitCode.listSequenceOids());
     boolean hasForeignAddress = search.traits.contains(CodeWords.Trait.MAKES_ADDRESS);
     search.traits.addAll(implicitCode.traits);
+    if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
+      search.settingNames.addAll(implicitCode.settingNames);
+    }
     return new Reach(
         Set.copyOf(sequenceOids),
+        Set.copyOf(search.settingNames),
         search.readsAddress,
         hasForeignAddress,
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
@@ -191,6 +198,7 @@ public final class CodeIndex {
   private final class Search {
     final Set<CodeWords.Trait> traits = EnumSet.noneOf(CodeWords.Trait.class);
     final Deque<String> pendingNames = new ArrayDeque<>();
+    final Set<String> settingNames = new HashSet<>();
     boolean readsAddress;
 
     private final Set<String> visitedNames = new HashSet<>();
@@ -199,6 +207,7 @@ public final class CodeIndex {
 
     void addCode(CodeWords code, boolean isIndirect) {
       traits.addAll(code.getTraits());
+      settingNames.addAll(code.getSettingNames());
       readsAddress |= isIndirect && code.getNames().contains("ctid");
       pendingNames.addAll(code.getNames());
       if (code.hasStrings()) {

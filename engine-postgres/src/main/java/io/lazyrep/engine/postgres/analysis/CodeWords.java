@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class CodeWords {
   private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
 
   private final Set<String> names = new HashSet<>();
+  private final Set<String> settingNames = new HashSet<>(0);
   private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
   private final List<String> strings = new ArrayList<>();
   private final int depth;
@@ -65,6 +67,11 @@ final class CodeWords {
     return names;
   }
 
+  /** The parameters that it reads with {@code current_setting}. */
+  Set<String> getSettingNames() {
+    return settingNames;
+  }
+
   Set<Trait> getTraits() {
     return traits;
   }
@@ -87,6 +94,9 @@ final class CodeWords {
     String next = getValue(tokens, index + 1);
     if (token.type() == Token.Type.STRING) {
       addTrait(Trait.MAKES_ADDRESS, RowAddresses.occursIn(token.value()));
+      if (previous.equals("(") && getValue(tokens, index - 2).equals("current_setting")) {
+        settingNames.add(token.value().toLowerCase(Locale.ROOT));
+      }
       if (!previous.equals("(") || !SEQUENCE_FUNCTIONS.contains(getValue(tokens, index - 2))) {
         strings.add(token.value());
       }

@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Replaces {@code NOTIFY} in the body of a routine or DO block with a call of {@code pg_notify},
- * which the capture sees. {@link RoutineRefusals} refuses the commands that remain.
+ * which the capture sees. {@link RoutineRefusals} refuses the commands that remain. It also applies
+ * {@link UnloggedRewriter} to the body.
  */
 public final class NotifyRewriter {
   private static final int MAX_CHANNEL_LENGTH = 63;
@@ -44,7 +45,8 @@ public final class NotifyRewriter {
     // Unlike PERFORM, a condition leaves FOUND unchanged.
     String source =
         rewriteBody(
-            body.value(), language.equals("sql") ? "SELECT %s" : "IF %s IS NULL THEN END IF");
+            UnloggedRewriter.removeUnlogged(body.value(), SqlLexer.tokenize(body.value())),
+            language.equals("sql") ? "SELECT %s" : "IF %s IS NULL THEN END IF");
     return source.equals(body.value())
         ? text
         : text.substring(0, body.start())

@@ -40,7 +40,7 @@ final class SafeFunctions {
             'plainto_tsquery', 'phraseto_tsquery', 'websearch_to_tsquery', 'ts_headline',
             'enum_first', 'enum_last', 'enum_range', 'pg_typeof', 'pg_column_size', 'version',
             'current_setting', 'pg_show_all_settings', 'current_database', 'current_schema',
-            'current_schemas', 'current_user', 'session_user', 'pg_backend_pid',
+            'current_schemas', 'current_user', 'session_user',
             'shobj_description', 'pg_has_role',
             'pg_encoding_to_char', 'pg_client_encoding', 'pg_my_temp_schema',
             'pg_is_other_temp_schema', 'pg_get_userbyid')

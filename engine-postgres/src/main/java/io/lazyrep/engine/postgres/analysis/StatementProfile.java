@@ -57,7 +57,12 @@ public record StatementProfile(
     if (refusal != null) {
       throw new SqlErrorException(refusal);
     }
-    String text = NotifyRewriter.rewriteDefinition(statement.text(), tokens);
+    String text =
+        NotifyRewriter.rewriteDefinition(
+            kind == StatementKind.DDL
+                ? UnloggedRewriter.removeUnlogged(statement.text(), tokens)
+                : statement.text(),
+            tokens);
     if (!text.equals(statement.text())) {
       return of(new Statement(text, statement.parameterTypes(), statement.signature()));
     }

@@ -1,11 +1,12 @@
 package io.lazyrep.engine.postgres.calls;
 
-import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.SequenceDefinition;
-import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.pool.BackendSessions;
+import io.lazyrep.replica.activity.SessionDirectory;
+import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.sequence.SequenceAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,13 +29,18 @@ import org.slf4j.LoggerFactory;
 public final class AgentCalls {
   private static final Logger LOG = LoggerFactory.getLogger(AgentCalls.class);
 
+  private final SessionDirectory sessionDirectory;
+  private final BackendSessions backendSessions;
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
   private @Nullable SequenceRefresher refresher;
 
-  public AgentCalls(Scheduler scheduler, CertifierClient certifier, Path socketDirectory) {
+  public AgentCalls(EngineContext context, BackendSessions backendSessions, Path socketDirectory) {
+    sessionDirectory = context.sessions();
+    this.backendSessions = backendSessions;
+    sessionDirectory.setBackendSource(backendSessions::listActivities);
     this.socketDirectory = socketDirectory;
-    sequences = new SequenceAllocator(scheduler, certifier::submit);
+    sequences = new SequenceAllocator(context.reactor(), context.certifier()::submit);
   }
 
   /** Must follow the start and each schema change. {@code connection} is a superuser's. */
@@ -70,6 +76,14 @@ public final class AgentCalls {
 
   public SequenceRefresher getSequenceRefresher() {
     return Objects.requireNonNull(refresher);
+  }
+
+  SessionDirectory getSessionDirectory() {
+    return sessionDirectory;
+  }
+
+  BackendSessions getBackendSessions() {
+    return backendSessions;
   }
 
   SequenceAllocator getSequences() {

@@ -18,7 +18,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the sequence and advisory lock functions of one transaction. See agent-calls.sql. */
+/**
+ * Answers the sequence, session and advisory lock functions of one transaction. See
+ * agent-calls.sql.
+ */
 public final class TransactionCalls {
   private static final String CALL_SQL_STATE = "LZ100";
 
@@ -121,6 +124,7 @@ public final class TransactionCalls {
       case "currval" -> reply.accept(sequences.getCurrentValue(fields[1]));
       case "lastval" -> reply.accept(sequences.getLastValue());
       case "transaction_id" -> replyWithTransactionId(reply);
+      case "session" -> new SessionCalls(shared, session, listener).handleCall(fields, reply);
       case "lock" ->
           callLock(
               new LockCall.Acquire(

@@ -22,6 +22,17 @@ public final class CallEffects {
   private final Set<Long> exclusiveLockKeys = new LinkedHashSet<>(0);
   private final Set<Long> sharedLockKeys = new LinkedHashSet<>(0);
 
+  private int processId;
+
+  /** {@code sessionProcessId} is the sender of the transaction's notifications. */
+  public void setProcessId(int sessionProcessId) {
+    processId = sessionProcessId;
+  }
+
+  int getProcessId() {
+    return processId;
+  }
+
   /** Records the latest value of the sequence {@code schema.name}. */
   public void setSequenceBound(String sequence, Step.SequencePosition bound) {
     boundsBySequence.put(sequence, bound);

@@ -343,6 +343,9 @@ public final class CapturedChanges {
     Set<String> resetSequences = new LinkedHashSet<>(0);
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.NOTIFICATION) {
+        if (notifications.isEmpty() && callEffects.getProcessId() != 0) {
+          notifications.add(Notification.ofSender(callEffects.getProcessId()));
+        }
         notifications.add(new Notification(event.getText(0), event.getText(1)));
       } else if (event.kind() == CaptureEvent.SEQUENCE_RESET) {
         resetSequences.add(event.getText(0));

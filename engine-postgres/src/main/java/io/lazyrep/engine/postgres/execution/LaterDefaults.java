@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.session.ClientSettings;
@@ -13,6 +14,7 @@ import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +36,18 @@ public final class LaterDefaults {
   }
 
   /** Takes the transaction's next statement. Returns an error if it reads such a parameter. */
-  public @Nullable SqlError findRefusal(StatementProfile profile) {
-    if (names.isEmpty() || profile.kind() == StatementKind.DDL) {
+  public @Nullable SqlError findRefusal(StatementProfile profile, CodeIndex code) {
+    if (names.isEmpty()
+        || profile.kind() == StatementKind.DDL
+        || profile.kind() == StatementKind.ROLLBACK_TO) {
       return null;
     }
     names.removeAll(profile.effects().getCustomSettingNames());
     String text = profile.statement().text().toLowerCase(Locale.ROOT);
+    Set<String> reachedNames = code.findReach(profile, profile.statement().text()).settingNames();
     for (String name : names) {
-      if (text.contains(name) && readsParameter(profile, text, name)) {
+      if (reachedNames.contains(name)
+          || (text.contains(name) && readsParameter(profile, text, name))) {
         return SqlError.ofUnsupported(
             "\"" + name + "\" got its default after this session started, and cannot be read in it",
             "Connect again, or SET the parameter.");

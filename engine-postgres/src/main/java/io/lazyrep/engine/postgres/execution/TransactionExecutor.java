@@ -27,6 +27,7 @@ import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.index.IndexChanges;
 import io.lazyrep.engine.postgres.pool.BackendPool;
+import io.lazyrep.engine.postgres.pool.BackendSessions;
 import io.lazyrep.engine.postgres.pool.BlockerResolver;
 import io.lazyrep.engine.postgres.pool.LockWaitResolver;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
@@ -108,7 +109,6 @@ public final class TransactionExecutor {
     this.schemaFacts = schemaFacts;
     scheduler = context.reactor();
     readGrouper = new ReadGrouper(this);
-    agentCalls = new AgentCalls(scheduler, context.certifier(), connector.getSocketDirectory());
     monitor =
         new ServerMonitor(
             monitorConnection,
@@ -118,6 +118,8 @@ public final class TransactionExecutor {
     catalogConnection.getCloseFuture().thenAccept(failureHandler);
     pool =
         new BackendPool(connector, database, monitor, scheduler, context.cluster(), failureHandler);
+    agentCalls =
+        new AgentCalls(context, new BackendSessions(pool, monitor), connector.getSocketDirectory());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     indexChanges = database.createIndexChanges(catalogConnection, scheduler);
     blockerResolver.setOtherBlockerListener(indexChanges::onApplierBlocked);

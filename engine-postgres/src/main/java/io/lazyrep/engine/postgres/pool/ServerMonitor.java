@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.pool;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.QueryResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -54,11 +55,21 @@ public final class ServerMonitor {
             SELECT blocker,
                    (SELECT lazyrep_pg_cancel_backend(pid) FROM pg_stat_get_activity(blocker)
                     WHERE backend_type = 'autovacuum worker')
-            FROM (SELECT DISTINCT unnest(pg_blocking_pids(waiter)) AS blocker
+            FROM (SELECT DISTINCT unnest(lazyrep_pg_blocking_pids(waiter)) AS blocker
                   FROM unnest($1::int4[]) AS waiter) AS blockers
             """,
             processIds.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}")))
         .thenApply(result -> result.rows().stream().map(row -> row.getInt(0)).toList());
+  }
+
+  /** Returns the process id, the wait event's type and name, and the blockers of each backend. */
+  CompletableFuture<QueryResult> readWaits() {
+    return connection.query(
+        """
+        SELECT pid, wait_event_type, wait_event, CASE WHEN wait_event_type = 'Lock'
+          THEN array_to_string(lazyrep_pg_blocking_pids(pid), ' ') ELSE '' END
+        FROM pg_stat_get_activity(NULL) WHERE state = 'active'
+        """);
   }
 
   /** Like {@link Scheduler#schedule}, but a pause of the agent itself does not count. */

@@ -50,6 +50,7 @@ public final class SchemaInstaller {
           "sequence-reads.sql",
           "deferred-triggers.sql",
           "transaction-ids.sql",
+          "activity.sql",
           "in-place.sql",
           "activate.sql");
 

@@ -204,7 +204,7 @@ public final class OperationWriter {
     StatementProfile profile = entry.profile;
     SqlError refusal = StatementRefusals.findRefusal(profile, variables);
     if (refusal == null && !(operation instanceof Operation.Parse)) {
-      refusal = laterDefaults.findRefusal(profile);
+      refusal = laterDefaults.findRefusal(profile, executor.getSchemaFacts().code());
     }
     if (refusal != null) {
       StatementRefusals.writeError(refusal, connection, createHiddenHandler(index));

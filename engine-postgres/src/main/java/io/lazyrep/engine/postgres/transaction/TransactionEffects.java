@@ -73,6 +73,7 @@ final class TransactionEffects {
       @Nullable ReturningClause clause) {
     if (capture == null) {
       capture = executor.getDatabase().createCapture(backend.connection);
+      capture.getCallEffects().setProcessId(start.session().getProcessId());
     }
     reachableCode.endAlignment(profile);
     boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());

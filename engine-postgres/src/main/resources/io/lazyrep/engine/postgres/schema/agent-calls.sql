@@ -13,7 +13,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.call_agent(request text) RETURNS tex
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   token text := gen_random_uuid();
-  path text := current_setting('unix_socket_directories') || '/reply.' || pg_backend_pid();
+  path text := current_setting('unix_socket_directories') || '/reply.' || lazyrep_pg_backend_pid();
   reply text;
   poll_count int := 0;
   deadlock_time timestamptz := clock_timestamp() + interval '3 seconds';
@@ -34,12 +34,15 @@ BEGIN
     -- The certifier does not see that the holder of the awaited lock may wait for a lock here.
     IF poll_count % 100 = 0 AND request ~ '^lock ' AND clock_timestamp() > deadlock_time THEN
       IF EXISTS (SELECT FROM pg_lock_status()
-                 WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))) THEN
+                 WHERE NOT granted AND lazyrep_pg_backend_pid() = ANY (lazyrep_pg_blocking_pids(pid))) THEN
         RAISE deadlock_detected USING MESSAGE = 'deadlock suspected',
           DETAIL = 'The transaction waits for an advisory lock while it blocks another one.';
       END IF;
     END IF;
   END LOOP;
+  IF length(reply) = 200 THEN
+    reply := pg_read_file(path);
+  END IF;
   RETURN substr(reply, length(token) + 1);
 END $$;
 

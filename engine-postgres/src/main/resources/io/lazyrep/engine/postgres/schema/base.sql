@@ -10,6 +10,12 @@ GRANT USAGE ON SCHEMA lazyrep_internal TO PUBLIC;
 -- No role has USAGE on this schema, so a function's owner cannot name the function to alter it.
 CREATE SCHEMA IF NOT EXISTS lazyrep_private;
 
+-- activity.sql gives the original names to functions that know the sessions of the cluster.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_pg_backend_pid() RETURNS int
+LANGUAGE internal STABLE STRICT PARALLEL RESTRICTED AS 'pg_backend_pid';
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_pg_blocking_pids(int) RETURNS int[]
+LANGUAGE internal STRICT AS 'pg_blocking_pids';
+
 -- Append-only, because a long snapshot makes repeated updates of one row slow.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_positions (
     version bigint NOT NULL,
@@ -61,7 +67,7 @@ CREATE OR REPLACE VIEW lazyrep_internal.own_locks AS
         bool_or(mode = 'ShareUpdateExclusiveLock') AS blocks_maintenance,
         bool_or(mode = 'RowExclusiveLock') AS may_write_rows
     FROM pg_lock_status()
-    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
+    WHERE pid = lazyrep_pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
     GROUP BY relation;
 
 -- The user relations that this transaction has locked. OFFSET keeps the lookup by index.

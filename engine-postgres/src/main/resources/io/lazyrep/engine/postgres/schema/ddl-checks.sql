@@ -79,7 +79,8 @@ BEGIN
     PERFORM lazyrep_internal.refuse(
         format('%s relation %s cannot be replicated',
             CASE relkind WHEN 'f' THEN 'foreign' ELSE 'unlogged' END, r.oid::regclass),
-        'Use an ordinary or a temporary table.')
+        CASE relkind WHEN 'f' THEN 'Use an ordinary or a temporary table.'
+            ELSE 'Remove UNLOGGED, or run CREATE or ALTER as a statement of its own.' END)
     FROM lazyrep_internal.user_relations r
     WHERE r.oid = ANY (relation_ids) AND (relkind = 'f' OR relpersistence = 'u');
 

@@ -62,7 +62,7 @@ BEGIN
     IF is_writer AND EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('L', 'T')) THEN
         RETURN QUERY SELECT 'q'::"char", l.relation, last_command, NULL::bytea, NULL::bytea
         FROM pg_lock_status() l
-        WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
+        WHERE l.pid = lazyrep_pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
             AND l.mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock');
     END IF;
     IF changes_schema AND NOT is_confined AND EXISTS (

@@ -109,7 +109,7 @@ BEGIN
                 SELECT indexrelid FROM unnest(pending)
                 WHERE (statement ~* '\m(function|routine|extension)\M' AND coalesce(indexprs, indpred) IS NOT NULL)
                     OR indrelid IN (SELECT relation FROM pg_lock_status()
-                        WHERE pid = pg_backend_pid() AND locktype = 'relation'
+                        WHERE pid = lazyrep_pg_backend_pid() AND locktype = 'relation'
                             AND (mode ~ '^(Share|Exclusive|AccessExclusive)' OR statement ~* '\mlike\M')));
             IF index_ids = '{}' THEN
                 RETURN;

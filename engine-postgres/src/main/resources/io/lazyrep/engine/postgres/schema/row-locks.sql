@@ -130,7 +130,7 @@ BEGIN
                 WHEN table_ids IS NULL OR (locker::text::bigint - own_number) & 4294967295 > 2147483647
                     THEN false
                 WHEN locker = ANY (ARRAY(SELECT transactionid FROM pg_lock_status()
-                    WHERE locktype = 'transactionid' AND granted AND pid <> pg_backend_pid())) THEN false
+                    WHERE locktype = 'transactionid' AND granted AND pid <> lazyrep_pg_backend_pid())) THEN false
                 ELSE true END),
     candidates AS MATERIALIZED (
         SELECT *, (own_number + distance)::text::xid8 AS full_id FROM lock_records

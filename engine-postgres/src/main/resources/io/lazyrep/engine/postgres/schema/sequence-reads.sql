@@ -30,7 +30,7 @@ DECLARE
 BEGIN
   SELECT sequence_id INTO sequence
   FROM pg_lock_status() JOIN lazyrep_internal.sequences ON sequence_id = relation
-  WHERE pid = pg_backend_pid() AND mode = 'AccessShareLock'
+  WHERE pid = lazyrep_pg_backend_pid() AND mode = 'AccessShareLock'
     AND filenode = pg_relation_filenode(sequence_id)
     AND sequence_id <> ALL (lazyrep_internal.get_read_sequences());
   IF FOUND THEN

@@ -107,8 +107,8 @@ WHERE new.name = old.name DO SELECT set_config(old.name, new.setting, false);
 
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_wrote_temporary_table() RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (
-  SELECT FROM pg_locks JOIN pg_class ON pg_class.oid = relation
-  WHERE pid = pg_backend_pid() AND relnamespace = pg_my_temp_schema() AND mode <> 'AccessShareLock');
+  SELECT FROM pg_lock_status() JOIN pg_class ON pg_class.oid = relation
+  WHERE pid = lazyrep_pg_backend_pid() AND relnamespace = pg_my_temp_schema() AND mode <> 'AccessShareLock');
 
 -- The calls of user routines since the backend last reported its statistics, which it does only
 -- between transactions. A routine that this transaction has defined gets a negative id.
@@ -168,7 +168,7 @@ BEGIN ATOMIC
     WHERE oid >= 16384 AND CASE WHEN ev_type <> '1' AND ev_enabled <> 'D'
       THEN strpos(ev_action::text, ':utilityStmt {') > 0 AND ev_class IN (
         SELECT relation FROM pg_lock_status()
-        WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END
+        WHERE pid = lazyrep_pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END
     UNION ALL
     SELECT 'I', NULL WHERE current_setting('transaction_isolation') <> 'repeatable read'
     UNION ALL
@@ -239,10 +239,7 @@ BEGIN
            (SELECT string_agg('$' || n, ', ') FROM generate_series(1, p.pronargs) AS n) AS parameters
     FROM (VALUES
       ('{lo_creat,lo_create,lo_from_bytea}'::name[],
-       'large objects are not replicated', 'Use a bytea column.'),
-      ('{pg_cancel_backend,pg_terminate_backend}',
-       'backends cannot be signaled, because sessions share them',
-       'Send a cancel request from the client, or set statement_timeout.')
+       'large objects are not replicated', 'Use a bytea column.')
     ) AS refusal (names, message, hint)
     CROSS JOIN unnest(refusal.names) AS original (name)
     JOIN pg_proc p ON p.proname IN (original.name, 'lazyrep_' || original.name) AND p.oid < 10000
@@ -272,10 +269,3 @@ END $$;
 
 -- It would show other sessions' statements, and the names of the agent's.
 REVOKE ALL ON FUNCTION pg_catalog.pg_prepared_statement() FROM PUBLIC;
-
--- pg_dump reports the privileges in pg_catalog that differ from the initial ones.
-INSERT INTO pg_catalog.pg_init_privs
-SELECT oid, 'pg_proc'::regclass, 0, 'i', proacl FROM pg_proc
-WHERE pronamespace = 'pg_catalog'::regnamespace AND proacl IS NOT NULL
-  AND (starts_with(proname, 'lazyrep_') OR proname = 'pg_prepared_statement')
-  AND oid NOT IN (SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass);

@@ -107,9 +107,7 @@ class ExecutionTest extends SharedReplica {
             "PREPARE TRANSACTION 'x'",
             "SET standard_conforming_strings = off",
             "SELECT set_config('client_encoding', 'SJIS', true)",
-            "SELECT lo_create(0)",
-            "SELECT pg_terminate_backend(pg_backend_pid())",
-            "SELECT pg_cancel_backend(1)")) {
+            "SELECT lo_create(0)")) {
       assertThat(session.run(insert, statement).getSqlState()).as(statement).isEqualTo("0A000");
     }
     assertThat(session.run(insert + "; COMMIT").getSqlState()).isEqualTo("42601");

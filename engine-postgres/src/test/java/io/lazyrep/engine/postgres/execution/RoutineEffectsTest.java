@@ -16,7 +16,10 @@ class RoutineEffectsTest extends SharedReplica {
     assertThat(result.getSqlState()).as("%s", result).isEqualTo("ok");
     List<Notification> notifications =
         ((Outcome.Finished) result.getOutcome()).writeset().notifications();
-    return notifications.stream().map(item -> item.channel() + ":" + item.payload()).toList();
+    return notifications.stream()
+        .filter(item -> !item.isSender())
+        .map(item -> item.channel() + ":" + item.payload())
+        .toList();
   }
 
   @Test

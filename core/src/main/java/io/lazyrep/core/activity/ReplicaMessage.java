@@ -1,0 +1,22 @@
+package io.lazyrep.core.activity;
+
+import java.util.List;
+
+/** The other direction of {@link DispatcherMessage}. */
+public sealed interface ReplicaMessage {
+  record Pong() implements ReplicaMessage {}
+
+  /** {@code callerId} is the process id of the session whose query asks. */
+  record ListSessions(long requestId, int callerId) implements ReplicaMessage {}
+
+  record FindSession(long requestId, int processId) implements ReplicaMessage {}
+
+  /** Cancels the statement of a session of {@code user}, or terminates the session. */
+  record Signal(long requestId, int processId, String user, boolean terminates)
+      implements ReplicaMessage {}
+
+  record Backends(long requestId, List<BackendActivity> backends) implements ReplicaMessage {}
+
+  /** Passes a ForwardCancel on. No reply. */
+  record Cancel(int processId, int secret) implements ReplicaMessage {}
+}
