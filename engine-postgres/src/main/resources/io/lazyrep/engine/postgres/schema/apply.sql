@@ -314,6 +314,8 @@ BEGIN
     FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations WHERE oid = ANY (relation_ids)) owners;
     DELETE FROM lazyrep_internal.sequences s WHERE sequence_id = ANY (relation_ids)
         AND (SELECT true FROM pg_sequence WHERE seqrelid = s.sequence_id) IS NULL;
+    -- By its xmax, begin_bulk_copy notices a definition that is newer than its snapshot.
+    UPDATE lazyrep_internal.applied_shared_objects SET objects = objects;
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.finish_schema_change() RETURNS void

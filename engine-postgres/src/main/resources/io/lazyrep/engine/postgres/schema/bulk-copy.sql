@@ -51,7 +51,7 @@ BEGIN
         RETURN;
     END IF;
     -- Queries read the catalogs at the snapshot, but COPY uses the latest definition. Each schema
-    -- change since the snapshot has deleted the row of applied_shared_objects.
+    -- change since the snapshot has replaced the row of applied_shared_objects.
     IF lazyrep_internal.has_plain_insertions(table_id)
         AND EXISTS (SELECT FROM lazyrep_internal.applied_shared_objects WHERE xmax = 0)
     THEN
