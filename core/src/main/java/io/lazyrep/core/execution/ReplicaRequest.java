@@ -98,12 +98,10 @@ public sealed interface ReplicaRequest {
       implements ReplicaRequest {}
 
   /**
-   * Waits until fewer than {@code capacity} permits of the semaphore {@code key} are held. The
-   * reply is PermitGranted, or Unavailable if {@code maxWaiterCount} requests already wait. A
-   * permit expires by itself.
+   * Waits for the only permit of the semaphore {@code key}, which expires by itself. The reply is
+   * PermitGranted, or Unavailable.
    */
-  record AcquirePermit(long requestId, long key, int capacity, int maxWaiterCount)
-      implements ReplicaRequest {}
+  record AcquirePermit(long requestId, long key) implements ReplicaRequest {}
 
   /**
    * Withdraws an AcquirePermit or releases its permit. No reply.

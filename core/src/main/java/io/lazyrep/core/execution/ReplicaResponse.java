@@ -85,8 +85,7 @@ public sealed interface ReplicaResponse {
    *
    * @param version the highest version of a ReleasePermit since the semaphore was last free, or 0
    */
-  record PermitGranted(long requestId, boolean hasWaited, long version)
-      implements ReplicaResponse {}
+  record PermitGranted(long requestId, long version) implements ReplicaResponse {}
 
   /** The replica could not serve a request that has a {@code requestId}. Another replica may. */
   record Unavailable(long requestId) implements ReplicaResponse {}

@@ -42,6 +42,10 @@ public final class ContentionState {
     return permit != null;
   }
 
+  public boolean awaitsPermit() {
+    return permit != null && permit.isAwaited();
+  }
+
   /** Whether the transactions that begin like it keep losing conflicts. */
   public boolean isContended() {
     return isContended;

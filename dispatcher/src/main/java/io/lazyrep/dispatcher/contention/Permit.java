@@ -41,6 +41,10 @@ public final class Permit implements Watchdog.Watched, Cancellable {
     return permit;
   }
 
+  boolean isAwaited() {
+    return callback != null;
+  }
+
   long getKey() {
     return key;
   }
@@ -89,7 +93,7 @@ public final class Permit implements Watchdog.Watched, Cancellable {
           replica.lookUp(
               id -> {
                 requestId = id;
-                return new ReplicaRequest.AcquirePermit(id, key, 1, Integer.MAX_VALUE);
+                return new ReplicaRequest.AcquirePermit(id, key);
               },
               this::onReply);
     }

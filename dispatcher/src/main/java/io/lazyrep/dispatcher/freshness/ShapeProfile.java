@@ -11,9 +11,6 @@ public final class ShapeProfile {
   /** The schema version of a profile without an analysis. */
   private static final long NO_VERSION = -1;
 
-  private static final int INITIAL_HOME_START_COUNT = 8;
-  private static final int MAX_HOME_START_COUNT = 1000;
-
   private final DurationHistory transactionDurations = new DurationHistory();
   private final SpeculationBudget wholeTransactionBudget = new SpeculationBudget();
   private final SpeculationBudget interactiveBudget = new SpeculationBudget();
@@ -26,8 +23,7 @@ public final class ShapeProfile {
   private long definitionVersion;
   private long usualLatencyNanos;
 
-  /** How many more interactive transactions with this first statement start at home. */
-  private int homeStartCount = INITIAL_HOME_START_COUNT;
+  private @Nullable HomeProfile homeProfile;
 
   private @Nullable TransactionProfile transactionProfile;
   boolean isAnalysisPending;
@@ -83,12 +79,10 @@ public final class ShapeProfile {
     return transactionDurations;
   }
 
-  /** Whether few transactions with this first statement have ended since one needed the home. */
-  public boolean mayNeedHome() {
-    return homeStartCount > 0;
-  }
-
-  public void recordHomeNeed(boolean neededHome) {
-    homeStartCount = neededHome ? MAX_HOME_START_COUNT : Math.max(0, homeStartCount - 1);
+  public HomeProfile getHomeProfile() {
+    if (homeProfile == null) {
+      homeProfile = new HomeProfile();
+    }
+    return homeProfile;
   }
 }

@@ -7,9 +7,7 @@ import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
-import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.contention.QueuedBatch;
 import io.lazyrep.dispatcher.contention.StatementGroup;
@@ -26,12 +24,9 @@ import io.lazyrep.dispatcher.transaction.ExecutionState.Running;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Speculating;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Starting;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Validating;
-import io.lazyrep.pgwire.BackendMessages;
-import io.lazyrep.pgwire.WireFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +36,11 @@ import org.jspecify.annotations.Nullable;
  * {@link ExecutionState} lists its phases and their transitions.
  */
 public final class BatchExecution
-    implements Watchdog.Watched, Attempt.Listener, Certification.Listener, LockCallHandler.Caller {
+    implements Watchdog.Watched,
+        Attempt.Listener,
+        Certification.Listener,
+        LockCallHandler.Caller,
+        ConflictRecovery.Caller {
   /** The result of an update is held up to this size, so that the update can be retried. */
   private static final int HELD_UPDATE_BYTES = 1 << 20;
 
@@ -49,17 +48,6 @@ public final class BatchExecution
 
   /** After this time, a statement without an analysis counts for all tables. */
   private static final long MAX_ANALYSIS_WAIT_NANOS = 200_000_000;
-
-  /**
-   * A lost conflict.
-   *
-   * @param rowKey stands for the row, or is 0
-   * @param error what the client gets if the transaction cannot run again
-   */
-  private record Loss(String table, long rowKey, SqlError error) {}
-
-  /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
-  private static final long IDLE_WRITER_NANOS = 150_000_000;
 
   private final ClusterAccess cluster;
   private final SessionContext session;
@@ -81,8 +69,8 @@ public final class BatchExecution
   private boolean hasClaimed;
   private boolean hasRouted;
 
-  /** The last conflict that the batch has lost. */
-  private @Nullable Loss loss;
+  /** Present once the batch has lost a conflict. */
+  private @Nullable ConflictRecovery recovery;
 
   private @Nullable CacheableRead cacheableRead;
   private @Nullable ReplicaConnection avoidedReplica;
@@ -113,8 +101,7 @@ public final class BatchExecution
                 && ReadCommitted.canRunOptimistically(cluster, session, batch));
     arrivalNanos = cluster.getNanoTime();
     lastBlockerRequestNanos = arrivalNanos;
-    transaction.wasIdleAfterWrite |=
-        arrivalNanos - transaction.writerIdleSinceNanos.orElse(arrivalNanos) > IDLE_WRITER_NANOS;
+    transaction.recordBatchArrival(arrivalNanos);
     machine = new ExecutionStateMachine(cluster.scheduler(), cluster.metrics());
     preconditions =
         new Preconditions(
@@ -140,7 +127,6 @@ public final class BatchExecution
     if (isFirstBatch && (batch.isUpdate() || batch.locksRows())) {
       machine.transitionTo(Phase.AWAITING_ADMISSION);
       preconditions.awaitAdmission(preconditions::await);
-
     } else {
       preconditions.await();
     }
@@ -184,16 +170,17 @@ public final class BatchExecution
     if (session.getLocks().hasFences()) {
       limitFenceHolderWait(nowNanos);
     }
-    SqlError timeout = preconditions.findTimeout(nowNanos);
+    SqlError timeout =
+        transaction.contention.awaitsPermit()
+            ? retryPolicy.findExpiredTimeout(session)
+            : preconditions.findTimeout(nowNanos);
     boolean isLate = preconditions.isLate(nowNanos);
     if (timeout != null) {
       fail(timeout);
     } else if (state instanceof Certifying certifying) {
       certifying.certification().check(nowNanos);
-    } else if (hasLostHome(state) && !isLate) {
-      hasClaimed = false;
-      transaction.needsReplay = !isFirstBatch;
-      retry(Duration.ZERO);
+    } else if (hasLostHome(state)) {
+      retryAtHome();
     } else if (state instanceof Renewing renewing) {
       renewing.renewal().check(nowNanos);
     } else if (state instanceof Speculating speculating) {
@@ -242,6 +229,12 @@ public final class BatchExecution
     } else if (attempt != null) {
       attempt.abortBlockers();
     }
+  }
+
+  private void retryAtHome() {
+    transaction.needsReplay = !isFirstBatch;
+    preconditions.renewStartDeadline();
+    retry(Duration.ZERO);
   }
 
   private static boolean hasLostHome(ExecutionState state) {
@@ -384,25 +377,10 @@ public final class BatchExecution
 
   private void renewSnapshot() {
     Attempt open = Objects.requireNonNull(transaction.attempt);
-    boolean isUsable = !open.hasEnded() && !batch.isEmpty() && !batch.continuesCopy();
-    boolean isAway = isUsable && transaction.home.isAwayFromHome(cluster, session, open);
-    boolean hasOtherMode =
-        isUsable
-            && (open.isReadCommitted() != transaction.runsAtReadCommitted()
-                || (transaction.home.isAtHome()
-                    && !open.isAtHome()
-                    && transaction.history.isBeforeSnapshot()));
     if (transaction.needsReplay
-        || hasOtherMode
-        || (isAway
-            && canReplay()
-            && (batch.locksRows() || !transaction.history.hasVolatileResult()))) {
-      transaction.needsReplay = true;
-      createRenewal(this::failReplay)
-          .startReplacement(
-              loss == null ? createFailedMoveError() : loss.error(), () -> retryOrFail(null));
-    } else if (isAway && batch.locksRows()) {
-      failReplay(createFailedMoveError());
+        || transaction.home.mustReplace(
+            cluster, session, transaction, batch, open, canRunAgain())) {
+      replaceAttempt();
     } else if (SnapshotRenewal.isApplicable(transaction, batch)) {
       createRenewal().start(batch);
     } else {
@@ -410,25 +388,44 @@ public final class BatchExecution
     }
   }
 
-  private SqlError createFailedMoveError() {
-    return ClusterErrors.createFailedMoveHome(
-        String.join(", ", new Freshness(cluster, session, true).findKnownTables(batch)));
+  /** Continues the transaction in a new attempt, after a conflict or on the home replica. */
+  private void replaceAttempt() {
+    SqlError error =
+        recovery != null
+            ? recovery.getError()
+            : ClusterErrors.createFailedMoveHome(
+                String.join(", ", getFreshness().findKnownTables(batch)));
+    if (!canRunAgain() && !transaction.history.isBeforeSnapshot()) {
+      failReplay(error);
+      return;
+    }
+    transaction.needsReplay = true;
+    createRenewal(this::failReplay)
+        .startReplacement(
+            error,
+            () -> {
+              if (!getRecovery().tryAfterReplayConflict()) {
+                failReplay(error);
+              }
+            });
   }
 
-  /** Ends a transaction that could not move, and prepares for the client's retry. */
   private void failReplay(SqlError error) {
-    if (loss != null) {
-      recordFailure(loss);
-    }
-    if (transaction.home.isAtHome()) {
-      session.setHomePreference();
+    if (recovery != null) {
+      recovery.recordFailure();
+    } else {
+      transaction.home.recordFailedMove(session);
     }
     abortTransaction(error);
   }
 
-  private void recordFailure(Loss finalLoss) {
-    session.getContention().recordFailure(session, transaction, finalLoss.rowKey());
-    transaction.meter.setReportedTable(finalLoss.table());
+  private ConflictRecovery getRecovery() {
+    if (recovery == null) {
+      recovery =
+          new ConflictRecovery(
+              cluster, session, transaction, batch, finish, preconditions, retryPolicy, this);
+    }
+    return recovery;
   }
 
   private SnapshotRenewal createRenewal() {
@@ -514,7 +511,7 @@ public final class BatchExecution
   @Override
   public void onOutput(Attempt source, byte[] messages) {
     adoptAttempt(source);
-    if (batch.isUpdate() && canRetry() && leaveOptimisticLevel()) {
+    if (batch.isUpdate() && canRetry() && transaction.leaveOptimisticLevel(session)) {
       // A conflict could not be hidden once the result streams.
       retry(Duration.ZERO);
       return;
@@ -577,9 +574,7 @@ public final class BatchExecution
       if (outcome instanceof Outcome.Open) {
         transaction.history.addBatch(
             batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
-        if (batch.isUpdate() || transaction.writerIdleSinceNanos.isPresent()) {
-          transaction.writerIdleSinceNanos = OptionalLong.of(cluster.getNanoTime());
-        }
+        transaction.recordBatchSuccess(batch, cluster.getNanoTime());
       } else {
         transaction.history.discard();
       }
@@ -589,19 +584,8 @@ public final class BatchExecution
   }
 
   private void onOperationFailed(Attempt source, Completion result, Outcome.Failed failure) {
-    if (RetryPolicy.isConflict(failure)) {
-      transaction.meter.setFailedOperation(batch, failure.operationIndex());
-      boolean isDeadlock = !failure.sqlState().equals(SqlError.SERIALIZATION_FAILURE);
-      Loss lost =
-          recordLoss(
-              failure.errorResponse(), isDeadlock ? 0 : getFreshness().hashTargetRow(batch), null);
-      // The client of an open transaction must learn of a deadlock, which its next run may repeat.
-      if ((isFirstBatch
-              || (!isDeadlock && !lost.table().isEmpty() && !hasScanned(findBatchTables())))
-          && retryAfterLoss(null)) {
-        return;
-      }
-      recordFailure(lost);
+    if (RetryPolicy.isConflict(failure) && getRecovery().tryAfterFailure(failure)) {
+      return;
     }
     if (getFreshness().isFailureDoubtful(failure.sqlState())) {
       onReplicaAbort(source, ClusterErrors.REPLAY_DIFFERS);
@@ -624,8 +608,8 @@ public final class BatchExecution
     SqlError waitError = lockCalls == null ? null : lockCalls.getWaitError();
     if (waitError != null && failure.sqlState().equals(SqlError.QUERY_CANCELED)) {
       reportError(waitError, isCommitFailure);
-    } else if (loss != null && !loss.table().isEmpty() && RetryPolicy.isRowConflict(failure)) {
-      reportError(loss.error(), isCommitFailure);
+    } else if (RetryPolicy.isRowConflict(failure) && getRecovery().hasTable()) {
+      reportError(getRecovery().getError(), isCommitFailure);
     } else {
       listener.onFailure(failure.sqlState(), failure.errorResponse(), isCommitFailure);
     }
@@ -633,16 +617,9 @@ public final class BatchExecution
 
   private void onReplicaAbort(Attempt source, SqlError error) {
     avoidedReplica = source.getReplica();
-    if (error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)) {
-      String table = transaction.meter.takeConflictTable(encodeError(error), cluster.versions());
-      loss = new Loss(table, 0, error);
-      boolean isRepeatable =
-          isFirstBatch
-              || !table.isEmpty()
-              || (source.isReadCommitted() && source.getReplica().isHealthy(cluster.getNanoTime()));
-      if (isRepeatable && !mustRemainLoser(null) && retryAfterLoss(null)) {
-        return;
-      }
+    if (error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
+        && getRecovery().tryAfterAbort(source, error)) {
+      return;
     }
     if (canRetry()
         && error.sqlState().equals(SqlError.CANNOT_CONNECT_NOW)
@@ -692,7 +669,7 @@ public final class BatchExecution
         });
   }
 
-  /** Whether the writeset ran away from home, and a run at home would probably give it again. */
+  /** Whether the writeset ran away from home, and its transaction may be able to run there. */
   private boolean yieldsToHome(Attempt source, Outcome.Finished finished) {
     return cluster.homes().isEnabled()
         && (!source.isAtHome() || transaction.home.isAwayFromHome(cluster, session, source))
@@ -702,7 +679,18 @@ public final class BatchExecution
         && finished.writeset() != null
         && !finished.writeset().changesSchema()
         && !session.getLocks().hasFences()
-        && (isFirstBatch ? canRetry() : canReplay() && !transaction.history.hasVolatileResult());
+        && transaction.history.isRepeatable();
+  }
+
+  @Override
+  public boolean tryMoveHome(long requiredVersion) {
+    if (!canRunAgain() || transaction.history.hasVolatileResult()) {
+      return false;
+    }
+    preconditions.raiseMinimumVersion(requiredVersion);
+    transaction.home.requireHome();
+    retryAtHome();
+    return true;
   }
 
   @Override
@@ -729,38 +717,21 @@ public final class BatchExecution
   @Override
   public void onAborted(Verdict.Aborted abort) {
     preconditions.raiseMinimumVersion(abort.retryVersion());
-    if (((Certifying) machine.getState()).certification().isRefusal(abort)) {
-      transaction.home.requireHome();
-      transaction.needsReplay = !isFirstBatch;
-      hasClaimed = false;
-      preconditions.renewStartDeadline();
-      retry(Duration.ZERO);
-      return;
-    }
+
     if (canMove() && transaction.getRevealedId() == null && getFreshness().isAvoidable(abort)) {
       repeatAtBarrier();
       return;
     }
     SqlError error = ClusterErrors.describeAbort(abort);
-    transaction.meter.setReportedTable(abort.table());
-    boolean isConflict = abort.cause() == Verdict.Cause.CONFLICT;
-    loss =
-        isConflict
-            ? recordLoss(encodeError(error), abort.key(), error)
-            : new Loss(abort.table(), 0, error);
-    if (transaction.getRevealedId() != null
-        || abort.cause() == Verdict.Cause.LOCK_LOST
-        || abort.cause() == Verdict.Cause.REFUSED
-        || !(canRetry() || isConflict || transaction.runsAtReadCommitted())) {
+    if (abort.cause() == Verdict.Cause.LOCK_LOST || abort.cause() == Verdict.Cause.REFUSED) {
       fail(error);
-    } else if (abort.cause() == Verdict.Cause.FENCED && canRetry()) {
+    } else if (abort.cause() == Verdict.Cause.FENCED
+        && canRetry()
+        && transaction.getRevealedId() == null) {
       preconditions.renewStartDeadline();
       retry(retryPolicy.recordWait());
-    } else if (mustRemainLoser(List.of(abort.table()))) {
-      recordFailure(loss);
+    } else if (!getRecovery().tryAfterVerdict(abort, getFinished().writeset())) {
       fail(error);
-    } else {
-      retryOrFail(getFinished().writeset());
     }
   }
 
@@ -769,102 +740,11 @@ public final class BatchExecution
     fail(error);
   }
 
-  /** Makes a conflict the current {@link #loss}. A null {@code error} stands for the engine's. */
-  private Loss recordLoss(byte[] errorResponse, long rowKey, @Nullable SqlError error) {
-    session.getContention().recordConflict(transaction);
-    String table = transaction.meter.takeConflictTable(errorResponse, cluster.versions());
-    loss = new Loss(table, rowKey, error == null ? ClusterErrors.createRowConflict(table) : error);
-    return loss;
-  }
-
-  private void retryOrFail(@Nullable Writeset lostWriteset) {
-    if (loss == null) {
-      loss = new Loss("", 0, ClusterErrors.createRowConflict(""));
+  @Override
+  public boolean canRunAgain() {
+    if (isFirstBatch) {
+      return canRetry();
     }
-    if (!retryAfterLoss(lostWriteset)) {
-      failReplay(loss.error());
-    }
-  }
-
-  /**
-   * Runs the transaction again after the current {@link #loss}. Returns false if it cannot, or has
-   * lost too often.
-   */
-  private boolean retryAfterLoss(@Nullable Writeset lostWriteset) {
-    Loss lost = Objects.requireNonNull(loss);
-    Duration delay = (isFirstBatch ? canRetry() : canReplay()) ? retryPolicy.recordLoss() : null;
-    if (delay == null) {
-      return false;
-    }
-    cluster.metrics().recordRetriedConflict(lost.table());
-    leaveOptimisticLevel();
-    if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
-      List<String> tables =
-          lostWriteset == null
-              ? getFreshness().findKnownTables(batch)
-              : lostWriteset.tables().stream()
-                  .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
-                  .map(TableAccess::table)
-                  .toList();
-      preconditions.addFences(tables);
-    }
-    preconditions.renewStartDeadline();
-    transaction.needsReplay = !isFirstBatch;
-    hasClaimed = false;
-    cluster.metrics().recordRetry();
-    suspend();
-    ContentionControl control = session.getContention();
-    control.classify(transaction, batch);
-    // A replay that will probably differ should fail without a wait. A group needs no permit.
-    boolean awaitsRow =
-        !transaction.runsAtReadCommitted()
-            && (isFirstBatch
-                ? !(finish
-                    && batch.isUpdate()
-                    && transaction.contention.isContended()
-                    && ReadCommitted.canRunOptimistically(cluster, session, batch))
-                : !transaction.contention.expectsFailedMove());
-    if (awaitsRow
-        && control.awaitRow(session, transaction, lost.rowKey(), preconditions::resumeAfterLoss)) {
-      return true;
-    } else if (transaction.contention.hasPermit() && lost.rowKey() != 0) {
-      preconditions.resumeAfterLoss();
-    } else {
-      preconditions.awaitAfter(delay);
-    }
-    return true;
-  }
-
-  /**
-   * Whether an open transaction whose earlier write has lost in one of {@code tables} gets 40001
-   * even if a replay would give the same results. A null {@code tables} means any.
-   */
-  private boolean mustRemainLoser(@Nullable List<String> tables) {
-    return !isFirstBatch
-        && ((transaction.wasIdleAfterWrite && !transaction.home.hasClaims()) || hasScanned(tables));
-  }
-
-  /** A scan at snapshot isolation has seen the row before its change, whatever it has returned. */
-  private boolean hasScanned(@Nullable List<String> tables) {
-    return !transaction.runsAtReadCommitted()
-        && transaction.history.listBatches().stream()
-            .anyMatch(earlier -> getFreshness().mayScan(earlier, tables));
-  }
-
-  private @Nullable List<String> findBatchTables() {
-    return getFreshness().hasKnownTables(batch) ? getFreshness().findKnownTables(batch) : null;
-  }
-
-  /** Returns whether the next attempt runs at READ COMMITTED, and the last one did not. */
-  private boolean leaveOptimisticLevel() {
-    boolean wasOptimistic =
-        !transaction.runsAtReadCommitted() && transaction.isReadCommitted(session);
-    transaction.runsAtReadCommitted |= wasOptimistic;
-    return wasOptimistic;
-  }
-
-  /** Whether the earlier batches and this later one can run again in another attempt. */
-  private boolean canReplay() {
     return !output.isStreaming()
         && !hasIrreversibleCall
         && session.canChangeReplica()
@@ -899,6 +779,7 @@ public final class BatchExecution
 
   @Override
   public void suspend() {
+    hasClaimed = false;
     discardWork(machine.getState());
     hasRetried = true;
     machine.transitionTo(Phase.SUSPENDED);
@@ -933,6 +814,11 @@ public final class BatchExecution
   /** Ends with an error of the dispatcher. An attempt that ran this batch is aborted. */
   @Override
   public void fail(SqlError error) {
+    if (transaction.needsReplay) {
+      // Its locks are gone, so no savepoint may revive it.
+      transaction.needsReplay = false;
+      transaction.abortError = error;
+    }
     ExecutionState state = machine.getState();
     Finished finished = state.findFinished();
     if (finished != null) {
@@ -977,11 +863,7 @@ public final class BatchExecution
   }
 
   private void reportError(SqlError error, boolean isCommitFailure) {
-    listener.onFailure(error.sqlState(), encodeError(error), isCommitFailure);
-  }
-
-  private static byte[] encodeError(SqlError error) {
-    return WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error));
+    listener.onFailure(error.sqlState(), ClusterErrors.encodeError(error), isCommitFailure);
   }
 
   private void stopWaiting() {

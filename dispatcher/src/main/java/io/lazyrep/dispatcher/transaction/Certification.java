@@ -25,6 +25,12 @@ public final class Certification implements Attempt.Listener {
 
     void onAborted(Verdict.Aborted abort);
 
+    /**
+     * The writeset should come from the home replica. Returns false, which does not count as the
+     * call, if the transaction cannot run there.
+     */
+    boolean tryMoveHome(long requiredVersion);
+
     /** {@code error} is 08007, or another code if the transaction has certainly not committed. */
     void onUnresolved(SqlError error);
   }
@@ -41,7 +47,7 @@ public final class Certification implements Attempt.Listener {
   private final @Nullable TransactionId revealedId;
   private final Writeset writeset;
   private final boolean awaitsVerdict;
-  private final boolean yieldsToHome;
+
   private final RetryPolicy retryPolicy;
   private final Listener listener;
   private TransactionId id;
@@ -51,6 +57,7 @@ public final class Certification implements Attempt.Listener {
   private boolean isCommitted;
   private boolean isCancelled;
   private boolean hasUnpinned;
+  private boolean yieldsToHome;
   private @Nullable Cancellable abandonTimer;
 
   /**
@@ -151,9 +158,13 @@ public final class Certification implements Attempt.Listener {
     }
   }
 
-  /** Whether {@code abort} only says that the writeset must come from the home replica. */
-  boolean isRefusal(Verdict.Aborted abort) {
-    return yieldsToHome && abort.cause() == Verdict.Cause.CONFLICT && abort.table().isEmpty();
+  private void onRefused(Verdict.Aborted refusal) {
+    session.getLocks().getMonitor().addToCommitCount(-1);
+    if (!listener.tryMoveHome(refusal.retryVersion())) {
+      yieldsToHome = false;
+      id = cluster.ids().createTransactionId();
+      submit();
+    }
   }
 
   @Override
@@ -197,6 +208,11 @@ public final class Certification implements Attempt.Listener {
       } else {
         attempt.resolve(committed.version(), this);
       }
+    } else if (yieldsToHome
+        && verdict instanceof Verdict.Aborted refusal
+        && refusal.cause() == Verdict.Cause.CONFLICT
+        && refusal.table().isEmpty()) {
+      onRefused(refusal);
     } else if (verdict instanceof Verdict.Aborted abort) {
       attempt.abort();
       session.getLocks().getMonitor().addToCommitCount(-1);

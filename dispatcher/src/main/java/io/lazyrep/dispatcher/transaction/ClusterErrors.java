@@ -2,6 +2,8 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.pgwire.BackendMessages;
+import io.lazyrep.pgwire.WireFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The errors with which the dispatcher reports the state of the cluster. */
@@ -87,6 +89,11 @@ public final class ClusterErrors {
         "could not serialize access due to " + cause,
         detail,
         "Retry the transaction.");
+  }
+
+  /** Returns the ErrorResponse message of {@code error}. */
+  static byte[] encodeError(SqlError error) {
+    return WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error));
   }
 
   private static SqlError createUnavailable(String message) {

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.transaction;
 import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.HomeProfile;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HomeTracker;
@@ -39,7 +40,10 @@ public final class HomeRouting {
   private @Nullable Set<String> claimedTables;
 
   /** That of the first statement of an interactive transaction, which learns from its end. */
-  private @Nullable ShapeProfile firstProfile;
+  private @Nullable HomeProfile firstProfile;
+
+  /** That of its first statement which is no deterministic read, and so may prevent a move. */
+  private @Nullable HomeProfile effectProfile;
 
   private boolean needsHome;
   private boolean isPredicted;
@@ -119,8 +123,8 @@ public final class HomeRouting {
     if (!finish && isReadCommitted) {
       // After this batch it has state that a move could not keep, such as its start time.
       addClaim(homes, List.of());
-    } else if (!finish && firstProfile == null && transaction.history.isBeforeSnapshot()) {
-      predict(homes, session, freshness, batch);
+    } else if (!finish && effectProfile == null) {
+      predict(homes, session, freshness, batch, transaction.history.isBeforeSnapshot());
     }
     if (needsHome && !batch.isEmpty() && !homes.isClaimed(getClaimedTables())) {
       return Requirement.CLAIM;
@@ -141,16 +145,47 @@ public final class HomeRouting {
     return claimedTables == null ? Set.of() : claimedTables;
   }
 
+  /** Makes the client's retry, and later transactions of its kind, start at home. */
+  void recordFailedMove(SessionContext session) {
+    session.setHomePreference();
+    if (firstProfile != null) {
+      firstProfile.recordFailedMove();
+    }
+  }
+
+  /**
+   * Whether the transaction must leave {@code open} before {@code batch}, because of its replica or
+   * its level. A transaction that cannot move stays, unless the batch locks rows.
+   */
+  boolean mustReplace(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      Attempt open,
+      boolean canReplay) {
+    if (open.hasEnded() || batch.isEmpty() || batch.continuesCopy()) {
+      return false;
+    }
+    return open.isReadCommitted() != transaction.runsAtReadCommitted()
+        || (isAwayFromHome(cluster, session, open)
+            && (batch.locksRows() || (canReplay && !transaction.history.hasVolatileResult())));
+  }
+
   /** Follows the end of the transaction. Idempotent. */
   void release() {
     if (tracker != null && claimedTables != null) {
       tracker.release(claimedTables);
     }
     if (firstProfile != null) {
-      firstProfile.recordHomeNeed(needsHome);
+      firstProfile.recordEnd(needsHome);
+    }
+    if (effectProfile != null && effectProfile != firstProfile) {
+      effectProfile.recordEnd(needsHome);
     }
     tracker = null;
     firstProfile = null;
+    effectProfile = null;
   }
 
   private void addClaim(HomeTracker homes, List<String> tables) {
@@ -160,15 +195,35 @@ public final class HomeRouting {
     needsHome = true;
   }
 
-  /** A later move can fail, so a transaction starts at home unless its kind never needs that. */
+  /**
+   * A move can fail, so a transaction that may need the home goes there before its first statement
+   * that is no deterministic read. If most of its kind need the home, it starts there.
+   */
   private void predict(
-      HomeTracker homes, SessionContext session, Freshness freshness, Batch batch) {
-    ParsedStatement first = batch.findFirstAnalyzed();
-    firstProfile = first == null ? null : freshness.findProfile(first);
-    isPredicted |=
-        homes.findHome() != null
-            && (session.takeHomePreference()
-                || (firstProfile != null && firstProfile.mayNeedHome()));
+      HomeTracker homes,
+      SessionContext session,
+      Freshness freshness,
+      Batch batch,
+      boolean isFirst) {
+    boolean mayNeedHome = isFirst && session.takeHomePreference();
+    for (ParsedStatement statement : batch.getStatements()) {
+      ShapeProfile shape = freshness.findProfile(statement);
+      if (shape == null) {
+        continue;
+      }
+      if (isFirst && firstProfile == null) {
+        firstProfile = shape.getHomeProfile();
+        mayNeedHome |= firstProfile.startsAtHome();
+      }
+      Analysis analysis = freshness.findAnalysis(statement);
+      if (analysis == null || !analysis.isDeterministic()) {
+        effectProfile = shape.getHomeProfile();
+        mayNeedHome |=
+            effectProfile.mayNeedHome() && firstProfile != null && firstProfile.mayNeedHome();
+        break;
+      }
+    }
+    isPredicted |= mayNeedHome && homes.findHome() != null;
   }
 
   private static boolean mayWriteRows(ParsedStatement statement) {

@@ -21,6 +21,9 @@ public final class Transaction {
   /** What {@code ROLLBACK TO} restores at the dispatcher. */
   public record Savepoint(String name, LocalState localState, int lockCount) {}
 
+  /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
+  private static final long IDLE_WRITER_NANOS = 150_000_000;
+
   private final List<Savepoint> savepoints = new ArrayList<>();
   private boolean isExplicit;
   private @Nullable ReadAddresses readAddresses;
@@ -60,10 +63,9 @@ public final class Transaction {
   boolean hasEffects;
 
   /** When its last batch ended, if it has written rows. */
-  OptionalLong writerIdleSinceNanos = OptionalLong.empty();
+  private OptionalLong writerIdleSinceNanos = OptionalLong.empty();
 
-  /** Whether its client has paused after a write, whose row locks held on one replica only. */
-  boolean wasIdleAfterWrite;
+  private boolean wasIdleAfterWrite;
 
   public boolean isAdmitted;
 
@@ -129,6 +131,28 @@ public final class Transaction {
 
   public boolean runsAtReadCommitted() {
     return runsAtReadCommitted;
+  }
+
+  /** Returns whether the next attempt runs at READ COMMITTED, and the last one did not. */
+  boolean leaveOptimisticLevel(SessionContext session) {
+    boolean wasOptimistic = !runsAtReadCommitted && isReadCommitted(session);
+    runsAtReadCommitted |= wasOptimistic;
+    return wasOptimistic;
+  }
+
+  void recordBatchArrival(long nowNanos) {
+    wasIdleAfterWrite |= nowNanos - writerIdleSinceNanos.orElse(nowNanos) > IDLE_WRITER_NANOS;
+  }
+
+  void recordBatchSuccess(Batch batch, long nowNanos) {
+    if (batch.isUpdate() || writerIdleSinceNanos.isPresent()) {
+      writerIdleSinceNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  /** Whether its client has paused after a write. */
+  boolean wasIdleAfterWrite() {
+    return wasIdleAfterWrite;
   }
 
   /** Whether a result has depended on a snapshot, which fixes the isolation level. */

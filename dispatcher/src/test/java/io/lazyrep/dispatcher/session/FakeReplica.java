@@ -115,7 +115,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                       null),
               0));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
-      source.send(new ReplicaResponse.PermitGranted(acquire.requestId(), false, 0));
+      source.send(new ReplicaResponse.PermitGranted(acquire.requestId(), 0));
     } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {
       source.send(
           new ReplicaResponse.Verifier(

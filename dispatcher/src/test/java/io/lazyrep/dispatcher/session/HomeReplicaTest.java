@@ -60,6 +60,15 @@ class HomeReplicaTest {
   }
 
   @Test
+  void aWritesetThatCannotRunAgainIsCertifiedWhereItRan() {
+    client.query("BEGIN; SELECT clock now(); UPDATE seats");
+    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+    assertThat(cluster.certifier.submittedIds).hasSize(2).doesNotHaveDuplicates();
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
   void aLaterLockMakesTheCurrentReplicaTheHome() {
     client.query("BEGIN; SELECT fans");
     cluster.certifier.commitForeignWrite("fans");
@@ -72,11 +81,22 @@ class HomeReplicaTest {
   void aLockIsNeverTakenAwayFromHome() {
     client.query("BEGIN; SELECT fans");
     cluster.certifier.commitForeignWrite("fans");
-    cluster.certifier.homing = new Homing("replica-3", List.of("public.seats"));
+    String homeId = findOtherReplicaId();
+    cluster.certifier.homing = new Homing(homeId, List.of("public.seats"));
     assertThat(client.query("SELECT seats FOR UPDATE")).isEqualTo("E:40001 Z:E");
     assertThat(client.lastError.message()).contains("public.seats");
     client.query("ROLLBACK; BEGIN; SELECT fans");
-    assertThat(cluster.getLastReplica(client)).isSameAs(cluster.replicas.get(2));
+    assertThat(client.queryValue("SHOW lazyrep.last_replica")).isEqualTo(homeId);
+  }
+
+  @Test
+  void aSavepointDoesNotReviveATransactionWhoseMoveHasFailed() {
+    client.query("BEGIN; SELECT fans; SAVEPOINT before_lock");
+    cluster.certifier.commitForeignWrite("fans");
+    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
+    assertThat(client.query("SELECT seats FOR UPDATE")).isEqualTo("E:40001 Z:E");
+    assertThat(client.query("ROLLBACK TO before_lock")).isEqualTo("E:40001 Z:E");
+    assertThat(cluster.getCount("moves")).isEqualTo(1);
   }
 
   @Test
@@ -134,6 +154,10 @@ class HomeReplicaTest {
     assertThat(listStarts()).last().matches(TransactionStart::isReadCommitted);
     assertThat(client.query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"))
         .isEqualTo("E:25001 Z:E");
+  }
+
+  private String findOtherReplicaId() {
+    return cluster.getLastReplica(client) == cluster.replicas.get(2) ? "replica-2" : "replica-3";
   }
 
   private List<TransactionStart> listStarts() {

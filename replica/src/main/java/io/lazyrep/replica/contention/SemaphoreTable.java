@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,29 +21,22 @@ public final class SemaphoreTable {
   private final Scheduler scheduler;
   private final Map<Long, Semaphore> semaphores = new HashMap<>();
 
-  /** Receives the fields of {@code ReplicaResponse.PermitGranted}. */
-  public interface GrantListener {
-    void onGrant(boolean hasWaited, long version);
-  }
-
   public SemaphoreTable(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
   /**
    * Runs {@code listener}, possibly inside this call, once fewer than {@code capacity} permits of
-   * {@code key} are held. Returns null if {@code maxWaiterCount} requests already wait.
+   * {@code key} are held. It gets the highest version of a release since the semaphore was last
+   * free.
    */
-  public @Nullable Request acquire(
-      long key, int capacity, int maxWaiterCount, GrantListener listener) {
+  public Request acquire(long key, int capacity, LongConsumer listener) {
     Semaphore semaphore = semaphores.computeIfAbsent(key, Semaphore::new);
-    if (!semaphore.waiters.isEmpty() && semaphore.waiters.size() >= maxWaiterCount) {
-      return null;
-    }
+
     Request request = new Request(semaphore, capacity, listener);
     semaphore.waiters.add(request);
     semaphore.grantPermits();
-    request.hasWaited = true;
+
     return request;
   }
 
@@ -65,7 +59,7 @@ public final class SemaphoreTable {
         waiters.remove(next);
         heldCount++;
         next.lease = scheduler.schedule(LEASE, () -> next.release(0));
-        next.listener.onGrant(next.hasWaited, version);
+        next.listener.accept(version);
       }
       if (heldCount == 0) {
         semaphores.remove(key, this);
@@ -76,13 +70,12 @@ public final class SemaphoreTable {
   public static final class Request {
     private final Semaphore semaphore;
     private final int capacity;
-    private final GrantListener listener;
-    private boolean hasWaited;
+    private final LongConsumer listener;
 
     /** Present while the permit is held. */
     private @Nullable Cancellable lease;
 
-    private Request(Semaphore semaphore, int capacity, GrantListener listener) {
+    private Request(Semaphore semaphore, int capacity, LongConsumer listener) {
       this.semaphore = semaphore;
       this.capacity = capacity;
       this.listener = listener;

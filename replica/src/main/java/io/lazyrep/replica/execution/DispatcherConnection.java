@@ -167,11 +167,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
             ? null
             : agent
                 .getSemaphores()
-                .acquire(
-                    request.key(),
-                    request.capacity(),
-                    request.maxWaiterCount(),
-                    (hasWaited, version) -> grantPermit(requestId, hasWaited, version));
+                .acquire(request.key(), 1, version -> grantPermit(requestId, version));
     if (permit == null) {
       send(new ReplicaResponse.Unavailable(requestId));
     } else {
@@ -179,10 +175,10 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     }
   }
 
-  private void grantPermit(long requestId, boolean hasWaited, long version) {
+  private void grantPermit(long requestId, long version) {
     // The holder's first Run will need this version, so its apply overlaps the round trip.
     agent.getAppliedVersion().runAt(version, () -> {});
-    send(new ReplicaResponse.PermitGranted(requestId, hasWaited, version));
+    send(new ReplicaResponse.PermitGranted(requestId, version));
   }
 
   private void startLookup(

@@ -39,20 +39,17 @@ class SemaphoreTableTest {
   }
 
   @Test
-  void boundsTheQueueAndPassesTheHighestVersionOn() {
-    SemaphoreTable.GrantListener listener =
-        (hasWaited, version) -> grants.add(hasWaited + " " + version);
-    SemaphoreTable.Request first = semaphores.acquire(1, 1, 2, listener);
-    SemaphoreTable.Request second = semaphores.acquire(1, 1, 2, listener);
-    assertThat(semaphores.acquire(1, 1, 2, listener)).isNotNull();
-    assertThat(semaphores.acquire(1, 1, 2, listener)).isNull();
+  void passesTheHighestVersionOn() {
+    List<Long> versions = new ArrayList<>();
+    SemaphoreTable.Request first = semaphores.acquire(1, 1, versions::add);
+    SemaphoreTable.Request second = semaphores.acquire(1, 1, versions::add);
+    semaphores.acquire(1, 1, versions::add);
     first.release(7);
     second.release(0);
-    assertThat(grants).containsExactly("false 0", "true 7", "true 7");
+    assertThat(versions).containsExactly(0L, 7L, 7L);
   }
 
   private SemaphoreTable.Request acquire(String name, long key, int capacity) {
-    return semaphores.acquire(
-        key, capacity, Integer.MAX_VALUE, (hasWaited, version) -> grants.add(name));
+    return semaphores.acquire(key, capacity, version -> grants.add(name));
   }
 }

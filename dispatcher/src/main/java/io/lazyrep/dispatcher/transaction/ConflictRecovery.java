@@ -1,0 +1,203 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.dispatcher.contention.ContentionControl;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.routing.Attempt;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a transaction again after one of its batches has lost a conflict. A first batch simply
+ * restarts. A later one follows a replay of the earlier batches, which must give the same results.
+ * Each {@code tryAfter} method returns false if the client must get the error instead.
+ */
+final class ConflictRecovery {
+  /** The execution of the batch. */
+  interface Caller {
+    /** Whether nothing that the batch has done prevents a retry or a replay. */
+    boolean canRunAgain();
+
+    /** Aborts the attempt until the preconditions report readiness again. */
+    void suspend();
+  }
+
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final Batch batch;
+  private final boolean finish;
+  private final Preconditions preconditions;
+  private final RetryPolicy retryPolicy;
+  private final Caller caller;
+
+  // These describe the last conflict.
+  private String table = "";
+  private long rowKey;
+  private SqlError error = ClusterErrors.createRowConflict("");
+
+  ConflictRecovery(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      boolean finish,
+      Preconditions preconditions,
+      RetryPolicy retryPolicy,
+      Caller caller) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.batch = batch;
+    this.finish = finish;
+    this.preconditions = preconditions;
+    this.retryPolicy = retryPolicy;
+    this.caller = caller;
+  }
+
+  /** The error for the last conflict. */
+  SqlError getError() {
+    return error;
+  }
+
+  /** Whether the last conflict is known to concern the rows of a table. */
+  boolean hasTable() {
+    return !table.isEmpty();
+  }
+
+  /** Follows a failure of the batch itself, for which {@link RetryPolicy#isConflict} holds. */
+  boolean tryAfterFailure(Outcome.Failed failure) {
+    boolean isDeadlock = !RetryPolicy.isRowConflict(failure);
+    session.getContention().recordConflict(transaction);
+    transaction.meter.setFailedOperation(batch, failure.operationIndex());
+    table = transaction.meter.takeConflictTable(failure.errorResponse(), cluster.versions());
+    rowKey = isDeadlock ? 0 : getFreshness().hashTargetRow(batch);
+    error = ClusterErrors.createRowConflict(table);
+    // The client of an open transaction must learn of a deadlock, which its next run may repeat.
+    return tryRecovery(
+        !transaction.hasStarted() || (!isDeadlock && hasTable() && !hasScanned(findBatchTables())),
+        null);
+  }
+
+  /** Follows the 40001 with which the replica of {@code attempt} has ended the transaction. */
+  boolean tryAfterAbort(Attempt attempt, SqlError abortError) {
+    table =
+        transaction.meter.takeConflictTable(
+            ClusterErrors.encodeError(abortError), cluster.versions());
+    rowKey = 0;
+    error = abortError;
+    boolean hidesCause =
+        hasTable()
+            || (attempt.isReadCommitted() && attempt.getReplica().isHealthy(cluster.getNanoTime()));
+    return tryRecovery(!transaction.hasStarted() || (hidesCause && !hasObservedLoss(null)), null);
+  }
+
+  boolean tryAfterVerdict(Verdict.Aborted abort, @Nullable Writeset writeset) {
+    boolean isConflict = abort.cause() == Verdict.Cause.CONFLICT;
+    if (isConflict) {
+      session.getContention().recordConflict(transaction);
+    }
+    table = abort.table();
+    rowKey = abort.key();
+    error = ClusterErrors.describeAbort(abort);
+    return tryRecovery(
+        transaction.getRevealedId() == null
+            && (!transaction.hasStarted()
+                || ((isConflict || transaction.runsAtReadCommitted())
+                    && !hasObservedLoss(List.of(table)))),
+        writeset);
+  }
+
+  /** Follows a conflict of a replay. The transaction keeps the permit that it holds. */
+  boolean tryAfterReplayConflict() {
+    return tryRecovery(true, null);
+  }
+
+  /** Prepares for the client's own retry, and for the metric of the error. */
+  void recordFailure() {
+    session.getContention().recordFailure(session, transaction, rowKey);
+    transaction.meter.setReportedTable(table);
+  }
+
+  private boolean tryRecovery(boolean isAllowed, @Nullable Writeset lostWriteset) {
+    Duration delay = isAllowed && caller.canRunAgain() ? retryPolicy.recordLoss() : null;
+    if (delay == null) {
+      recordFailure();
+      return false;
+    }
+    cluster.metrics().recordRetriedConflict(table);
+    cluster.metrics().recordRetry();
+    transaction.leaveOptimisticLevel(session);
+    if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
+      preconditions.addFences(listWrittenTables(lostWriteset));
+    }
+    preconditions.renewStartDeadline();
+    transaction.needsReplay = transaction.hasStarted();
+    caller.suspend();
+    ContentionControl control = session.getContention();
+    control.classify(transaction, batch);
+    if (needsPermit()
+        && control.awaitRow(session, transaction, rowKey, preconditions::resumeAfterLoss)) {
+      return true;
+    } else if (transaction.contention.hasPermit() && rowKey != 0) {
+      preconditions.resumeAfterLoss();
+    } else {
+      preconditions.awaitAfter(delay);
+    }
+    return true;
+  }
+
+  /**
+   * A replay that will probably differ should fail without a wait, and a group has its own permit.
+   */
+  private boolean needsPermit() {
+    if (transaction.runsAtReadCommitted()) {
+      return false;
+    } else if (transaction.hasStarted()) {
+      return !transaction.contention.expectsFailedMove();
+    }
+    return !(finish
+        && !transaction.isExplicit()
+        && batch.isUpdate()
+        && transaction.contention.isContended()
+        && ReadCommitted.canRunOptimistically(cluster, session, batch));
+  }
+
+  /**
+   * Whether an earlier write that has lost in one of {@code tables} stays the loser, even if a
+   * replay would give the same results. A null {@code tables} means any.
+   */
+  private boolean hasObservedLoss(@Nullable List<String> tables) {
+    return (transaction.wasIdleAfterWrite() && !transaction.home.hasClaims()) || hasScanned(tables);
+  }
+
+  /** A scan at snapshot isolation has seen the row before its change, whatever it has returned. */
+  private boolean hasScanned(@Nullable List<String> tables) {
+    return !transaction.runsAtReadCommitted()
+        && transaction.history.listBatches().stream()
+            .anyMatch(earlier -> getFreshness().mayScan(earlier, tables));
+  }
+
+  private @Nullable List<String> findBatchTables() {
+    return getFreshness().hasKnownTables(batch) ? getFreshness().findKnownTables(batch) : null;
+  }
+
+  private List<String> listWrittenTables(@Nullable Writeset writeset) {
+    return writeset == null
+        ? getFreshness().findKnownTables(batch)
+        : writeset.tables().stream()
+            .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
+            .map(TableAccess::table)
+            .toList();
+  }
+
+  private Freshness getFreshness() {
+    return Objects.requireNonNull(transaction.freshness);
+  }
+}
