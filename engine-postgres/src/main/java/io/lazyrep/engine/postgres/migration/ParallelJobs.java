@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.migration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -42,7 +43,7 @@ final class ParallelJobs {
           .join();
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof UncheckedIOException cause) {
-        throw new IOException(cause.getCause().getMessage(), failure);
+        throw Objects.requireNonNull(cause.getCause());
       }
       throw failure;
     }
