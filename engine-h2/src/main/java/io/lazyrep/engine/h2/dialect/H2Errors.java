@@ -113,8 +113,8 @@ public final class H2Errors {
   static SqlError toRefusal(DbException exception) {
     return new SqlError(
         SqlError.FEATURE_NOT_SUPPORTED,
-        "the embedded engine cannot run this statement",
+        "the embedded engine cannot run this statement" + Refusals.REMEDY,
         getMessage(exception),
-        "Correct the statement if it is invalid. " + Refusals.ENGINE_HINT);
+        "Correct the statement if it is invalid.");
   }
 }

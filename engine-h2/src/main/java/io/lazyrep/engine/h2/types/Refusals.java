@@ -5,9 +5,8 @@ import io.lazyrep.core.SqlErrorException;
 
 /** Creates the error for SQL that the embedded engine cannot run as PostgreSQL would. */
 public final class Refusals {
-  /** Ends the hint of every refusal. */
-  public static final String ENGINE_HINT =
-      "For all of PostgreSQL's SQL, create the cluster with --engine postgres.";
+  /** Ends the message of every refusal, because many drivers and ORMs do not show the hint. */
+  public static final String REMEDY = "; use a cluster with --engine postgres";
 
   private Refusals() {}
 
@@ -19,7 +18,9 @@ public final class Refusals {
   public static SqlErrorException create(String feature, String alternative) {
     return new SqlErrorException(
         SqlError.ofUnsupported(
-            "the embedded engine does not support " + feature,
-            (alternative + " " + ENGINE_HINT).strip()));
+            "the embedded engine does not support " + feature + REMEDY,
+            alternative.isEmpty()
+                ? "Only that engine runs all of PostgreSQL's SQL."
+                : alternative));
   }
 }
