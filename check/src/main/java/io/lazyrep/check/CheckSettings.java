@@ -42,9 +42,15 @@ public final class CheckSettings {
       names = "--models",
       split = ",",
       paramLabel = "NAME",
-      description = "${COMPLETION-CANDIDATES}. Default: all but migrations.")
+      description = "${COMPLETION-CANDIDATES}. Default: all but migrations and bulk.")
   public List<ModelKind> models =
       new ArrayList<>(Stream.of(ModelKind.values()).filter(ModelKind::isDefault).toList());
+
+  @Option(
+      names = "--bulk-rows",
+      paramLabel = "N",
+      description = "Rows in each large transaction of the bulk model. Default: ${DEFAULT-VALUE}.")
+  public int bulkRowCount = 12_000;
 
   @Option(
       names = "--max-commit-gap-ms",
@@ -62,6 +68,7 @@ public final class CheckSettings {
     BenchSettings.requireRange("--duration", durationSeconds, 1, 86_400);
     BenchSettings.requireRange("--min-transactions", minTransactionCount, 0, MAX_TRANSACTIONS);
     BenchSettings.requireRange("--clients", clientCount, 1, 1024);
+    BenchSettings.requireRange("--bulk-rows", bulkRowCount, 1, 1_000_000);
     BenchSettings.requireRange("--max-rate", maxRate, 1, MAX_TRANSACTIONS);
     BenchSettings.requireRange(
         "--duration times --max-rate", (double) durationSeconds * maxRate, 1, MAX_TRANSACTIONS);

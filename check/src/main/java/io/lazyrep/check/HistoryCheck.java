@@ -44,7 +44,7 @@ public final class HistoryCheck {
     this.listener = listener;
     this.recorder = recorder;
     for (ModelKind kind : new TreeSet<>(settings.models)) {
-      Model model = kind.createModel(checks);
+      Model model = kind.createModel(checks, settings.bulkRowCount);
       models.add(model);
       weightedModels.addAll(Collections.nCopies(kind.getWeight(), model));
     }

@@ -94,13 +94,23 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void commitsATransactionThatExceedsEveryHeap() throws Exception {
+    cluster.execute(
+        "CREATE TABLE pages (id int PRIMARY KEY, body text)",
+        "INSERT INTO pages SELECT id, repeat('x', 100000) FROM generate_series(1, 5000) id");
+    try (Connection connection = cluster.connect()) {
+      assertThat(Sql.queryValue(connection, "SELECT sum(octet_length(body)) FROM pages"))
+          .isEqualTo("500000000");
+    }
+  }
+
+  @Test
   void refusesWhatExceedsAWholeBudget() throws Exception {
-    cluster.execute("CREATE TABLE numbers (number int)");
+    cluster.execute("CREATE TABLE texts (body text)");
     try (Connection connection = cluster.connect()) {
       Sql.assertFails(connection, "SELECT repeat('x', 200000000)", "53200");
-      Sql.assertFails(
-          connection, "INSERT INTO numbers SELECT generate_series(1, 3000000)", "53200");
-      assertThat(Sql.queryValue(connection, "SELECT count(*) FROM numbers")).isEqualTo("0");
+      Sql.assertFails(connection, "INSERT INTO texts SELECT repeat('x', 100000000)", "53200");
+      assertThat(Sql.queryValue(connection, "SELECT count(*) FROM texts")).isEqualTo("0");
     }
   }
 

@@ -11,7 +11,8 @@ public enum ModelKind {
   UNIQUE(1),
   FOREIGN_KEY(1),
   ROW_LOCKS(2),
-  MIGRATIONS(4);
+  MIGRATIONS(4),
+  BULK(1);
 
   private final int weight;
 
@@ -26,13 +27,14 @@ public enum ModelKind {
 
   /** Whether it runs on every engine, and without a request. */
   public boolean isDefault() {
-    return this != MIGRATIONS;
+    return this != MIGRATIONS && this != BULK;
   }
 
-  public Model createModel(Checks checks) {
+  public Model createModel(Checks checks, int bulkRowCount) {
     return switch (this) {
       case LIST_APPEND -> new ListAppendModel(checks);
       case MIGRATIONS -> new MigrationModel(checks);
+      case BULK -> new BulkModel(checks, bulkRowCount);
       case BANK -> new BankModel(checks);
       case SEATS -> new SeatsModel(checks);
       case UNIQUE -> new UniqueModel(checks);
