@@ -115,6 +115,12 @@ final class ImportCommand implements Callable<Integer> {
     } else {
       OfflineImport.runImport(options);
     }
+    if (!isCheckOnly && !isAbort) {
+      System.out.printf(
+          "The default isolation level is REPEATABLE READ unless the source set one. For an application that does not retry SQLSTATE 40001, run:%n"
+              + "  ALTER DATABASE \"%s\" SET default_transaction_isolation = 'read committed';%n",
+          cluster.database());
+    }
     return 0;
   }
 
