@@ -15,6 +15,11 @@ Outcomes lived in the conflict window: 786,000 ids, or 65 s at 12,000 commits pe
 An event loop numbers its ids consecutively, so a block of 4,096 ids takes 512 bytes. 8,192 blocks hold 33
 million ids in 4 MB. Sessions and aborts use numbers too, which is why the capacity is three times the need.
 
+With these blocks and the times below both full, their file in a snapshot has 7.5 MB, beside about 60 MB of the
+window. On a machine with a load average of 110, the snapshot thread wrote it in 45 to 84 ms, and a restart read it
+in 56 to 79 ms, or 387 ms in a cold JVM. Copying the bits for it held the event loop for 6 to 24 ms there, so blocks
+are now copied only when they next change.
+
 Only commits are recorded. An id that has left the window can never commit, so a clear bit means aborted, provided
 that no block that could hold its commit has been evicted. The version of the last evicted commit decides that,
 and a snapshot of an older format starts with its own version there. Only status queries use the bits: they know a

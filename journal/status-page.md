@@ -39,10 +39,23 @@ sequence: picocli, the TOML parser, Netty, and the codecs with the JCE.
 | change, three runs each | seconds |
 |---|---|
 | None | 1.53 to 1.61 without the launcher, 1.73 to 1.91 with it |
-| A class data archive | 1.15 to 1.20 without the launcher; 4.3 s to create it, and it needs a writable cache |
+| A class data archive | 1.15 to 1.20 without the launcher, and 4.3 s to create it |
 | One compiler thread | 1.34 to 1.51 |
 | The interpreter only | 2.96 to 3.55 |
 | **The four stages on parallel threads** | **0.80 to 0.89 with the launcher** |
+
+Wrong guess: that this would hold on a busy machine. At a load average of 65, in one scheduling group with a
+build, and with TLS, both versions took 2 to 6 s, because the limit there is CPU time and threads save none. So
+the archive was added after all. At a load average of 50:
+
+| change, three runs each | CPU seconds | seconds |
+|---|---|---|
+| Parallel threads only | 2.49 to 2.73 | 1.23 to 1.61 |
+| And one compiler thread | 2.17 to 2.26 | 0.88 to 1.00 |
+| **And the archive** | **1.05 to 1.51** | **0.49 to 0.63** |
+
+With a node down, the command then waits until 2 s after its start, and took 2.1 to 2.2 s. The first call after an
+installation has no archive, and neither has a user who cannot write to `lib` until someone else has made it.
 
 The timeout also ran while the command loaded its classes or had no CPU, and then blamed the nodes. A node is now
 unreachable only after the command's event loop has also run 25 timer ticks since the last reply. A starved

@@ -2,6 +2,7 @@ package io.lazyrep.certifier.state;
 
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.writeset.TransactionId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,11 @@ final class CommittedIds {
   }
 
   private static final class Block {
-    final long[] words;
+    long[] words;
     long lastVersion;
+
+    /** Whether an image may refer to {@code words}, which must then be copied before a change. */
+    boolean isShared = true;
 
     Block(long[] words, long lastVersion) {
       this.words = words;
@@ -50,7 +54,7 @@ final class CommittedIds {
   CommittedIds(Image image) {
     forgottenVersion = image.forgottenVersion();
     for (BlockImage block : image.blocks()) {
-      blocks.put(block.key(), new Block(block.words().clone(), block.lastVersion()));
+      blocks.put(block.key(), new Block(block.words(), block.lastVersion()));
     }
   }
 
@@ -59,6 +63,10 @@ final class CommittedIds {
     Block block = blocks.remove(key);
     if (block == null) {
       block = new Block(new long[IDS_PER_BLOCK / Long.SIZE], version);
+    }
+    if (block.isShared) {
+      block.words = block.words.clone();
+      block.isShared = false;
     }
     block.words[getWordIndex(id)] |= 1L << id.sequence();
     block.lastVersion = version;
@@ -83,17 +91,15 @@ final class CommittedIds {
     return id.originVersion() >= forgottenVersion ? abort : new Verdict.Expired();
   }
 
+  /** Copies no bits, because it runs on the event loop. */
   Image exportImage() {
-    return new Image(
-        forgottenVersion,
-        blocks.entrySet().stream()
-            .map(
-                entry ->
-                    new BlockImage(
-                        entry.getKey(),
-                        entry.getValue().lastVersion,
-                        entry.getValue().words.clone()))
-            .toList());
+    List<BlockImage> images = new ArrayList<>(blocks.size());
+    blocks.forEach(
+        (key, block) -> {
+          block.isShared = true;
+          images.add(new BlockImage(key, block.lastVersion, block.words));
+        });
+    return new Image(forgottenVersion, images);
   }
 
   private static int getWordIndex(TransactionId id) {

@@ -62,6 +62,17 @@ class CommitHistoryTest {
   }
 
   @Test
+  void anImageOmitsLaterCommits() {
+    CommittedIds ids = new CommittedIds(new CommittedIds.Image(0, List.of()));
+    ids.recordCommit(new TransactionId(0, 1, 1), 1);
+    CommittedIds.Image image = ids.exportImage();
+    TransactionId later = new TransactionId(1, 1, 2);
+    ids.recordCommit(later, 2);
+
+    assertThat(new CommittedIds(image).findVerdict(later, ABORT)).isEqualTo(ABORT);
+  }
+
+  @Test
   void resolvesIdsBeyondTheWindowAfterASnapshot(@TempDir Path directory) throws IOException {
     TransactionId committed = commit(1);
     TransactionId unsubmitted = createId();

@@ -21,6 +21,10 @@ public final class TransactionMeter {
   private static final Pattern ROW_CONFLICT =
       Pattern.compile("concurrent (update|delete|commit)|deadlock");
 
+  /** The message of a replica that has found the conflict by its keys. */
+  private static final Pattern NAMED_TABLE =
+      Pattern.compile("could not serialize access due to concurrent update of table (.{1,127})");
+
   /** The first line of an error's context names the innermost statement of a routine. */
   private static final Pattern ROUTINE_STATEMENT =
       Pattern.compile("(?s)SQL statement \"(.*?)\"(\n|$)");
@@ -94,7 +98,10 @@ public final class TransactionMeter {
   private String inferTable(byte[] errorResponse, VersionVector versions) {
     ErrorFields error =
         ErrorFields.read(Unpooled.wrappedBuffer(errorResponse).skipBytes(WireFormat.HEADER_BYTES));
-    if (!ROW_CONFLICT.matcher(error.getMessage()).find()) {
+    Matcher named = NAMED_TABLE.matcher(WireFormat.decodeUtf8(error.getMessage()));
+    if (named.matches()) {
+      return named.group(1);
+    } else if (!ROW_CONFLICT.matcher(error.getMessage()).find()) {
       return "";
     }
     Matcher routine = ROUTINE_STATEMENT.matcher(error.fields().getOrDefault('W', ""));
