@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Answers the replicas' requests about the sessions of one event loop. */
@@ -84,7 +85,7 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
   public void setReplicas(List<NodeConfig> replicas) {
     for (NodeConfig known : List.copyOf(connections.keySet())) {
       if (!replicas.contains(known)) {
-        connections.remove(known).cancel();
+        Objects.requireNonNull(connections.remove(known)).cancel();
       }
     }
     for (NodeConfig replica : replicas) {

@@ -74,6 +74,7 @@ class IndirectValuesTest {
       String totals = "SELECT * FROM totals ORDER BY 1, 2";
       assertThat(sessions.run("INSERT INTO invoices VALUES (1)", totals))
           .containsSubsequence("D early 1", "D early 2", "D late 2", "D late 2");
+      assertThat(sessions.run("SELECT txid_current_if_assigned() IS NULL")).contains("D t");
       sessions.run("BEGIN", "SET CONSTRAINTS ALL DEFERRED", "INSERT INTO invoices VALUES (2), (3)");
       sessions.run("COMMIT", totals);
       sessions.run("BEGIN", "SAVEPOINT s", "INSERT INTO invoices VALUES (4)", "ROLLBACK TO s");

@@ -33,6 +33,7 @@ public final class CodeIndex {
    * @param settingNames the parameters that it can read with {@code current_setting}
    * @param readsAddress whether a view, a routine or a {@code DO} block in it uses {@code ctid}
    * @param hasForeignAddress whether it has a {@code tid} that is a literal, computed or stored
+   * @param mayWrite whether it or the code that it names has DML or dynamic SQL
    * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
    * @param hasConstraintTrigger whether the schema has such a trigger, or it can create one
    */
@@ -41,6 +42,7 @@ public final class CodeIndex {
       Set<String> settingNames,
       boolean readsAddress,
       boolean hasForeignAddress,
+      boolean mayWrite,
       boolean setsNamedConstraints,
       boolean hasConstraintTrigger) {}
 
@@ -177,6 +179,7 @@ public final class CodeIndex {
     Set<Long> sequenceOids = new HashSet<>(search.listSequenceOids());
     sequenceOids.addAll(implicitCode.listSequenceOids());
     boolean hasForeignAddress = search.traits.contains(CodeWords.Trait.MAKES_ADDRESS);
+    boolean mayWrite = search.traits.contains(CodeWords.Trait.HAS_DML) || search.hasDynamicSql();
     search.traits.addAll(implicitCode.traits);
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
       search.settingNames.addAll(implicitCode.settingNames);
@@ -186,6 +189,7 @@ public final class CodeIndex {
         Set.copyOf(search.settingNames),
         search.readsAddress,
         hasForeignAddress,
+        mayWrite,
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
         search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER));
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class CodeWords {
   enum Trait {
     HAS_DYNAMIC_SQL,
+    HAS_DML,
     READS_ANY_SEQUENCE,
     NAMES_SEQUENCE_COLUMN,
     /** It has a literal that can be a {@code tid}, or a cast to that type. */
@@ -105,6 +106,7 @@ final class CodeWords {
       switch (token.value()) {
         case "execute" ->
             addTrait(Trait.HAS_DYNAMIC_SQL, !next.equals("function") && !next.equals("procedure"));
+        case "insert", "update", "delete", "merge", "copy" -> traits.add(Trait.HAS_DML);
         case "query_to_xml", "table_to_xml" -> traits.add(Trait.HAS_DYNAMIC_SQL);
         case "pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data" ->
             traits.add(Trait.READS_ANY_SEQUENCE);

@@ -62,7 +62,7 @@ public final class CallEffects {
    * A draw conflicts with a change of its sequence's definition. Advisory locks matter only to a
    * transaction that changes something.
    */
-  List<TableAccess> listAccesses(
+  public List<TableAccess> listAccesses(
       Set<String> resetSequences, long snapshotVersion, boolean hasChanges) {
     List<TableAccess> accesses = new ArrayList<>();
     long[] noKeys = new long[0];

@@ -68,7 +68,8 @@ final class ReachableCode {
       StatementRefusals.writeError(FOREIGN_ADDRESS, connection, handler);
       return;
     }
-    if (hasConstraintTrigger) {
+    // The marker would give a transaction that only reads an id.
+    if (hasConstraintTrigger && reach.mayWrite()) {
       connection.writeInternalStatement("SELECT lazyrep_internal.queue_marker()", handler);
     }
     Set<Long> sequenceOids = new HashSet<>(definedSequenceOids);

@@ -95,7 +95,9 @@ DECLARE
   round_start pg_catalog.text;
   ignored pg_catalog.text;
 BEGIN
-  WHILE NOT pg_catalog.current_setting('transaction_read_only')::boolean LOOP
+  WHILE NOT pg_catalog.current_setting('transaction_read_only')::boolean
+    AND pg_catalog.lazyrep_pg_current_xact_id_if_assigned() IS NOT NULL
+  LOOP
     PERFORM lazyrep_internal.insert_marker(true);
     write_count := lazyrep_internal.count_row_writes();
     round_start := lazyrep_internal.count_triggering_writes();
