@@ -416,6 +416,10 @@ public final class ReplicaAgent {
     return appliedVersion;
   }
 
+  public long getCommittedVersion() {
+    return committedVersion;
+  }
+
   public long getSchemaVersion() {
     return schemaVersion;
   }
