@@ -416,10 +416,6 @@ public final class ReplicaAgent {
     return appliedVersion;
   }
 
-  public long getCommittedVersion() {
-    return committedVersion;
-  }
-
   public long getSchemaVersion() {
     return schemaVersion;
   }

@@ -53,7 +53,6 @@ public final class HedgedExecution implements Attempt.Listener {
   private @Nullable Attempt newer;
   private @Nullable Attempt older;
   private int resendCount;
-  private long holdNanos;
   private boolean isDecided;
   private boolean hasEndedLongRace;
 
@@ -103,11 +102,6 @@ public final class HedgedExecution implements Attempt.Listener {
     }
     ReplicaConnection replica = chooseReplica(avoided);
     launch(replica == null ? chooseReplica(null) : replica);
-  }
-
-  /** Makes the replica wait this long for the stream, and then apply all that it has received. */
-  public void setHoldNanos(long nanos) {
-    holdNanos = nanos;
   }
 
   /** Starts the first attempt on {@code replica}. */
@@ -364,7 +358,7 @@ public final class HedgedExecution implements Attempt.Listener {
     }
     transaction.firstStart = start;
     newer = replica.createAttempt();
-    newer.run(start, resendCount == 0 ? -holdNanos : 0, batch.getOperations(), finish, this);
+    newer.run(start, 0, batch.getOperations(), finish, this);
   }
 
   private boolean isReadOnly() {

@@ -26,10 +26,6 @@ final class Speculation implements Attempt.Listener {
   /** The value of {@link #requiredVersion} until the barrier returns. No snapshot has it. */
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
-  /** Which interactive transactions get their version from the leader: never, stale or always. */
-  private static final String ANSWER_MODE =
-      System.getProperty("lazyrep.answer_to_replica", "never");
-
   private record HeldResult(Attempt attempt, byte[] messages, Completion completion) {}
 
   private final ClusterAccess cluster;
@@ -41,7 +37,6 @@ final class Speculation implements Attempt.Listener {
   private long requiredVersion = UNKNOWN_VERSION;
   private long barrierNanos;
   private boolean isAccepted;
-  private boolean awaitsAnswer;
   private @Nullable HeldResult heldResult;
 
   private Speculation(
@@ -95,20 +90,9 @@ final class Speculation implements Attempt.Listener {
             ? CacheableRead.find(cluster, session, freshness, batch)
             : null;
     SpeculationBudget budget = profile.getSpeculationBudget(finish);
-    if (read != null && read.findResult() != null) {
-      return null;
-    }
-    boolean awaitsAnswer =
-        !finish
-            && (ANSWER_MODE.equals("always")
-                || (ANSWER_MODE.equals("stale")
-                    && freshness.computeRequiredVersion(batch)
-                        == cluster.versions().getCommittedVersion()));
-    if (!awaitsAnswer && !budget.tryAcquire()) {
-      return null;
-    }
-    Speculation speculation =
-        new Speculation(
+    return (read != null && read.findResult() != null) || !budget.tryAcquire()
+        ? null
+        : new Speculation(
             cluster,
             session,
             transaction,
@@ -118,11 +102,6 @@ final class Speculation implements Attempt.Listener {
             budget,
             listener,
             rejectionCallback);
-    if (awaitsAnswer) {
-      speculation.awaitsAnswer = true;
-      speculation.race.setHoldNanos(cluster.barriers().getRoundTripNanos() * 3 / 4);
-    }
-    return speculation;
   }
 
   void start() {
@@ -156,8 +135,7 @@ final class Speculation implements Attempt.Listener {
     if (heldResult != null) {
       return;
     }
-    if (!awaitsAnswer
-        && requiredVersion != UNKNOWN_VERSION
+    if (requiredVersion != UNKNOWN_VERSION
         && requiredVersion > race.getRequiredVersion()
         && nowNanos - barrierNanos > cluster.barriers().getRoundTripNanos()) {
       reject();

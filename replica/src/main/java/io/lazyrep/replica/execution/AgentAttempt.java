@@ -47,20 +47,7 @@ final class AgentAttempt implements TransactionListener {
   void run(ReplicaRequest.Run run) {
     setRunning(true);
     isFinishing = run.finish();
-    if (run.requiredVersion() < 0) {
-      // The stream brings the version that the leader gave the barrier within this delay.
-      holdBack =
-          agent
-              .getScheduler()
-              .schedule(
-                  java.time.Duration.ofNanos(-run.requiredVersion()),
-                  () -> runAt(Math.max(start.requiredVersion(), agent.getCommittedVersion()), run));
-    } else {
-      runAt(Math.max(start.requiredVersion(), run.requiredVersion()), run);
-    }
-  }
-
-  private void runAt(long requiredVersion, ReplicaRequest.Run run) {
+    long requiredVersion = Math.max(start.requiredVersion(), run.requiredVersion());
     if (requiredVersion <= agent.getAppliedVersion().get()) {
       runInEngine(run);
     } else {

@@ -26,7 +26,6 @@ public final class RecordStream implements CertifierClient.Subscription {
   private static final int PENALTY_TICKS = 50;
 
   private static final int MAX_SILENT_TICKS = 150;
-  private static final int FOLLOWER_INDEX = Integer.getInteger("lazyrep.stream_follower", -1);
 
   /** Receives the events of the stream. Each method may cancel it. */
   public interface Listener {
@@ -176,27 +175,7 @@ public final class RecordStream implements CertifierClient.Subscription {
             .anyMatch(other -> other != node && other.committedVersion >= cursor.version());
   }
 
-  /** Alternates every 10 s between the leader, one follower and both, so that one run compares them. */
-  private @Nullable Source findAlternatingSource() {
-    long mode = System.currentTimeMillis() / 10_000 % 3;
-    long leaderTerm = sources.stream().mapToLong(node -> node.leaderTerm).max().orElse(0);
-    List<Source> followers =
-        sources.stream()
-            .filter(node -> node.leaderTerm < leaderTerm && node.committedVersion >= 0)
-            .toList();
-    return mode == 0 || followers.isEmpty()
-        ? null
-        : followers.get(mode == 1 ? 0 : FOLLOWER_INDEX % followers.size());
-  }
-
   private void selectSource() {
-    Source follower = FOLLOWER_INDEX < 0 ? null : findAlternatingSource();
-    if (follower != null) {
-      if (follower != source) {
-        subscribe(follower);
-      }
-      return;
-    }
     Source best = source != null && source.penaltyEndTick <= tick ? source : null;
     for (Source node : sources) {
       if (node.committedVersion >= 0 && node.penaltyEndTick <= tick && isBetter(node, best)) {
