@@ -109,7 +109,7 @@ public final class PostgresSettings {
           "postgres.max_apply_lanes",
           0,
           PostgresSettings::parseLaneCount,
-          "The most connections that apply a backlog in parallel, up to 8. 1 applies serially, and 0 means three quarters of the cores, or half of up to 4 cores.");
+          "The most connections that apply a backlog in parallel, up to 8. 1 applies serially, and 0 means three quarters of the cores, or 1 on up to 4 cores.");
 
   public static final Setting<Integer> WRITESETS_PER_LANE =
       Setting.ofInt(
@@ -172,10 +172,10 @@ public final class PostgresSettings {
   public static int getMaxApplyLanes(ClusterConfig cluster) {
     int configured = cluster.get(MAX_APPLY_LANES);
     int coreCount = Runtime.getRuntime().availableProcessors();
-    // On few cores the clients need a larger share: journal/parallel-apply.md.
+    // Few cores run out before one connection does, and lanes cost CPU: journal/parallel-apply.md.
     return configured > 0
         ? configured
-        : Math.max(1, Math.min(LANE_LIMIT, coreCount <= 4 ? coreCount / 2 : coreCount * 3 / 4));
+        : coreCount <= 4 ? 1 : Math.min(LANE_LIMIT, coreCount * 3 / 4);
   }
 
   private static int parseLaneCount(String text) {
