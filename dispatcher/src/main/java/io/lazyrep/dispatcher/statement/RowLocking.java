@@ -4,13 +4,18 @@ import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.util.List;
 
-/** The locking clauses in the text of a statement, at any depth. They only select its replica. */
+/** The locking clauses in the text of a statement, at any depth. They only select optimizations. */
 public enum RowLocking {
   NONE,
   /** {@code FOR UPDATE}, {@code FOR NO KEY UPDATE}, {@code FOR SHARE} or {@code FOR KEY SHARE}. */
-  LOCKS,
-  /** Such a clause with {@code SKIP LOCKED}. */
+  ALL_ROWS,
+  /** Such a clause in a statement that may limit its rows, write, or not wait. */
+  OTHER,
+  /** A clause with {@code SKIP LOCKED}. */
   SKIPS;
+
+  private static final List<String> OTHER_WORDS =
+      List.of("limit", "fetch", "offset", "nowait", "with", "into");
 
   static RowLocking find(StatementKind kind, List<Token> tokens) {
     RowLocking locking = NONE;
@@ -25,11 +30,14 @@ public enum RowLocking {
               || token.isWord("share")
               || token.isWord("no")
               || token.isWord("key"))) {
-        locking = LOCKS;
-      } else if (locking == LOCKS && previous.isWord("skip") && token.isWord("locked")) {
+        locking = ALL_ROWS;
+      } else if (locking == ALL_ROWS && previous.isWord("skip") && token.isWord("locked")) {
         return SKIPS;
       }
     }
-    return locking;
+    return locking == ALL_ROWS
+            && tokens.stream().anyMatch(token -> OTHER_WORDS.stream().anyMatch(token::isWord))
+        ? OTHER
+        : locking;
   }
 }

@@ -72,6 +72,7 @@ public final class BatchExecution
   /** Present once the batch has lost a conflict. */
   private @Nullable ConflictRecovery recovery;
 
+  private @Nullable StatementSpeculation statementSpeculation;
   private @Nullable CacheableRead cacheableRead;
   private @Nullable ReplicaConnection avoidedReplica;
   private @Nullable LockCallHandler lockCalls;
@@ -127,7 +128,7 @@ public final class BatchExecution
     if (isFirstBatch && (batch.isUpdate() || batch.locksRows())) {
       machine.transitionTo(Phase.AWAITING_ADMISSION);
       preconditions.awaitAdmission(preconditions::await);
-    } else {
+    } else if (finish || !trySpeculateStatement()) {
       preconditions.await();
     }
   }
@@ -207,6 +208,8 @@ public final class BatchExecution
       if (attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), transaction.runNanos)) {
         attempt.abort();
         onDone(attempt, new byte[0], attempt.getReplica().createFailure());
+      } else if (isLate && statementSpeculation != null && statementSpeculation.awaitsBarrier()) {
+        abortTransaction(ClusterErrors.NO_QUORUM);
       } else if (isLate && attempt.isHeldBack()) {
         abortTransaction(ClusterErrors.NO_FRESH_REPLICA);
       }
@@ -285,6 +288,19 @@ public final class BatchExecution
     } else {
       renewSnapshot();
     }
+  }
+
+  private boolean trySpeculateStatement() {
+    statementSpeculation =
+        transaction.runsAtReadCommitted()
+            ? StatementSpeculation.tryCreate(cluster, session, transaction, batch, this)
+            : null;
+    if (statementSpeculation == null) {
+      return false;
+    }
+    machine.transitionTo(new Running(Objects.requireNonNull(transaction.attempt)));
+    statementSpeculation.start();
+    return true;
   }
 
   private void startSpeculation() {
@@ -787,6 +803,10 @@ public final class BatchExecution
 
   /** Ends every wait and attempt of {@code state}, and drops the output that is held. */
   private void discardWork(ExecutionState state) {
+    if (statementSpeculation != null) {
+      statementSpeculation.cancel();
+      statementSpeculation = null;
+    }
     stopWaiting();
     Attempt attempt = state.findAttempt();
     if (state instanceof Starting starting) {

@@ -46,7 +46,8 @@ public final class ReadCommitted {
     return analysis != null && (analysis.isDeterministic() || analysis.isGroupable());
   }
 
-  private static boolean completesPortals(Batch batch) {
+  /** Whether {@code batch} uses only the unnamed portal, and runs it to its end. */
+  static boolean completesPortals(Batch batch) {
     boolean isOpen = false;
     for (Operation operation : batch.getOperations()) {
       if (operation instanceof Operation.Bind) {

@@ -79,7 +79,10 @@ final class FakeAttempt {
         || replica.getAppliedVersion() < Math.max(start.requiredVersion(), run.requiredVersion())) {
       return;
     }
-    snapshotVersion = snapshotVersion < 0 ? replica.getAppliedVersion() : snapshotVersion;
+    snapshotVersion =
+        snapshotVersion < 0 || start.isReadCommitted()
+            ? replica.getAppliedVersion()
+            : snapshotVersion;
     try {
       while (!isBlocked && sendLargeRows() && operationIndex < run.operations().size()) {
         apply(run.operations().get(operationIndex++));

@@ -147,6 +147,27 @@ class HomeReplicaTest {
   }
 
   @Test
+  void aLaterQueryRunsDuringItsBarrierAndAgainIfItsResultIsStale() {
+    client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
+    client.query("SELECT venues FOR UPDATE");
+    client.query("COMMIT; " + BEGIN_READ_COMMITTED + "; UPDATE seats");
+    FakeReplica home = cluster.getLastReplica(client);
+    home.executedStatements.clear();
+    double speculationCount = cluster.getCount("speculations");
+    client.query("SELECT venues FOR UPDATE");
+    assertThat(cluster.getCount("speculations")).isEqualTo(speculationCount + 1);
+    assertThat(home.executedStatements).hasSize(1);
+
+    home.holdApply();
+    cluster.certifier.commitForeignWrite("venues");
+    client.startQuery("SELECT venues FOR UPDATE");
+    assertThat(client.receiveForMillis(100)).isEmpty();
+    home.resumeApply();
+    assertThat(client.awaitReady()).isEqualTo("D:" + cluster.certifier.committedVersion + " Z:T");
+    assertThat(home.executedStatements).hasSize(3);
+  }
+
+  @Test
   void aLevelThatIsSetAfterASettingRestartsTheAttempt() {
     client.query("BEGIN; SET work_mem = 1");
     client.query("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
