@@ -30,6 +30,7 @@ public final class VersionVector {
   private long schemaVersion;
 
   private long lastSchemaChangeVersion;
+  private long previousSchemaChangeVersion;
 
   /** The version of the last confined change of each name. */
   private final Long2LongOpenHashMap definitionVersions = new Long2LongOpenHashMap();
@@ -47,7 +48,10 @@ public final class VersionVector {
     mergeScopes(barrier.scopes());
     recentChanges.addBarrier(committedVersion, barrier);
     committedVersion = barrier.committedVersion();
-    lastSchemaChangeVersion = Math.max(lastSchemaChangeVersion, barrier.findLastSchemaChange());
+    if (barrier.findLastSchemaChange() > lastSchemaChangeVersion) {
+      previousSchemaChangeVersion = lastSchemaChangeVersion;
+      lastSchemaChangeVersion = barrier.findLastSchemaChange();
+    }
     if (barrier.schemaVersion() > schemaVersion) {
       definitionVersions.clear();
       schemaVersion = barrier.schemaVersion();
@@ -103,6 +107,11 @@ public final class VersionVector {
   /** The version of the last schema change, confined or not. */
   public long getSchemaVersion() {
     return lastSchemaChangeVersion;
+  }
+
+  /** The value of {@link #getSchemaVersion} before its last rise. */
+  long getPreviousSchemaVersion() {
+    return previousSchemaChangeVersion;
   }
 
   /** The version of the last schema change that was not confined. */

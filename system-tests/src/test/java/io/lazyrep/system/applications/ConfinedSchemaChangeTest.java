@@ -6,11 +6,15 @@ import static io.lazyrep.system.Sql.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.cli.admin.Polling;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.system.SharedClusters;
+import io.lazyrep.system.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,21 +28,28 @@ class ConfinedSchemaChangeTest {
   /** A probe that takes longer to start proves less, but cannot fail for that reason. */
   private static final Duration LAG = Duration.ofMillis(40);
 
-  @RegisterExtension static final ApplicationCluster CLUSTER = new ApplicationCluster();
+  @RegisterExtension static final SharedClusters CLUSTERS = new SharedClusters(builder -> builder);
 
   private Connection first;
   private Connection second;
 
+  private static TestCluster getCluster() {
+    return CLUSTERS.get(EngineKind.POSTGRES);
+  }
+
+  /** It keeps the types, because confined changes take a fraction of the time. */
   @BeforeEach
   void openSessions() throws SQLException {
     first = openSession(1, "replica-1");
     second = openSession(2, "replica-2");
+    if (queryValue(first, "SELECT to_regtype('amount') IS NULL").equals("t")) {
+      execute(
+          first,
+          "CREATE SCHEMA early; CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN amount AS int");
+    }
     execute(
         first,
         """
-        CREATE SCHEMA IF NOT EXISTS early;
-        CREATE TYPE mood AS ENUM ('sad', 'glad');
-        CREATE DOMAIN amount AS int;
         CREATE TABLE marker (id int);
         CREATE TABLE venues (id int PRIMARY KEY);
         CREATE TABLE orders (id serial PRIMARY KEY, state mood);
@@ -49,15 +60,31 @@ class ConfinedSchemaChangeTest {
   }
 
   @AfterEach
-  void closeSessions() throws SQLException {
+  void dropRelations() throws SQLException {
     second.close();
+    execute(
+        first,
+        """
+        DO $$ DECLARE relation record; BEGIN
+          FOR relation IN SELECT oid::regclass::text AS name,
+              CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' ELSE 'SEQUENCE' END AS kind
+            FROM pg_class WHERE relkind IN ('r', 'v', 'S') AND relnamespace::regnamespace::text IN ('public', 'early')
+          LOOP
+            EXECUTE format('DROP %s IF EXISTS %s CASCADE', relation.kind, relation.name);
+          END LOOP;
+        END $$
+        """);
     first.close();
-    CLUSTER.get().execute("DROP SCHEMA early CASCADE");
+  }
+
+  @AfterAll
+  static void compareReplicas() {
+    getCluster().assertReplicasIdentical();
   }
 
   private static Connection openSession(int dispatcherNumber, String replicaId)
       throws SQLException {
-    Connection connection = CLUSTER.get().connect(dispatcherNumber);
+    Connection connection = getCluster().connect(dispatcherNumber);
     execute(connection, "SET lazyrep.replica = '" + replicaId + "'");
     execute(connection, "SET search_path = public");
     return connection;
@@ -72,7 +99,7 @@ class ConfinedSchemaChangeTest {
     for (String query : queries) {
       waitForAnalysis(query);
     }
-    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.venues")) {
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.venues")) {
       execute(first, "ALTER TABLE venues ADD city text");
       execute(
           first, "CREATE TABLE tickets (id serial PRIMARY KEY, venue_id int REFERENCES venues)");
@@ -104,7 +131,7 @@ class ConfinedSchemaChangeTest {
     execute(second, "SET search_path = early, public");
     waitForAnalysis(probe);
     CompletableFuture<String> outcome;
-    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.marker")) {
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
       execute(first, "INSERT INTO marker VALUES (1)");
       execute(first, change);
       outcome = CompletableFuture.supplyAsync(() -> runProbe(probe));
@@ -116,7 +143,7 @@ class ConfinedSchemaChangeTest {
   @Test
   void delaysAStatementThatIsOnlyDescribed() throws Exception {
     CompletableFuture<String> columnName;
-    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.marker")) {
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
       execute(first, "INSERT INTO marker VALUES (1)");
       execute(first, "CREATE TABLE halls (name text)");
       columnName = CompletableFuture.supplyAsync(() -> describeFirstColumn("TABLE halls"));
@@ -179,8 +206,8 @@ class ConfinedSchemaChangeTest {
           DROP TABLE marker | CREATE TABLE halls (name text DEFAULT 'public.marker'::regclass::text)
           CREATE VIEW halls AS TABLE totals | DROP VIEW totals
           DROP INDEX early.halls_id_idx | CREATE TABLE early.halls (id int); CREATE INDEX ON early.halls (id)
-          DROP TYPE mood CASCADE | CREATE TABLE halls (state mood)
-          CREATE TABLE halls (state mood) | ALTER TYPE mood RENAME TO feeling
+          CREATE FUNCTION hall_count() RETURNS int RETURN 1 | CREATE TABLE halls ()
+          CREATE TABLE halls (state mood) | DROP TYPE mood CASCADE
           """)
   void abortsTheSecondOfTwoDependentChanges(String firstChange, String secondChange)
       throws Exception {
@@ -189,7 +216,7 @@ class ConfinedSchemaChangeTest {
     execute(second, "BEGIN");
     execute(second, secondChange);
     // Its trial succeeds on the old schema, so only certification can find the conflict.
-    try (AutoCloseable ignored = CLUSTER.get().holdApply("replica-2", "public.payments")) {
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.payments")) {
       execute(first, "INSERT INTO payments VALUES (1)");
       execute(first, firstChange);
       assertFails(second, "COMMIT", "40001");
@@ -204,11 +231,11 @@ class ConfinedSchemaChangeTest {
           """
           INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood ADD VALUE 'calm' | true
           INSERT INTO orders (state) VALUES ('sad') | GRANT SELECT ON venues TO PUBLIC | true
-          INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue' | false
+          INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'; ALTER TYPE mood ADD VALUE 'sad' | false
           INSERT INTO payments VALUES (1, 5, 'venues') | CREATE TABLE halls () | true
           INSERT INTO payments VALUES (1, 5, 'venues') | ALTER TABLE venues RENAME TO halls | false
           INSERT INTO payments VALUES (1, 5, 'venues_pkey') | ALTER INDEX venues_pkey RENAME TO halls | false
-          INSERT INTO payments VALUES (1, 5) | ALTER DOMAIN amount ADD CHECK (VALUE > 9) | false
+          INSERT INTO payments VALUES (1, 7) | ALTER DOMAIN amount ADD CHECK (VALUE <> 7) | false
           """)
   void abortsOnlyWritersWhoseRowsItInvalidates(String write, String change, boolean commits)
       throws Exception {
@@ -221,6 +248,38 @@ class ConfinedSchemaChangeTest {
       execute(second, "COMMIT");
     } else {
       assertFails(second, "COMMIT", "40001");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CREATE TABLE halls (), halls, 42P07", "DROP TABLE venues CASCADE, venues, 00000"})
+  void createsATableAsIfThePreviousChangeWereApplied(
+      String change, String name, String expectedSqlState) throws Exception {
+    CompletableFuture<String> sqlState;
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
+      execute(first, "INSERT INTO marker VALUES (1)");
+      execute(first, change);
+      sqlState = CompletableFuture.supplyAsync(() -> createTable(name));
+      Polling.sleep(LAG.multipliedBy(5));
+    }
+    assertThat(sqlState.join()).isEqualTo(expectedSqlState);
+  }
+
+  @Test
+  void createsATableBeforeThePreviousChangeIsApplied() throws Exception {
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.venues")) {
+      queryValue(second, "SELECT count(*) FROM venues");
+      execute(first, "ALTER TABLE venues ADD city text");
+      assertThat(createTable("halls")).isEqualTo("00000");
+    }
+  }
+
+  private String createTable(String name) {
+    try {
+      execute(second, "CREATE TABLE " + name + " (id serial PRIMARY KEY)");
+      return "00000";
+    } catch (SQLException exception) {
+      return exception.getSQLState();
     }
   }
 

@@ -94,6 +94,9 @@ record CaptureEvent(
   /** The fields of the {@code RelationSummary} after a confined change, or null after a drop. */
   static final char CHANGED_RELATION = 'P';
 
+  /** A confined change that has only created ordinary tables. */
+  static final char PLAIN_CREATION = 'V';
+
   /** A relation that a confined change has locked in any mode. */
   static final char USED_RELATION = 'p';
 

@@ -292,11 +292,12 @@ public final class CapturedChanges {
     CompletableFuture<Writeset> writeset =
         Changes.computeInlineIfSmall(
             byteCount, context.eventLoop(), () -> encodeWriteset(draft, snapshotVersion));
-    if (!draft.changesSchema()) {
+    SchemaFootprint footprint = draft.footprint();
+    if (!draft.changesSchema()
+        || (largeRows == null && footprint != null && !footprint.needsTrial())) {
       return writeset;
     }
     CaptureEvent hashes = Objects.requireNonNull(schemaHash);
-    SchemaFootprint footprint = draft.footprint();
     SchemaHash expectedHash =
         new SchemaHash(
             footprint == null

@@ -37,6 +37,7 @@ final class SchemaFootprint {
   private final Set<Long> changedNames = new HashSet<>();
   private final Set<Long> usedNames = new HashSet<>();
   private boolean dependsOnAllNames;
+  private boolean isPlainCreation;
   private long namesHashDifference;
 
   private SchemaFootprint(Catalog catalog, List<String> searchPath) {
@@ -56,6 +57,8 @@ final class SchemaFootprint {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.CHANGED_RELATION) {
         footprint.addChangedRelation(event);
+      } else if (event.kind() == CaptureEvent.PLAIN_CREATION) {
+        footprint.isPlainCreation = true;
       } else if (event.kind() == CaptureEvent.USED_RELATION) {
         Optional.ofNullable(catalog.findName(event.relationOid()))
             .ifPresent(name -> footprint.usedNames.add(Definitions.hashName(name.toString())));
@@ -137,6 +140,11 @@ final class SchemaFootprint {
 
   private void addUnqualifiedName(String name) {
     searchPath.forEach(schema -> usedNames.add(Definitions.hashName(schema + name)));
+  }
+
+  /** False if every replica is known to get the origin's result, which invalidates no writeset. */
+  boolean needsTrial() {
+    return !isPlainCreation || dependsOnAllNames;
   }
 
   /** The XOR of {@code lazyrep_internal.hash_schema_names()} before and after the change. */

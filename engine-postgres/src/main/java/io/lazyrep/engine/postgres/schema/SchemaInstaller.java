@@ -54,8 +54,12 @@ public final class SchemaInstaller {
           "in-place.sql",
           "activate.sql");
 
-  /** The events table is mostly dead rows, so its statistics would suggest a sequential scan. */
-  private static final String EVENT_PLANNER_SETTINGS = "SET enable_seqscan = off SET jit = off";
+  /**
+   * The events table is mostly dead rows, so its statistics would suggest a sequential scan.
+   * Planning each call would cost more than running it.
+   */
+  private static final String EVENT_PLANNER_SETTINGS =
+      "SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan";
 
   /** pg_dump forbids non-system views, such as the agent's. Older minor versions lack the name. */
   private static final String ALLOW_VIEWS = " SET restrict_nonsystem_relation_kind = ''";

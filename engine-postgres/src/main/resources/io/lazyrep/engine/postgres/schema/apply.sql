@@ -43,12 +43,12 @@ RETURNS bytea LANGUAGE plpgsql AS $$
 DECLARE
     -- The last argument changes the session user after the function's name has been resolved.
     runner_call text := format(
-        'SELECT %s($1, $2, $3, pg_catalog.set_config(''session_authorization'', $4, true))',
+        'SELECT %s($1, $2, $3, pg_catalog.lazyrep_set_config(''session_authorization'', $4, true))',
         lazyrep_internal.prepare_runner(role_id));
     login text := coalesce(settings ->> 'session_authorization', pg_get_userbyid(role_id));
     result bytea;
 BEGIN
-    PERFORM set_config(key, value, true) FROM jsonb_each_text(settings)
+    PERFORM lazyrep_set_config(key, value, true) FROM jsonb_each_text(settings)
     WHERE key NOT IN ('role', 'session_authorization');
     EXECUTE runner_call INTO result USING statement, argument, is_query, login;
     RESET ALL;

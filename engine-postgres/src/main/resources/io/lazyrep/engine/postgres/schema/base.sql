@@ -83,10 +83,16 @@ END $$;
 
 -- Joins texts with zero bytes, as UTF-8 whatever the client_encoding is. NULL becomes ''.
 CREATE OR REPLACE FUNCTION lazyrep_internal.encode_fields(VARIADIC fields text[]) RETURNS bytea
-LANGUAGE sql AS $$
-    SELECT string_agg(convert_to(coalesce(field, ''), 'UTF8'), decode('00', 'hex'))
-    FROM unnest(fields) field
-$$;
+LANGUAGE plpgsql AS $$
+DECLARE
+    field text;
+    result bytea;
+BEGIN
+    FOREACH field IN ARRAY coalesce(fields, '{}') LOOP
+        result := coalesce(result || decode('00', 'hex'), '') || convert_to(coalesce(field, ''), 'UTF8');
+    END LOOP;
+    RETURN result;
+END $$;
 
 -- Whether the binary form of a type is the same on every replica, and is read without user code.
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_portable_binary_form(type_id oid) RETURNS boolean

@@ -63,22 +63,26 @@ END $$;
 -- The caller's role and the settings that affect the meaning of DDL, as a JSON object. It runs
 -- with the client's rights and search_path.
 CREATE OR REPLACE FUNCTION lazyrep_internal.read_ddl_settings() RETURNS text
-LANGUAGE sql AS $$
-    SELECT pg_catalog.jsonb_object_agg(name, CASE WHEN name OPERATOR(pg_catalog.=) 'role'
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT pg_catalog.jsonb_object_agg(name, CASE WHEN name OPERATOR(pg_catalog.=) 'role'
         THEN current_user::pg_catalog.text ELSE pg_catalog.current_setting(name) END)::pg_catalog.text
     FROM pg_catalog.unnest(ARRAY['role', 'session_authorization', 'search_path', 'TimeZone',
         'DateStyle', 'IntervalStyle', 'timezone_abbreviations', 'standard_conforming_strings',
         'backslash_quote', 'array_nulls', 'transform_null_equals', 'check_function_bodies',
         'default_toast_compression', 'default_text_search_config', 'xmloption', 'xmlbinary',
-        'bytea_output', 'extra_float_digits', 'lc_monetary', 'lc_numeric', 'lc_time']) name
-$$;
+        'bytea_output', 'extra_float_digits', 'lc_monetary', 'lc_numeric', 'lc_time']) name);
+END $$;
 
 -- Passes the settings to on_ddl_start, which fires next and cannot see them as a definer.
 CREATE OR REPLACE FUNCTION lazyrep_internal.publish_ddl_settings() RETURNS event_trigger
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_catalog.set_config(
-        'lazyrep_internal.ddl_settings', lazyrep_internal.read_ddl_settings(), true);
+    -- The agent's own commands, which install triggers, are part of a client's.
+    IF current_user OPERATOR(pg_catalog.=) session_user OR current_user OPERATOR(pg_catalog.<>) 'lazyrep_agent' THEN
+        PERFORM pg_catalog.lazyrep_set_config(
+            'lazyrep_internal.ddl_settings', lazyrep_internal.read_ddl_settings(), true);
+    END IF;
 END $$;
 
 -- Whether nested DDL with this error context can be running inside a DML statement, whose rows are
@@ -301,7 +305,7 @@ BEGIN
     END LOOP;
     PERFORM lazyrep_internal.record_agent_statement(
         format('SELECT lazyrep_internal.mark_foreign_key_valid(%L, %L)', conrelid::regclass, conname))
-    FROM pg_constraint WHERE confrelid = ANY (copied_tables) AND convalidated;
+    FROM pg_constraint WHERE copied_tables <> '{}' AND confrelid = ANY (copied_tables) AND convalidated;
 END $$;
 
 -- Drops the ON COMMIT DROP tables of a transaction that changes the schema. It cannot commit on its
