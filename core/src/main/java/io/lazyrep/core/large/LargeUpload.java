@@ -43,7 +43,7 @@ public final class LargeUpload {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** After this long, the locks of a commit record that no dispatcher has submitted are freed. */
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
   private static final byte[] NO_CHANGES = {};
 
@@ -215,13 +215,15 @@ public final class LargeUpload {
   private Command.AddPart createCommand(
       List<TableAccess> accesses, Map<String, LockCoverage> coarseTables, byte[] changes) {
     accesses.forEach(this::recordTable);
+    // The header and the commit record have the accesses that decide what it depends on.
+    boolean isHeader = commandCount == 0;
     return new Command.AddPart(
         largeId,
         commandCount++,
         new Writeset(
             header.snapshotVersion(),
             header.changesSchema(),
-            header.dependsOnSchema(),
+            isHeader && header.dependsOnSchema(),
             accesses,
             List.of(),
             changes),
