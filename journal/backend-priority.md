@@ -21,3 +21,5 @@ run by hand between them. The JVMs were 25 s warmer in the second, so the gain i
 It applies only to a replica that is alone on its host and runs its own server. Beside other nodes the
 backends would yield to those too, which was not measured, and an attached server can have process ids
 of another namespace.
+
+On those VMs niceness alone [had no effect](overload-collapse.md), so this table probably shows only the warm-up.

@@ -29,7 +29,7 @@ wrong: the test showed that an identity default is a node of its own in the quer
 ## Interactive transactions
 
 The plan for these was to send the barrier's answer to the replica, which wastes no execution and takes
-1.5 round trips. It was not built. With [early snapshots](early-snapshots.md) the first statement needs
+1.5 round trips. It was [built later](designs-measured-alone.md), and gained nothing. With [early snapshots](early-snapshots.md) the first statement needs
 little more than its own scope, so the rule above passes nearly always and takes one round trip. The
 other design would also make the leader, which packets already limit, answer every replica.
 A shape that needs all tables, or a busy whole table, fails validation under load and stops speculating.
