@@ -135,7 +135,7 @@ class LargeTransactionTest {
   @Test
   void historyIsValidWhileReplicasAreKilled() throws Exception {
     CheckSettings settings = new CheckSettings();
-    settings.models = List.of(ModelKind.BULK, ModelKind.BANK);
+    settings.models = List.of(ModelKind.BULK, ModelKind.MIGRATIONS, ModelKind.BANK);
     settings.bulkRowCount = 200;
     CheckReport report =
         FaultHistory.recordHistory(

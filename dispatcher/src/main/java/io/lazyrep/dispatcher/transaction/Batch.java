@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
+import io.lazyrep.sql.ColumnAddition;
 import io.lazyrep.sql.RelativeTime;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -174,6 +175,13 @@ public final class Batch {
       }
     }
     return Hashing.hash(0, first.text());
+  }
+
+  /** Whether it probably needs no fence to commit on a busy table. */
+  boolean onlyAddsColumns() {
+    return !fences.tables().isEmpty()
+        && statements.size() == 1
+        && ColumnAddition.matches(statements.get(0).statement().text());
   }
 
   FenceRequest getFences() {

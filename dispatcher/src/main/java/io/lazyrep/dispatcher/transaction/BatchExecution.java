@@ -124,6 +124,11 @@ public final class BatchExecution
   public void start() {
     cluster.watchdog().add(this);
     session.getLocks().stopFenceTimer();
+    if (isRetryAllowed && finish && !transaction.isExplicit() && batch.onlyAddsColumns()) {
+      // Its replica delays apply meanwhile, and the other replicas continue to commit.
+      preconditions.deferFences();
+      avoidedReplica = cluster.homes().findHome();
+    }
     session.getContention().classify(transaction, batch);
     if (isFirstBatch && (batch.isUpdate() || batch.locksRows())) {
       machine.transitionTo(Phase.AWAITING_ADMISSION);
@@ -796,6 +801,7 @@ public final class BatchExecution
   @Override
   public void suspend() {
     hasClaimed = false;
+    preconditions.restoreFences();
     discardWork(machine.getState());
     hasRetried = true;
     machine.transitionTo(Phase.SUSPENDED);

@@ -36,6 +36,7 @@ final class Preconditions {
   private final Consumer<SqlError> errorCallback;
   private final Batch batch;
   private FenceRequest fences;
+  private FenceRequest deferredFences = FenceRequest.NONE;
   private Map<String, Long> fencedVersions = Map.of();
   private long minimumVersion;
   private long startDeadlineNanos;
@@ -196,6 +197,16 @@ final class Preconditions {
     } else {
       pending = cluster.scheduler().schedule(delay, this::await);
     }
+  }
+
+  /** Lets the batch try without its fences, until {@link #restoreFences}. */
+  void deferFences() {
+    deferredFences = fences;
+    fences = FenceRequest.NONE;
+  }
+
+  void restoreFences() {
+    fences = fences.merge(deferredFences);
   }
 
   /** Makes later waits fence {@code tables}, which are named {@code schema.name}. */

@@ -43,6 +43,9 @@ record CaptureEvent(
   /** The hash of the client statement whose DDL locked a table, or nothing if it was another. */
   static final char DDL_LOCK = 'L';
 
+  /** The name of a column that an ALTER TABLE has changed without checking a row. */
+  static final char UNCHECKED_COLUMN = 'A';
+
   /**
    * The settings, whether it is nested and whether it may interrupt DML; then the statement or its
    * context.

@@ -105,6 +105,7 @@ final class ConflictKeyBuilder {
    */
   private void addTableLocks(List<CaptureEvent> events, Map<String, Long> statementVersions) {
     Set<Long> lockedOids = new HashSet<>();
+    boolean ignoresRows = onlyAddsColumns(events);
     for (CaptureEvent event : events) {
       char kind = event.kind();
       boolean hasStatement = kind == CaptureEvent.DDL_LOCK || kind == CaptureEvent.TRUNCATE;
@@ -113,7 +114,9 @@ final class ConflictKeyBuilder {
         String rootName = catalog.findRootName(event.relationOid());
         if (rootName != null) {
           long version = hasStatement ? statementVersions.getOrDefault(event.getText(0), 0L) : 0;
-          lockTable(rootName, Math.max(version, snapshotVersion));
+          lockTable(
+              rootName,
+              ignoresRows && version > 0 ? Long.MAX_VALUE : Math.max(version, snapshotVersion));
         }
       }
     }
@@ -127,6 +130,27 @@ final class ConflictKeyBuilder {
         }
       }
     }
+  }
+
+  /** Whether the transaction is one command that has the same effect after any other commits. */
+  private boolean onlyAddsColumns(List<CaptureEvent> events) {
+    int commandCount = 0;
+    int columnCount = 0;
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.UNCHECKED_COLUMN) {
+        Table table = catalog.findTable(event.relationOid());
+        if (table != null
+            && table.columns().stream()
+                .anyMatch(column -> column.name().equals(event.getText(0)))) {
+          return false;
+        }
+        columnCount++;
+      } else if (event.isRowWrite() || event.isRowLock() || event.kind() == CaptureEvent.TRUNCATE) {
+        return false;
+      }
+      commandCount += event.kind() == CaptureEvent.DDL_START ? 1 : 0;
+    }
+    return commandCount == 1 && columnCount > 0;
   }
 
   /**

@@ -122,8 +122,8 @@ public final class TransactionExecutor {
         new AgentCalls(context, new BackendSessions(pool, monitor), connector.getSocketDirectory());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     indexChanges = database.createIndexChanges(catalogConnection, scheduler);
-    blockerResolver.setOtherBlockerListener(indexChanges::onApplierBlocked);
-    lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler);
+    blockerResolver.setOtherBlockerListener(indexChanges::onBlocker);
+    lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler, indexChanges::onBlocker);
     inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, inPlaceCommitter, scheduler);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);

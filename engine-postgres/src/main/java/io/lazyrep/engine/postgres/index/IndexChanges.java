@@ -170,8 +170,10 @@ public final class IndexChanges implements PendingIndexes {
     sweeper.sweep();
   }
 
-  /** The applier waits for a lock of {@code processId}, which is no backend of the pool. */
-  public void onApplierBlocked(int processId) {
+  /**
+   * The applier or the holder of a fence waits for {@code processId}. A build then starts again.
+   */
+  public void onBlocker(int processId) {
     backends.terminate(processId);
   }
 

@@ -28,6 +28,9 @@ public final class BlockerResolver {
   /** A statement that ignores cancellation for this long loses its backend. */
   private static final long TERMINATION_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** The lag of one replica costs less than a fence, which stops the table's writers on all. */
+  private static final long COLUMN_ADDITION_NANOS = Duration.ofMillis(200).toNanos();
+
   private final ReplicatedDatabase database;
   private final BackendPool pool;
   private final ServerMonitor monitor;
@@ -138,6 +141,10 @@ public final class BlockerResolver {
     }
     // A backend that has changed its owner since the poll was sent no longer holds that lock.
     if (backend == null || backend.ownerChangeNanos - pollNanos > 0) {
+      return;
+    }
+    if (backend.columnAdditionNanos != null
+        && pollNanos - backend.columnAdditionNanos < COLUMN_ADDITION_NANOS) {
       return;
     }
     long firstSeenNanos = blockerNanos.computeIfAbsent(processId, key -> pollNanos);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * Aborts the local transactions that keep the holder of a fence waiting. All writers of the fenced
@@ -26,9 +27,13 @@ public final class LockWaitResolver {
   private final BackendPool pool;
   private final ServerMonitor monitor;
   private final Scheduler scheduler;
+  private final IntConsumer blockerListener;
   private final Map<Borrower, Request> requests = new HashMap<>();
 
-  public LockWaitResolver(BackendPool pool, ServerMonitor monitor, Scheduler scheduler) {
+  /** {@code blockerListener} gets the process id of each blocker, also outside the pool. */
+  public LockWaitResolver(
+      BackendPool pool, ServerMonitor monitor, Scheduler scheduler, IntConsumer blockerListener) {
+    this.blockerListener = blockerListener;
     this.pool = pool;
     this.monitor = monitor;
     this.scheduler = scheduler;
@@ -48,6 +53,7 @@ public final class LockWaitResolver {
   }
 
   private void onBlockers(Borrower waiter, List<Integer> processIds, long sentNanos) {
+    processIds.forEach(blockerListener::accept);
     List<Borrower> blockers =
         processIds.stream()
             .<Borrower>mapMulti(

@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.pool.BackendCode;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.SessionVariables;
 import io.lazyrep.engine.postgres.session.SettingTracker;
+import io.lazyrep.sql.ColumnAddition;
 import io.lazyrep.sql.StatementKind;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,11 @@ final class TransactionEffects {
       capture.getCallEffects().setProcessId(start.session().getProcessId());
     }
     reachableCode.endAlignment(profile);
+    if (profile.kind() == StatementKind.DDL
+        && !start.isExplicit()
+        && ColumnAddition.matches(executedText)) {
+      backend.columnAdditionNanos = executor.getScheduler().getNanoTime();
+    }
     boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());
     if (facts.isOpaque() && mayReleaseLocks(profile)) {
       onSubtransactionRollback();

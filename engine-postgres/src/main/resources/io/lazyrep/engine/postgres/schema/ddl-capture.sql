@@ -299,6 +299,9 @@ BEGIN
             format('SELECT lazyrep_internal.end_view_copy(%L)', target_id::regclass));
     ELSIF source ~* '\madd\M' THEN
         PERFORM lazyrep_internal.record_missing_values(start_id, relation_ids);
+        IF TG_TAG = 'ALTER TABLE' AND copied_tables = '{}' THEN
+            PERFORM lazyrep_internal.record_unchecked_columns(start_id, relation_ids);
+        END IF;
     END IF;
     FOREACH table_id IN ARRAY copied_tables LOOP
         PERFORM lazyrep_internal.record_all_rows(table_id);

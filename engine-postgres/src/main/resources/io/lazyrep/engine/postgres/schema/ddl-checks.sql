@@ -170,7 +170,7 @@ BEGIN
                 AND contype = 'c' AND lazyrep_internal.is_own_row(xmin)
         UNION ALL SELECT cmin, pg_get_indexdef(indexrelid) FROM pg_index
             WHERE indrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
-                AND coalesce(indexprs, indpred) IS NOT NULL
+                AND coalesce(indexprs, indpred) IS NOT NULL AND NOT lazyrep_internal.is_pending_index(indexrelid)
         UNION ALL SELECT cmin, pg_get_ruledef(oid) FROM pg_rewrite
             WHERE ev_class = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
         UNION ALL SELECT cmin, concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))

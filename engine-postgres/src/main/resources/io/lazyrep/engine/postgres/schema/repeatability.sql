@@ -251,3 +251,22 @@ BEGIN
             AND bound <> 'DEFAULT'
         ORDER BY i.cmin::text::bigint);
 END $$;
+
+-- Reports the columns that the ALTER TABLE after start_id has changed, if it has created nothing that
+-- existing rows must satisfy. If all of them are new, the command succeeds whatever the rows are.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_unchecked_columns(start_id bigint, relation_ids oid[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'W')
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (relation_ids) AND lazyrep_internal.is_own_row(xmin))
+        OR EXISTS (SELECT FROM pg_constraint
+            WHERE conrelid = ANY (relation_ids) AND contype <> 'n' AND lazyrep_internal.is_own_row(xmin))
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (relation_ids) AND attnum > 0
+            AND lazyrep_internal.is_own_row(xmin) AND attnotnull AND NOT atthasmissing)
+    THEN
+        RETURN;
+    END IF;
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
+    SELECT 'A', table_id, convert_to(column_name, 'UTF8')
+    FROM unnest(relation_ids) table_id, lazyrep_internal.list_changed_columns(table_id, start_id);
+END $$;

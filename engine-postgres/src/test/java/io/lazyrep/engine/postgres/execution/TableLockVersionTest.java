@@ -38,12 +38,26 @@ class TableLockVersionTest extends SharedReplica {
       strings = {
         "ALTER TABLE prices ADD cents int DEFAULT 1 | INSERT INTO copies VALUES (1)",
         "ALTER TABLE prices ALTER euros SET NOT NULL, ADD CHECK (euros > 0)",
+        "ALTER TABLE prices ADD cents int CHECK (euros > 0)",
+        "ALTER TABLE prices ADD cents int UNIQUE NULLS NOT DISTINCT",
+        "ALTER TABLE prices ADD cents int, ALTER euros SET NOT NULL",
+        "ALTER TABLE prices ADD cents int | ALTER TABLE prices ALTER euros SET NOT NULL",
         "CREATE INDEX ON prices (euros)",
         "TRUNCATE prices"
       })
   void ddlAloneSeesTheCommitsBeforeItsLock(String migration) {
     Writeset writeset = migrateAfterAnInsert(migration);
-    assertThat(getStableSinceVersion(writeset)).isGreaterThan(writeset.snapshotVersion());
+    assertThat(getStableSinceVersion(writeset)).isEqualTo(writeset.snapshotVersion() + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE prices ADD cents int",
+        "ALTER TABLE prices ADD cents int NOT NULL DEFAULT 1, ADD added timestamptz DEFAULT now()"
+      })
+  void noCommitConflictsWithAColumnThatChecksNoRow(String migration) {
+    assertThat(getStableSinceVersion(migrateAfterAnInsert(migration))).isEqualTo(Long.MAX_VALUE);
   }
 
   private Writeset migrateAfterAnInsert(String migration) {
