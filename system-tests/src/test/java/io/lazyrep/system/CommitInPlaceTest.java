@@ -3,19 +3,28 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.PostgresSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** Locks of one replica protect nothing from the writesets of another, or after its failure. */
 class CommitInPlaceTest {
   @RegisterExtension
   static final SharedClusters CLUSTERS =
-      new SharedClusters(builder -> builder.replicas(2).certifiers(1));
+      new SharedClusters(
+          builder ->
+              builder
+                  .replicas(2)
+                  .certifiers(1)
+                  .set(PostgresSettings.LARGE_TRANSACTION_KB.key(), 64));
 
   private TestCluster cluster;
 
@@ -69,6 +78,59 @@ class CommitInPlaceTest {
     }
   }
 
+  /** The large transaction waits for the first writer, and the second writer waits for it. */
+  @Test
+  void largeTransactionCommitsBetweenOtherWritersOfItsRows() throws Exception {
+    cluster.execute("INSERT INTO events SELECT id, 0 FROM generate_series(2, 5000) id");
+    String increment = "UPDATE events SET sold_count = sold_count + 1";
+    try (Connection writer = connectAtReadCommitted();
+        Connection job = connectAtReadCommitted()) {
+      Sql.execute(writer, "BEGIN; " + increment + " WHERE id = 1");
+      Sql.execute(job, "BEGIN; " + increment + " WHERE id = 2");
+      Sql.execute(writer, "COMMIT; BEGIN; INSERT INTO events VALUES (0, 0); COMMIT");
+      Sql.execute(job, increment + " WHERE id > 0");
+      Sql.execute(writer, "BEGIN; " + increment + " WHERE id = 0");
+      FutureTask<Void> waiter =
+          new FutureTask<>(
+              () -> {
+                Sql.execute(writer, increment + " WHERE id = 3; COMMIT");
+                return null;
+              });
+      new Thread(waiter).start();
+      Sql.execute(job, "COMMIT");
+      waiter.get();
+
+      assertThat(Sql.queryValue(job, "SELECT sum(sold_count) FROM events")).isEqualTo("5004");
+    }
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void commandsOutsideTransactionsWorkWithADefaultOfReadCommitted() throws SQLException {
+    try (Connection connection = connectAtReadCommitted()) {
+      Sql.execute(connection, "CREATE INDEX CONCURRENTLY orders_index ON orders (event_id)");
+      Sql.execute(connection, "VACUUM orders");
+
+      assertThat(Sql.queryColumn(connection, "SELECT indexname FROM pg_indexes"))
+          .contains("orders_index");
+    }
+  }
+
+  @Test
+  void copyCapturesNoRowThatOthersInsertMeanwhile() throws SQLException {
+    try (Connection loader = connectAtReadCommitted();
+        Connection other = connectAtReadCommitted()) {
+      CopyIn copy = loader.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY visits FROM STDIN");
+      copy.writeToCopy(new byte[] {'1', '\n'}, 0, 2);
+      Sql.execute(other, "INSERT INTO visits VALUES (2)");
+      assertThat(Sql.queryColumn(other, "TABLE visits")).containsExactly("2");
+      copy.endCopy();
+
+      assertThat(Sql.queryColumn(other, "TABLE visits")).containsExactlyInAnyOrder("1", "2");
+    }
+    cluster.assertReplicasIdentical();
+  }
+
   @Test
   void historyIsValidWhileTheHomeIsKilledAndPaused() throws Exception {
     FaultHistory.checkHistory(
@@ -107,6 +169,12 @@ class CommitInPlaceTest {
         .filter(line -> line.startsWith("lazyrep_postgres_commits_in_place_total"))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();
+  }
+
+  private Connection connectAtReadCommitted() throws SQLException {
+    Connection connection = cluster.connect();
+    Sql.execute(connection, "SET default_transaction_isolation = 'read committed'");
+    return connection;
   }
 
   private Connection connectTo(String replicaId) throws SQLException {

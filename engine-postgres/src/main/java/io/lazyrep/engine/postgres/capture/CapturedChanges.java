@@ -38,6 +38,14 @@ public final class CapturedChanges {
       List<RowSizeVerifier.LargeRows> largeRows,
       List<IndexKeyVerifier.NewRows> indexedRows) {}
 
+  /** Raises the versions from which the keys of a writeset, or of a part of one, are certified. */
+  @FunctionalInterface
+  public interface VersionAssigner {
+    VersionAssigner NONE = CompletableFuture::completedFuture;
+
+    CompletableFuture<Writeset> assignVersions(Writeset writeset);
+  }
+
   /** Ends the writeset of a schema change. */
   private interface Trial {
     CompletableFuture<Writeset> finishWriteset(
@@ -95,7 +103,7 @@ public final class CapturedChanges {
     largeRows = rows;
   }
 
-  boolean isLarge() {
+  public boolean isLarge() {
     return largeRows != null;
   }
 
@@ -140,11 +148,12 @@ public final class CapturedChanges {
           && !event.isRowLock()
           && event.kind() != CaptureEvent.WEAK_TABLE_LOCK
           && event.kind() != CaptureEvent.TABLE_LOCK
+          && event.kind() != CaptureEvent.BULK_COPY
           && event.kind() != CaptureEvent.NOTIFICATION) {
         return false;
       }
     }
-    return !isLarge();
+    return true;
   }
 
   public List<Step> listSequenceBounds() {
@@ -157,11 +166,25 @@ public final class CapturedChanges {
    * future fails with {@link SqlErrorException} if the transaction cannot commit.
    */
   public CompletableFuture<@Nullable Writeset> buildWriteset(long snapshotVersion) {
+    return buildWriteset(snapshotVersion, VersionAssigner.NONE);
+  }
+
+  /** Like {@link #buildWriteset(long)}, and passes all keys through {@code assigner}. */
+  public CompletableFuture<@Nullable Writeset> buildWriteset(
+      long snapshotVersion, VersionAssigner assigner) {
     if (largeRows == null) {
       return buildInMemory(
-          snapshotVersion, GroupMember.of(memberships, snapshotVersion), this::runTrial);
+              snapshotVersion, GroupMember.of(memberships, snapshotVersion), this::runTrial)
+          .<@Nullable Writeset>thenCompose(
+              writeset ->
+                  writeset == null
+                      ? CompletableFuture.<@Nullable Writeset>completedFuture(null)
+                      : assigner
+                          .assignVersions(writeset)
+                          .<@Nullable Writeset>thenApply(assigned -> assigned));
     }
-    submission = new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion));
+    submission =
+        new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion), assigner);
     return submission
         .start(keepsLocks)
         .<@Nullable Writeset>thenApply(

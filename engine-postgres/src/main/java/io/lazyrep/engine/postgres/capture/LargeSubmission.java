@@ -69,13 +69,15 @@ final class LargeSubmission {
   private final LargeContext large;
 
   private final Source source;
+  private final CapturedChanges.VersionAssigner assigner;
   private final long largeId = new SecureRandom().nextLong();
   private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private final List<TableName> truncatedTables = new ArrayList<>();
   private @Nullable LargeUpload upload;
   private boolean isClosed;
 
-  LargeSubmission(CaptureContext context, Source source) {
+  LargeSubmission(CaptureContext context, Source source, CapturedChanges.VersionAssigner assigner) {
+    this.assigner = assigner;
     this.context = context;
     this.large = Objects.requireNonNull(context.large());
 
@@ -129,10 +131,16 @@ final class LargeSubmission {
                 source.createKeyBuilder(
                     catalog, Stream.concat(lockEvents.stream(), events.stream()).toList()));
     Map<String, LockCoverage> coarseTables = keys.findCoarseTables();
-    LargeUpload started = context.awaitOnLoop(() -> createUpload(header));
+    LargeUpload started =
+        context.awaitOnLoop(() -> assigner.assignVersions(header).thenCompose(this::createUpload));
     keys.streamKeys(
         Set.copyOf(context.awaitOnLoop(() -> started.begin(coarseTables))),
-        accesses -> context.awaitOnLoop(() -> started.addKeys(accesses)));
+        accesses ->
+            context.awaitOnLoop(
+                () ->
+                    assigner
+                        .assignVersions(header.withTables(accesses))
+                        .thenCompose(part -> started.addKeys(part.tables()))));
     logSteps(catalog, layout, started);
     return context.awaitOnLoop(() -> awaitReplicas(header, started, ownApply));
   }

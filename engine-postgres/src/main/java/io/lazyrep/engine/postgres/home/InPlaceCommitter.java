@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.home;
 
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -50,6 +51,7 @@ public final class InPlaceCommitter {
   private long confirmedVersion;
 
   private long releasedVersion;
+  private long lastLargeVersion;
 
   /** Completes once the commits that are in progress have succeeded or failed. */
   private CompletableFuture<Void> chainEnd = CompletableFuture.completedFuture(null);
@@ -75,11 +77,15 @@ public final class InPlaceCommitter {
    * @param maxVersion the result of {@link #getReleasedVersion} while it held all of them
    */
   public CompletableFuture<Writeset> skipEarlierHolders(Writeset writeset, long maxVersion) {
+    if (lastLargeVersion > confirmedVersion && !chainEnd.isDone()) {
+      // The history lacks its keys, so nothing would tell that the transaction has waited for it.
+      return chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion));
+    }
     if (lossyCatalog != applier.getCatalog()) {
       lossyCatalog = applier.getCatalog();
       lossyTables = KeyVersions.listLossyTables(lossyCatalog);
     }
-    KeyVersions versions = new KeyVersions(history, lossyTables, maxVersion);
+    KeyVersions versions = new KeyVersions(history, lossyTables, maxVersion, confirmedVersion);
     List<TableAccess> accesses = versions.listAccesses(writeset);
     return versions.getHighestVersion() > confirmedVersion
         ? chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion))
@@ -93,6 +99,7 @@ public final class InPlaceCommitter {
       Writeset writeset, long version, Supplier<CompletableFuture<Void>> commit) {
     history.recordCommitInPlace(writeset, version);
     releasedVersion = version;
+    lastLargeVersion = LargeRecord.isLargeRecord(writeset.changes()) ? version : lastLargeVersion;
     CompletableFuture<Void> result =
         commit
             .get()
@@ -114,14 +121,27 @@ public final class InPlaceCommitter {
   /** Must precede the submission of the result's writeset, which replaces {@code writeset}. */
   public PendingCommit add(
       PendingCommit.Owner owner, Writeset writeset, List<Step> sequenceBounds) {
-    long tag = nextTag++;
-    PendingCommit commit =
-        new PendingCommit(
-            owner,
-            writeset.withChanges(Changes.appendTag(writeset.changes(), tag)),
-            sequenceBounds);
-    commitsByTag.put(tag, commit);
+    Writeset tagged =
+        LargeRecord.isLargeRecord(writeset.changes())
+            ? writeset
+            : writeset.withChanges(Changes.appendTag(writeset.changes(), nextTag++));
+    PendingCommit commit = new PendingCommit(owner, tagged, sequenceBounds);
+    commitsByTag.put(readTag(tagged.changes()), commit);
     return commit;
+  }
+
+  /** The commit record of a large transaction has a random id instead. */
+  private static long readTag(byte[] changes) {
+    return LargeRecord.decode(changes) instanceof LargeRecord.Commit large
+        ? large.largeId()
+        : Changes.readTag(changes);
+  }
+
+  /**
+   * Lets a large transaction delete its events during its upload, while no version waits for it.
+   */
+  public void prepareEarly(PendingCommit.Owner owner) {
+    PendingCommit.sendPreparation(owner, secret);
   }
 
   /** The transaction runs no further statement of its client. Idempotent. */
@@ -132,8 +152,7 @@ public final class InPlaceCommitter {
     CompletableFuture<Void> preparation = new CompletableFuture<>();
     commit.preparation = preparation;
     commit.timeout = scheduler.schedule(VERDICT_TIMEOUT, commit.owner::endCommitInPlace);
-    commit
-        .sendPreparation(secret)
+    PendingCommit.sendPreparation(commit.owner, secret)
         .whenComplete(
             (transactionId, failure) -> {
               if (preparation.isDone()) {
@@ -161,7 +180,7 @@ public final class InPlaceCommitter {
 
   private boolean unregister(PendingCommit commit) {
     commit.timeout.cancel();
-    return commitsByTag.remove(Changes.readTag(commit.getWriteset().changes())) != null;
+    return commitsByTag.remove(readTag(commit.getWriteset().changes())) != null;
   }
 
   /** Whether a transaction may hold its locks until a writeset in the stream is applied. */
@@ -174,7 +193,7 @@ public final class InPlaceCommitter {
       List<CommittedWriteset> batch,
       Function<List<CommittedWriteset>, CompletableFuture<Void>> applyRows) {
     if (commitsByTag.isEmpty()) {
-      history.recordApply(batch.get(batch.size() - 1).version());
+      batch.forEach(history::recordApply);
       return applyRows.apply(batch);
     }
     List<PendingCommit> chain = listChain(batch);
@@ -182,7 +201,7 @@ public final class InPlaceCommitter {
     if (chain.isEmpty()) {
       int count = 0;
       do {
-        history.recordApply(batch.get(count++).version());
+        history.recordApply(batch.get(count++));
       } while (count < batch.size() && findCommit(batch.get(count)) == null);
       part = applyRows.apply(batch.subList(0, count));
     } else {
@@ -214,7 +233,7 @@ public final class InPlaceCommitter {
   }
 
   private @Nullable PendingCommit findCommit(CommittedWriteset writeset) {
-    PendingCommit commit = commitsByTag.get(Changes.readTag(writeset.changes()));
+    PendingCommit commit = commitsByTag.get(readTag(writeset.changes()));
     return commit != null && Arrays.equals(commit.getWriteset().changes(), writeset.changes())
         ? commit
         : null;

@@ -28,13 +28,16 @@ final class KeyVersions {
   private final LockHistory history;
   private final Set<String> lossyTables;
   private final long maxVersion;
+  private final long confirmedVersion;
   private long highestVersion;
 
   /**
    * {@code lossyTables} is the result of {@link #listLossyTables}. A holder after {@code
    * maxVersion} may have followed the transaction.
    */
-  KeyVersions(LockHistory history, Set<String> lossyTables, long maxVersion) {
+  KeyVersions(
+      LockHistory history, Set<String> lossyTables, long maxVersion, long confirmedVersion) {
+    this.confirmedVersion = confirmedVersion;
     this.maxVersion = maxVersion;
     this.history = history;
     this.lossyTables = lossyTables;
@@ -56,6 +59,10 @@ final class KeyVersions {
     for (TableAccess access : writeset.tables()) {
       long baseVersion = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
       if (canSkipHolders(access, baseVersion)) {
+        if (history.getLastAppliedVersion() <= baseVersion) {
+          // All later versions have committed in place, with keys that the history may lack.
+          baseVersion = Math.max(baseVersion, Math.min(maxVersion, confirmedVersion));
+        }
         splitByHolder(access, baseVersion, accesses);
       } else {
         accesses.add(access);

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.home;
 
+import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -44,9 +46,13 @@ final class LockHistory {
     oldKeys = new Long2LongOpenHashMap();
   }
 
-  /** Must precede the apply of writesets up to {@code version}. */
-  void recordApply(long version) {
-    lastAppliedVersion = version;
+  /** Must precede the apply of {@code writeset}. The parts of a large transaction change no row. */
+  void recordApply(CommittedWriteset writeset) {
+    if (!writeset.tables().isEmpty()
+        || !LargeRecord.isLargeRecord(writeset.changes())
+        || LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Commit) {
+      lastAppliedVersion = writeset.version();
+    }
   }
 
   /** Returns the last version that held {@code key} here in a conflicting mode, or 0. */

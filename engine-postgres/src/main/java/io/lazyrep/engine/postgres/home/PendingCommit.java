@@ -62,7 +62,8 @@ public final class PendingCommit {
     return writeset;
   }
 
-  CompletableFuture<Long> sendPreparation(byte[] secret) {
+  /** Returns a future of the server's id of the transaction. It may be repeated. */
+  static CompletableFuture<Long> sendPreparation(Owner owner, byte[] secret) {
     owner.beginPreparation();
     return owner
         .getConnection()

@@ -64,7 +64,7 @@ final class IndexPlanner {
    * StatusException}.
    */
   CompletableFuture<IndexPlan> createPlan() {
-    connection.enqueue("BEGIN");
+    connection.enqueue("BEGIN ISOLATION LEVEL REPEATABLE READ");
     byte[] target = PooledBackend.toBytes(statement.formatTarget(text));
     if (statement.kind() == ConcurrentStatement.Kind.DROP_INDEX) {
       return connection

@@ -22,6 +22,11 @@ public interface Borrower {
     return false;
   }
 
+  /** Whether it is at home and can have locked rows, so that others must wait for it. */
+  default boolean mayHoldAwaitedLocks() {
+    return false;
+  }
+
   /** Whether its session would not notice that the custom parameter {@code name} is defined. */
   boolean acceptsCustomSetting(String name);
 

@@ -48,10 +48,11 @@ final class IdleTransactionEvictor {
     }
   }
 
-  /** A pinned session would keep its backend. */
+  /** A pinned session would keep its backend. A lock holder may be why the pool is full. */
   private boolean isEvictable(PooledBackend backend, long nowNanos) {
     return backend.borrower != null
         && backend.borrower.isInteractive()
+        && !backend.borrower.mayHoldAwaitedLocks()
         && backend.pinnedSession == null
         && !busyNanos.containsKey(backend)
         && nowNanos - backend.busySinceNanos > minIdleNanos;

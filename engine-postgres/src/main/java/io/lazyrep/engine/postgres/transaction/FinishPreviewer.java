@@ -78,7 +78,8 @@ final class FinishPreviewer {
             .thenCompose(
                 changes ->
                     writer
-                        .buildWriteset(changes, snapshotVersion)
+                        .buildWriteset(
+                            changes, snapshotVersion, CapturedChanges.VersionAssigner.NONE)
                         .thenApply(writeset -> new Preview(changes, writeset)));
     // The finish repeats a check that needs a query, and reports an error.
     isDisabled = !preview.isDone() || preview.isCompletedExceptionally();

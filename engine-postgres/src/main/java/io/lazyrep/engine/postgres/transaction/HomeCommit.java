@@ -5,8 +5,6 @@ import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.PendingCommit;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +44,11 @@ final class HomeCommit implements PendingCommit.Owner {
    * writeset the conflicts with the transactions that it has waited for. At snapshot isolation they
    * remain, because the snapshot lacks the other writes of those.
    */
-  Function<@Nullable Writeset, CompletableFuture<@Nullable Writeset>> createHolderFilter() {
+  CapturedChanges.VersionAssigner createHolderFilter() {
     long maxVersion = committer.getReleasedVersion();
-    boolean skipsHolders = isReadCommitted && !wasRunPaused;
-    return writeset ->
-        writeset != null && skipsHolders
-            ? committer
-                .skipEarlierHolders(writeset, maxVersion)
-                .<@Nullable Writeset>thenApply(skipped -> skipped)
-            : CompletableFuture.<@Nullable Writeset>completedFuture(writeset);
+    return isReadCommitted && !wasRunPaused
+        ? writeset -> committer.skipEarlierHolders(writeset, maxVersion)
+        : CapturedChanges.VersionAssigner.NONE;
   }
 
   /** Returns what the dispatcher must submit for {@code writeset}. */

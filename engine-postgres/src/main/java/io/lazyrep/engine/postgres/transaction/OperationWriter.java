@@ -496,7 +496,7 @@ public final class OperationWriter {
     RowCaptureMode captureMode = effects.getCaptureMode();
     // A cursor can take over the name of any other portal.
     bulkCopy =
-        capture == null || captureMode == null || !portal.isEmpty() || start.isReadCommitted()
+        capture == null || captureMode == null || !portal.isEmpty()
             ? null
             : capture.findBulkCopy(profile.statement().text());
     if (bulkCopy != null) {
@@ -519,12 +519,15 @@ public final class OperationWriter {
     }
   }
 
-  /** As {@link CapturedChanges#buildWriteset}, with the versions of its isolation level. */
+  /**
+   * As {@link CapturedChanges#buildWriteset}, with the versions of its isolation level. {@code
+   * holderFilter} then applies at READ COMMITTED.
+   */
   CompletableFuture<@Nullable Writeset> buildWriteset(
-      CapturedChanges changes, long snapshotVersion) {
+      CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner holderFilter) {
     return statementVersions == null
         ? changes.buildWriteset(snapshotVersion)
-        : statementVersions.buildWriteset(changes);
+        : statementVersions.buildWriteset(changes, holderFilter);
   }
 
   TransactionEffects getEffects() {

@@ -402,7 +402,7 @@ public final class PostgresTransaction
     if (homeCommit == null || writeset == null) {
       return new Outcome.Finished(writeset, null, false, false);
     }
-    Writeset filtered = homeCommit.createHolderFilter().apply(writeset).getNow(null);
+    Writeset filtered = homeCommit.createHolderFilter().assignVersions(writeset).getNow(null);
     return filtered == null
         ? null
         : new Outcome.Finished(
@@ -660,6 +660,11 @@ public final class PostgresTransaction
   @Override
   public SessionId getSession() {
     return start.session();
+  }
+
+  @Override
+  public boolean mayHoldAwaitedLocks() {
+    return isAtHome() && writer != null && writer.getEffects().getCapture() != null;
   }
 
   @Override

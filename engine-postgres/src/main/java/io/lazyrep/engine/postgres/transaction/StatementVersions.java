@@ -68,11 +68,11 @@ final class StatementVersions {
     }
   }
 
-  CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
-    return changes
-        .buildWriteset(Math.min(firstVersion, executor.getAppliedVersion()))
-        .<@Nullable Writeset>thenApply(
-            writeset -> writeset == null ? null : assignVersions(writeset));
+  CompletableFuture<@Nullable Writeset> buildWriteset(
+      CapturedChanges changes, CapturedChanges.VersionAssigner holderFilter) {
+    return changes.buildWriteset(
+        Math.min(firstVersion, executor.getAppliedVersion()),
+        writeset -> holderFilter.assignVersions(assignVersions(writeset)));
   }
 
   private Writeset assignVersions(Writeset writeset) {

@@ -48,8 +48,7 @@ final class TransactionFinisher {
   private @Nullable CompletableFuture<CapturedChanges> extraction;
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
-  private Function<@Nullable Writeset, CompletableFuture<@Nullable Writeset>> holderFilter =
-      CompletableFuture::completedFuture;
+  private CapturedChanges.VersionAssigner holderFilter = CapturedChanges.VersionAssigner.NONE;
 
   TransactionFinisher(
       PostgresTransaction transaction,
@@ -163,6 +162,10 @@ final class TransactionFinisher {
 
   /** Leaves the transaction open for its commit in place. */
   private void submitWithLocks(CapturedChanges changes) {
+    changes.keepLocks();
+    if (changes.isLarge()) {
+      executor.getInPlaceCommitter().prepareEarly(transaction.getHomeCommit());
+    }
     transaction.continueAfter(
         buildWriteset(changes),
         writeset -> {
@@ -177,9 +180,7 @@ final class TransactionFinisher {
   }
 
   private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
-    return writer
-        .buildWriteset(changes, snapshotVersion)
-        .<@Nullable Writeset>thenCompose(holderFilter);
+    return writer.buildWriteset(changes, snapshotVersion, holderFilter);
   }
 
   private void keepLocalState(CapturedChanges changes) {

@@ -100,7 +100,8 @@ BEGIN
         USING 0, format('(%s,0)', first_page)::tid, state[4]::text::xid, state[5]::text::cid;
         EXIT WHEN found_count >= row_count;
     END LOOP;
-    RETURN QUERY EXECUTE concat_ws(' ', query, CASE WHEN state[3] > 0 THEN own_rows END)
+    RETURN QUERY EXECUTE concat_ws(' ', query, CASE
+        WHEN state[3] > 0 OR current_setting('transaction_isolation') <> 'repeatable read' THEN own_rows END)
     USING table_id::bigint, format('(%s,0)', first_page)::tid, state[4]::text::xid, state[5]::text::cid;
     GET DIAGNOSTICS found_count = ROW_COUNT;
     IF found_count <> row_count THEN

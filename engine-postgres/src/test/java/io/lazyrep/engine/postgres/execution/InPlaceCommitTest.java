@@ -39,19 +39,29 @@ class InPlaceCommitTest extends SharedReplica {
     replica.reactor.execute(superuser::close);
   }
 
-  @Test
-  void waiterContinuesAfterTheCommitAndIsCertifiedFromItsVersion() {
+  /**
+   * An applied writeset may have locked the waiter's other row, whose key then keeps its version.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waiterContinuesAfterTheCommitAndIsCertifiedFromItsVersion(boolean hasAppliedWriteset) {
+    long startVersion = replica.getVersion();
     Writeset first = finishAtHome(increment(1));
     TestSession.Transaction waiter = otherSession.beginAtHome();
     waiter.send(TestSession.toQueries(increment(2), increment(1) + " RETURNING value"), false);
     waitUntil(() -> queryNumber(COUNT_WAITERS) == 1);
 
+    if (hasAppliedWriteset) {
+      session.query("UPDATE counters SET value = 0 WHERE id = 4");
+    }
     replica.startBatch(first).join();
     long firstVersion = replica.getVersion();
 
     assertThat(waiter.awaitResult().getRows()).containsExactly("2");
     Writeset second = waiter.finishWithoutCommit();
-    assertThat(listKeyVersions(second)).containsExactly(firstVersion - 1, firstVersion);
+    assertThat(listKeyVersions(second))
+        .isEqualTo(
+            hasAppliedWriteset ? List.of(startVersion, firstVersion) : List.of(firstVersion));
     replica.startBatch(second).join();
     assertThat(session.query(LIST_VALUES)).containsExactly("2", "1", "0", "0");
   }
