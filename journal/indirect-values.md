@@ -54,12 +54,12 @@ key in the old one would change the replay of stored logs.
 
 The dispatcher now records the addresses in the results of a transaction that names `ctid`, and accepts
 only those. It cannot see into a view or routine, so the replica refuses any outside address there.
-An address that an application stores as text or numbers, and compares as text in a routine, cannot be
-recognized.
+A cast counts as an outside address. One that is stored as text, and that a routine assigns to a `tid`
+variable without a cast, is not recognized.
 
 ## `client_min_messages`
 
 A wrapper of `current_setting` would give the right value, but stored views are bound to the built-in,
-and the analysis would no longer know it. A statement that reads the parameter runs without the trace.
-A routine that reads it under the trace is found by its call count, and refused. A routine that computes
+and the analysis would no longer know it. A statement that reads the parameter runs without the trace,
+and the view `pg_settings` hides the trace's assignments. A routine that reads it under the trace is found by its call count, and refused. A routine that computes
 the parameter's name, without that name in its statement or parameters, still reads `log`.

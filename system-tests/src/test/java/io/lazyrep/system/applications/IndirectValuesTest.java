@@ -101,6 +101,7 @@ class IndirectValuesTest {
           List.of(
               "SELECT remove('(0,1)')",
               "SELECT remove(address) FROM saved",
+              "DO 'BEGIN DELETE FROM pages WHERE ctid::text IN (SELECT current_user); END'",
               "DELETE FROM addressed WHERE address = '(0,1)'",
               "DO $$BEGIN DELETE FROM pages WHERE ctid = '(0,1)'; END$$",
               "SELECT page FROM (SELECT ctid AS address, page FROM pages) p WHERE address = '(0,1)'")) {
@@ -112,6 +113,11 @@ class IndirectValuesTest {
       run(session, "BEGIN");
       run(session, "SELECT ctid FROM pages WHERE page = 1");
       assertRefused(run(session, "DELETE FROM pages WHERE ctid = '(0,9)'"));
+      run(session, "ROLLBACK");
+      run(session, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      String address = run(session, "SELECT ctid FROM pages WHERE page = 2").get(1).substring(2);
+      assertThat(run(session, "DELETE FROM pages WHERE ctid = '" + address + "' RETURNING page"))
+          .contains("D 2");
       run(session, "ROLLBACK");
       sessions.run("SELECT remove(max(address)) FROM addressed WHERE page = 3");
       assertThat(sessions.run("SELECT sum(page) FROM pages")).contains("D 6");
@@ -129,7 +135,8 @@ class IndirectValuesTest {
               .formatted(read),
           "INSERT INTO levels VALUES (" + read + ")",
           "DO $$BEGIN INSERT INTO levels VALUES (" + read + "); END$$",
-          "SELECT setting FROM pg_settings WHERE name LIKE 'client_min%'");
+          "CREATE VIEW traced AS SELECT setting FROM pg_settings WHERE name ~ '^(client_min|log_parser)'",
+          "TABLE traced");
       assertThat(sessions.run("TABLE levels")).containsSubsequence("D notice", "D notice");
       assertThat(
               sessions.compare(

@@ -18,7 +18,10 @@ final class CodeWords {
     HAS_DML,
     READS_ANY_SEQUENCE,
     NAMES_SEQUENCE_COLUMN,
-    /** It has a literal that can be a {@code tid}, or a cast to that type. */
+    /**
+     * It has a literal that can be a {@code tid}, a cast to that type, or compares {@code ctid} as
+     * text.
+     */
     MAKES_ADDRESS,
     SETS_NAMED_CONSTRAINTS,
     DEFINES_CONSTRAINT_TRIGGER
@@ -31,6 +34,8 @@ final class CodeWords {
 
   /** Their argument names a sequence whose storage they do not read. */
   private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
+
+  private static final Set<String> COMPARISONS = Set.of("=", "in");
 
   private final Set<String> names = new HashSet<>();
   private final Set<String> settingNames = new HashSet<>(0);
@@ -116,6 +121,11 @@ final class CodeWords {
                 Trait.MAKES_ADDRESS,
                 (previous.equals("::") && !next.equals("["))
                     || (previous.equals("as") && next.equals(")")));
+        case "ctid" ->
+            addTrait(
+                Trait.MAKES_ADDRESS,
+                next.equals("::")
+                    && (previous.equals("=") || COMPARISONS.contains(getValue(tokens, index + 3))));
         case "constraints" ->
             addTrait(Trait.SETS_NAMED_CONSTRAINTS, previous.equals("set") && !next.equals("all"));
         case "constraint" -> addTrait(Trait.DEFINES_CONSTRAINT_TRIGGER, next.equals("trigger"));

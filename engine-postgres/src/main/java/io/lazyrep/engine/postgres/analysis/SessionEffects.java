@@ -128,7 +128,7 @@ public final class SessionEffects {
     return flags.contains(Flag.NAMES_MESSAGE_LEVEL);
   }
 
-  /** Whether it reads {@code client_min_messages}, or is a statement that reads all parameters. */
+  /** Whether it reads {@code client_min_messages}. */
   public boolean readsMessageLevel() {
     return flags.contains(Flag.READS_MESSAGE_LEVEL);
   }
@@ -171,7 +171,6 @@ public final class SessionEffects {
       } else if (token.isIdentifier() && token.value().equals("pg_settings")) {
         addSetting(SettingChange.ALL);
         flags.add(Flag.HAS_RULE);
-        addFlag(Flag.READS_MESSAGE_LEVEL, depth == 0);
       } else if (token.isIdentifier() && token.value().equals("setseed")) {
         flags.add(Flag.SEEDS_RANDOM);
       } else if (token.type() == Token.Type.WORD) {

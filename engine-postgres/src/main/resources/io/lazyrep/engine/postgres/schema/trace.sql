@@ -34,3 +34,16 @@ BEGIN
         END IF;
     END IF;
 END $$;
+
+-- Hides the trace's own assignments.
+CREATE OR REPLACE VIEW pg_catalog.pg_settings AS
+SELECT name,
+    CASE WHEN name NOT IN ('client_min_messages', 'log_min_messages', 'log_parser_stats')
+            OR current_setting('log_parser_stats') = 'off' THEN setting
+        WHEN name = 'client_min_messages' AND setting = 'log'
+            THEN coalesce(nullif(current_setting('lazyrep_internal.client_level', true), ''), setting)
+        WHEN name = 'client_min_messages' THEN setting
+        ELSE reset_val END AS setting,
+    unit, category, short_desc, extra_desc, context, vartype, source, min_val, max_val, enumvals,
+    boot_val, reset_val, sourcefile, sourceline, pending_restart
+FROM pg_show_all_settings();
