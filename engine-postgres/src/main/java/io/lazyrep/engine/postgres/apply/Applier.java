@@ -232,6 +232,7 @@ public final class Applier {
     if (batch.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    earlyApplier.onBatchStarting(batch);
 
     LogPosition target = batch.get(batch.size() - 1).getPosition();
     return submitJob(

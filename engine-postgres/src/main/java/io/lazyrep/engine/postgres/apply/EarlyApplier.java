@@ -119,6 +119,17 @@ public final class EarlyApplier {
             });
   }
 
+  /**
+   * Must precede each batch, whose later writesets can need the locks of an aborted transaction.
+   */
+  void onBatchStarting(List<CommittedWriteset> batch) {
+    for (CommittedWriteset writeset : batch) {
+      if (LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Retain retain) {
+        retainTransactions(retain.openIds());
+      }
+    }
+  }
+
   /** Must follow the commit of each batch. */
   void onBatchApplied(List<CommittedWriteset> batch) {
     for (CommittedWriteset writeset : batch) {
@@ -126,16 +137,19 @@ public final class EarlyApplier {
       if (record instanceof LargeRecord.Part part) {
         recordParts(part.largeId(), part.index() + 1);
       } else if (record instanceof LargeRecord.Retain retain) {
-        for (long largeId : List.copyOf(transactions.keySet())) {
-          if (Arrays.stream(retain.openIds()).noneMatch(openId -> openId == largeId)) {
-            Objects.requireNonNull(transactions.remove(largeId)).close();
-            Optional.ofNullable(origins.get(largeId))
-                .ifPresent(
-                    origin ->
-                        origin.applied().completeExceptionally(EarlyApply.createRollbackError()));
-          }
-        }
+        retainTransactions(retain.openIds());
         store.deleteObsoleteParts();
+      }
+    }
+  }
+
+  private void retainTransactions(long[] openIds) {
+    for (long largeId : List.copyOf(transactions.keySet())) {
+      if (Arrays.stream(openIds).noneMatch(openId -> openId == largeId)) {
+        Objects.requireNonNull(transactions.remove(largeId)).close();
+        Optional.ofNullable(origins.get(largeId))
+            .ifPresent(
+                origin -> origin.applied().completeExceptionally(EarlyApply.createRollbackError()));
       }
     }
   }
