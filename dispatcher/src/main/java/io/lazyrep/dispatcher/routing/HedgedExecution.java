@@ -112,6 +112,9 @@ public final class HedgedExecution implements Attempt.Listener {
 
   /** Starts another attempt if one is needed. */
   public void check(long nowNanos) {
+    if (isDecided) {
+      return;
+    }
     Attempt current = newer;
     if (current == null) {
       start(null);
@@ -120,8 +123,8 @@ public final class HedgedExecution implements Attempt.Listener {
     ReplicaConnection replica = current.getReplica();
     // A second attempt would evade the lock that the first one waits for.
     if (replica == home
-        && !hasLostHome()
-        && (cluster.homes().findHome() == home || home.isHealthy(nowNanos))) {
+        && (home.isHealthy(nowNanos)
+            || (transaction.home.needsHome() && cluster.homes().findHome() == home))) {
       return;
     }
     endLongRace(current, nowNanos);
@@ -195,7 +198,10 @@ public final class HedgedExecution implements Attempt.Listener {
   /** Whether its attempt was sent to a home replica that has since failed or been replaced. */
   public boolean hasLostHome() {
     HomeTracker homes = cluster.homes();
-    return home != null && home != homes.findHome() && !homes.getHoming().replicaId().isEmpty();
+    return home != null
+        && transaction.home.needsHome()
+        && home != homes.findHome()
+        && !homes.getHoming().replicaId().isEmpty();
   }
 
   public void abortBlockers() {
@@ -389,6 +395,8 @@ public final class HedgedExecution implements Attempt.Listener {
         older.getReplica().addPenalty(cluster.getNanoTime() - older.getSentNanos());
       }
       discard(winner == newer ? older : newer);
+      newer = winner;
+      older = null;
     }
   }
 

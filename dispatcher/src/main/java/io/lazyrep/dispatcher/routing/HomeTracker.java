@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,15 @@ public final class HomeTracker {
   public @Nullable ReplicaConnection findHome() {
     ReplicaConnection home = replicas.find(getHoming().replicaId());
     return home == null || hasFailed(home) ? null : home;
+  }
+
+  /**
+   * Returns the home, or if there is none and {@code expectsClaim} the one that a claim would name.
+   */
+  public Optional<String> findLikelyHomeId(boolean expectsClaim) {
+    ReplicaConnection home = findHome();
+    return Optional.ofNullable(home == null && expectsClaim ? findHealthy() : home)
+        .map(ReplicaConnection::getId);
   }
 
   /** Whether a recent barrier has reported a working home for all of {@code tables}. */

@@ -33,6 +33,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Requests that follow each other within this time usually leave in one packet. */
   private static final long SAME_PACKET_NANOS = 300_000;
 
+  private static final int MAX_IDLE_QUEUE_LENGTH = 3;
   private static final long MAX_PENALTY_NANOS = 50_000_000;
 
   /** The expected wait for a connection of a full replica. */
@@ -176,6 +177,10 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return isServing
         && getOverdueNanos(nowNanos) <= MAX_HEALTHY_OVERDUE_NANOS
         && lagNanos <= MAX_HEALTHY_LAG_NANOS;
+  }
+
+  public boolean isAlmostIdle() {
+    return inFlightCount + foreignQueueLength <= MAX_IDLE_QUEUE_LENGTH;
   }
 
   /** Whether an interactive transaction would wait for one of its connections. */

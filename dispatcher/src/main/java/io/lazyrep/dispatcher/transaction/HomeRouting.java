@@ -53,9 +53,16 @@ public final class HomeRouting {
     return needsHome || isPredicted;
   }
 
+  /** Whether a statement needs the home, which is more than a prediction. */
+  public boolean needsHome() {
+    return needsHome;
+  }
+
   /** Returns the replica for its next attempt, or null if any will do. */
   public @Nullable ReplicaConnection findReplica(ClusterAccess cluster, SessionContext session) {
-    return isAtHome() && session.canChangeReplica() ? cluster.homes().findHome() : null;
+    ReplicaConnection home =
+        isAtHome() && session.canChangeReplica() ? cluster.homes().findHome() : null;
+    return home != null && (needsHome || home.isHealthy(cluster.getNanoTime())) ? home : null;
   }
 
   /** Whether it needs the home, and {@code attempt} runs on another replica. */
@@ -76,7 +83,7 @@ public final class HomeRouting {
             || batch.locksRows()
             || transaction.runsAtReadCommitted()
             || transaction.contention.isContended()
-            || !cluster.homes().getHoming().tables().isEmpty());
+            || !cluster.homes().getHoming().replicaId().isEmpty());
   }
 
   /**
@@ -197,7 +204,8 @@ public final class HomeRouting {
 
   /**
    * A move can fail, so a transaction that may need the home goes there before its first statement
-   * that is no deterministic read. If most of its kind need the home, it starts there.
+   * that is no deterministic read. It starts there if most of its kind need the home, or if that is
+   * almost idle.
    */
   private void predict(
       HomeTracker homes,
@@ -205,7 +213,9 @@ public final class HomeRouting {
       Freshness freshness,
       Batch batch,
       boolean isFirst) {
-    boolean mayNeedHome = isFirst && session.takeHomePreference();
+    ReplicaConnection home = homes.findHome();
+    boolean mayNeedHome =
+        isFirst && (session.takeHomePreference() || (home != null && home.isAlmostIdle()));
     for (ParsedStatement statement : batch.getStatements()) {
       ShapeProfile shape = freshness.findProfile(statement);
       if (shape == null) {
@@ -223,7 +233,7 @@ public final class HomeRouting {
         break;
       }
     }
-    isPredicted |= mayNeedHome && homes.findHome() != null;
+    isPredicted |= mayNeedHome && home != null;
   }
 
   private static boolean mayWriteRows(ParsedStatement statement) {

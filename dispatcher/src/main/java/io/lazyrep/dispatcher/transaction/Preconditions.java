@@ -145,7 +145,11 @@ final class Preconditions {
             .homes()
             .claim(
                 transaction.home.getClaimedTables(),
-                attempt == null ? session.getPinnedReplica() : attempt.getReplica(),
+                attempt != null
+                    ? attempt.getReplica()
+                    : session.getPinnedReplica() != null
+                        ? session.getPinnedReplica()
+                        : session.getPreferredReplica(),
                 this::awaitBarrier),
         cluster.timeouts().startNanos(),
         ClusterErrors.NO_QUORUM);

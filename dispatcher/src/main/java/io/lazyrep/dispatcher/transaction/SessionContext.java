@@ -48,6 +48,7 @@ public final class SessionContext {
   private String lastReplicaId = "";
   private boolean usesObjectIds;
   private boolean prefersHome;
+  private boolean hasQueried;
   private long lastUpdateNanos;
   private long stateBytes;
 
@@ -126,6 +127,12 @@ public final class SessionContext {
 
   /** A client that may cache object ids must keep to the replica that they came from. */
   public void onStatement(ParsedStatement statement) {
+    if (!usesObjectIds && !hasQueried && statement.usesObjectIds() && supportsReadCommitted()) {
+      // A driver that reads the catalog at its start should not have to change its replica later.
+      lastReplicaId =
+          cluster.homes().findLikelyHomeId(isReadCommittedByDefault()).orElse(lastReplicaId);
+    }
+    hasQueried |= statement.takesSnapshot();
     usesObjectIds |= statement.usesObjectIds();
   }
 

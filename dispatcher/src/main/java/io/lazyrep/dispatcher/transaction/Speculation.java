@@ -87,7 +87,7 @@ final class Speculation implements Attempt.Listener {
     if (profile == null || analysis == null || !analysis.isDiscardable()) {
       return null;
     }
-    if (!cluster.homes().getHoming().tables().isEmpty()) {
+    if (!cluster.homes().getHoming().replicaId().isEmpty()) {
       transaction.home.plan(cluster, session, transaction, batch, finish, false);
       if (transaction.home.isAtHome()) {
         return null;

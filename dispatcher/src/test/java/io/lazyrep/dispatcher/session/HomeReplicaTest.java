@@ -100,6 +100,20 @@ class HomeReplicaTest {
   }
 
   @Test
+  void aLoneSessionStartsAtHomeAndSoNeverMoves() {
+    for (int round = 0; round < 20; round++) {
+      client.query("BEGIN; SELECT clock now(); COMMIT");
+    }
+    for (int round = 0; round < 6; round++) {
+      client.query("BEGIN; TRUNCATE fans");
+      assertThat(client.query("SELECT seats FOR UPDATE; COMMIT")).endsWith("C:COMMIT Z:I");
+      client.query("BEGIN; SELECT clock now()");
+      assertThat(client.query("SELECT seats FOR UPDATE; COMMIT")).endsWith("C:COMMIT Z:I");
+    }
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
   void aPausedHomeIsReplaced() {
     client.query("SELECT seats FOR UPDATE");
     FakeReplica home = cluster.getLastReplica(client);
