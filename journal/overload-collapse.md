@@ -28,3 +28,12 @@ restarts, and I had blamed lanes, the disk signal and admission in turn.
 The pool now lends only below the limit, the agent lowers each backend's autogroup too, and a group fills up
 while the pool has a queue. Transactions at the home replica are exempt from the limit, because they often
 wait for locks.
+
+| committed per second in an overload, one run each | before | after |
+|---|---|---|
+| 2 replicas | 5,300 to 7,900 | 13,900 to 15,300 |
+| 4 replicas | 14,300 | 33,600 |
+| 8 replicas | 37,800 to 41,800 | at least 60,300 |
+
+The three changes were measured only together. The runs before had two lanes and a longer driver timeout, and
+those after had one lane. A cold start at 80,000 with two lanes now worked its backlog off in 30 s.
