@@ -36,7 +36,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   private static final Duration SETTLE_DELAY = Duration.ofMillis(20);
 
   /** The cleanup waits for open transactions, which the client need not do. */
-  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(1);
 
   /** The last is the error of a replica that no longer has the pending index. */
   private static final Set<String> RETRYABLE_STATES =

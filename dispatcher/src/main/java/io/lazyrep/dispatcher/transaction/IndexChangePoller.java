@@ -104,7 +104,7 @@ final class IndexChangePoller implements Cancellable {
       Progress progress = replicas.getOrDefault(replica, new Progress());
       if (!progress.isActive && freeSlotCount-- > 0) {
         progress.isActive = true;
-        progress.answerNanos = nowNanos;
+        progress.answerNanos = replica.getLastMessageNanos();
       }
       if (progress.isActive
           && (progress.request == null

@@ -38,7 +38,11 @@ public final class RowSizeVerifier {
         WHERE attrelid = $1::int8::oid AND attnum > 0 AND NOT attisdropped) a
       WHERE attlen = -1 AND (attstorage = 'p' OR EXISTS (
         SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = relam
-        WHERE indrelid = attrelid AND indisready AND amname IN ('btree', 'brin') AND (attnum = ANY (indkey)
+        WHERE indrelid = attrelid AND amname IN ('btree', 'brin')
+          AND (NOT lazyrep_internal.is_pending_index(indexrelid) OR relname IN (
+            SELECT lazyrep_internal.get_pending_name(change_id) FROM lazyrep_internal.index_changes
+            WHERE state = 'enforcing'))
+          AND (attnum = ANY (indkey)
           OR indexprs::text ~ format(':varattno (0|%s) ', attnum))))
       """;
 
