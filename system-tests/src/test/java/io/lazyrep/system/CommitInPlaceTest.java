@@ -2,6 +2,7 @@ package io.lazyrep.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.bench.client.Parallel;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import java.sql.Connection;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -103,6 +105,35 @@ class CommitInPlaceTest {
       assertThat(Sql.queryValue(job, "SELECT sum(sold_count) FROM events")).isEqualTo("5004");
     }
     cluster.assertReplicasIdentical();
+  }
+
+  /** Each transaction has written before the others commit, and then waits for their locks. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LOCK TABLE events IN SHARE ROW EXCLUSIVE MODE",
+        "SELECT set_config('application_name', random()::text, false)",
+        "DO $$ BEGIN PERFORM pg_advisory_xact_lock(1); UPDATE events SET id = id; END $$",
+        "CREATE TEMPORARY TABLE staged (id int) ON COMMIT DROP",
+        "INSERT INTO orders VALUES (txid_current() % 1000000, 1)"
+      })
+  void concurrentWritersAtReadCommittedAllCommit(String statement) throws Exception {
+    Parallel.runThreads(
+        4,
+        index -> {
+          try (Connection connection = connectAtReadCommitted()) {
+            for (int round = 0; round < 3; round++) {
+              Sql.execute(connection, "BEGIN; INSERT INTO visits VALUES (1)");
+              Sql.execute(connection, statement);
+              Sql.execute(connection, "UPDATE events SET sold_count = sold_count + 1");
+              Sql.execute(connection, "COMMIT");
+            }
+          }
+        });
+
+    try (Connection connection = cluster.connect()) {
+      assertThat(Sql.queryValue(connection, "SELECT sold_count FROM events")).isEqualTo("12");
+    }
   }
 
   @Test

@@ -80,7 +80,11 @@ final class ConflictDetector {
       if (versions.access() <= snapshotVersion || ChangeGroup.isGroupAccess(access)) {
         continue;
       }
-      if (versions.exclusive() > snapshotVersion && !groups.isExempt(writeset, access, versions)) {
+      long keyVersion =
+          access.mode() == Mode.EXCLUSIVE
+              ? snapshotVersion
+              : Math.max(snapshotVersion, access.stableSinceVersion());
+      if (versions.exclusive() > keyVersion && !groups.isExempt(writeset, access, versions)) {
         return new Aborted(Cause.CONFLICT, versions.exclusive(), access.table(), 0);
       }
       if (access.mode() == Mode.EXCLUSIVE
@@ -88,10 +92,6 @@ final class ConflictDetector {
               > Math.max(snapshotVersion, access.stableSinceVersion())) {
         return new Aborted(Cause.CONFLICT, versions.access(), access.table(), 0);
       }
-      long keyVersion =
-          access.mode() == Mode.EXCLUSIVE
-              ? snapshotVersion
-              : Math.max(snapshotVersion, access.stableSinceVersion());
       boolean hasKeys = access.exclusiveKeys().length > 0 || access.sharedKeys().length > 0;
       if (hasKeys && keyVersion < window.getEvictedVersion()) {
         return new Aborted(Cause.SNAPSHOT_TOO_OLD, committedVersion, access.table(), 0);

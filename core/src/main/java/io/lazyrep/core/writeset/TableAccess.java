@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     for all of its members
  * @param stableSinceVersion for {@link Mode#EXCLUSIVE}, the version after which no other writeset
  *     may have accessed the table. It exceeds the snapshot version when a statement, such as DDL,
- *     saw the latest rows under a table lock. In other modes, its keys conflict only with writesets
+ *     saw the latest rows under a table lock. In other modes, it conflicts only with writesets
  *     after this version, if it exceeds the snapshot version. A writeset may have further {@link
  *     Mode#REFERENCE} accesses of a table, for keys with other versions.
  * @param scopes for {@link Mode#WRITE}, every scope that a changed row left or entered, under each

@@ -39,6 +39,10 @@ public record Writeset(
         changes);
   }
 
+  public Writeset withSnapshotVersion(long version) {
+    return new Writeset(version, changesSchema, dependsOnSchema, tables, notifications, changes);
+  }
+
   public Writeset withTables(List<TableAccess> newTables) {
     return new Writeset(
         snapshotVersion, changesSchema, dependsOnSchema, newTables, notifications, changes);

@@ -4,7 +4,6 @@ import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.catalog.Catalog;
@@ -86,10 +85,10 @@ public final class InPlaceCommitter {
       lossyTables = KeyVersions.listLossyTables(lossyCatalog);
     }
     KeyVersions versions = new KeyVersions(history, lossyTables, maxVersion, confirmedVersion);
-    List<TableAccess> accesses = versions.listAccesses(writeset);
+    Writeset skipped = versions.skipHolders(writeset);
     return versions.getHighestVersion() > confirmedVersion
         ? chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion))
-        : CompletableFuture.completedFuture(writeset.withTables(accesses));
+        : CompletableFuture.completedFuture(skipped);
   }
 
   /**

@@ -54,24 +54,34 @@ final class KeyVersions {
         .collect(Collectors.toSet());
   }
 
-  List<TableAccess> listAccesses(Writeset writeset) {
+  Writeset skipHolders(Writeset writeset) {
     List<TableAccess> accesses = new ArrayList<>();
     for (TableAccess access : writeset.tables()) {
       long baseVersion = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
       if (canSkipHolders(access, baseVersion)) {
-        if (history.getLastAppliedVersion() <= baseVersion) {
-          // All later versions have committed in place, with keys that the history may lack.
-          baseVersion = Math.max(baseVersion, Math.min(maxVersion, confirmedVersion));
-        }
-        splitByHolder(access, baseVersion, accesses);
+        splitByHolder(access, skipCommitsInPlace(baseVersion), accesses);
       } else {
         accesses.add(access);
       }
     }
-    return accesses;
+    long snapshotVersion = writeset.snapshotVersion();
+    return writeset
+        .withTables(accesses)
+        .withSnapshotVersion(
+            writeset.changesSchema() ? snapshotVersion : skipCommitsInPlace(snapshotVersion));
   }
 
-  /** The highest version whose commit in place the result of {@link #listAccesses} relies on. */
+  /**
+   * Skips the versions after {@code version} if all have committed in place. That also covers their
+   * table locks, and the keys that the history lacks.
+   */
+  private long skipCommitsInPlace(long version) {
+    return history.getLastAppliedVersion() <= version
+        ? Math.max(version, Math.min(maxVersion, confirmedVersion))
+        : version;
+  }
+
+  /** The highest version whose commit in place the result of {@link #skipHolders} relies on. */
   long getHighestVersion() {
     return highestVersion;
   }

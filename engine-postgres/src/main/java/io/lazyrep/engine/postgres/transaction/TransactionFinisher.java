@@ -16,6 +16,7 @@ import io.lazyrep.engine.postgres.session.SettingTracker.SessionChanges;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -115,8 +116,10 @@ final class TransactionFinisher {
     }
     Map<String, String> lookupSettings = mergeReportedSettings();
     boolean keepsParameters = lookupSettings.equals(start.state().settings());
-    if (keepsParameters && transaction.isAtHome() && changes.canCommitInPlace()) {
-      submitWithLocks(changes);
+    Map<String, String> committedParameters =
+        transaction.isAtHome() ? predictParameters(lookupSettings) : null;
+    if (committedParameters != null && changes.canCommitInPlace()) {
+      submitWithLocks(changes, committedParameters);
       return;
     }
     if (keepsParameters && !transaction.hasChangedParameters()) {
@@ -149,6 +152,26 @@ final class TransactionFinisher {
     return merged;
   }
 
+  /** Returns the ParameterStatus values under {@code settings}, or null if one has been reset. */
+  private @Nullable Map<String, String> predictParameters(Map<String, String> settings) {
+    Map<String, String> initial = transaction.getInitialParameters();
+    if (settings.equals(start.state().settings())) {
+      return initial;
+    }
+    Map<String, String> parameters = new HashMap<>(initial);
+    for (String reportedName : initial.keySet()) {
+      String name = reportedName.toLowerCase(Locale.ROOT);
+      String value = settings.get(name);
+      if (!Objects.equals(value, start.state().settings().get(name))) {
+        if (value == null) {
+          return null;
+        }
+        parameters.put(reportedName, value);
+      }
+    }
+    return parameters;
+  }
+
   /** Rolls back first, because building a writeset with DDL needs the transaction's locks. */
   private void submitChanges(CapturedChanges changes) {
     Map<String, String> parameters = backend.connection.getReportedParameters();
@@ -161,7 +184,7 @@ final class TransactionFinisher {
   }
 
   /** Leaves the transaction open for its commit in place. */
-  private void submitWithLocks(CapturedChanges changes) {
+  private void submitWithLocks(CapturedChanges changes, Map<String, String> parameters) {
     changes.keepLocks();
     if (changes.isLarge()) {
       executor.getInPlaceCommitter().prepareEarly(transaction.getHomeCommit());
@@ -174,8 +197,7 @@ final class TransactionFinisher {
                   ? null
                   : transaction.getHomeCommit().offerWriteset(changes, writeset);
           transaction.completeRun(
-              new Outcome.Finished(offered, newSettings, start.isPinned(), false),
-              transaction.getInitialParameters());
+              new Outcome.Finished(offered, newSettings, start.isPinned(), false), parameters);
         });
   }
 
