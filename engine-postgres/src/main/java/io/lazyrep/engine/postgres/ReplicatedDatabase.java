@@ -261,6 +261,13 @@ public final class ReplicatedDatabase {
     return applier.getRewrites().isSnapshotValid(snapshotVersion, tables);
   }
 
+  /**
+   * Like {@link #isSnapshotValid}, for a statement that has used only the relations {@code oids}.
+   */
+  public boolean isSnapshotValidFor(long snapshotVersion, List<Long> oids) {
+    return applier.getRewrites().isSnapshotValidFor(snapshotVersion, oids);
+  }
+
   /** Completes with the cause when one of its permanent connections has ended. */
   public CompletableFuture<Throwable> getCloseFuture() {
     CompletableFuture<Throwable> future = new CompletableFuture<>();

@@ -67,8 +67,8 @@ class ConfinedSchemaChangeTest {
         """
         DO $$ DECLARE relation record; BEGIN
           FOR relation IN SELECT oid::regclass::text AS name,
-              CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' ELSE 'SEQUENCE' END AS kind
-            FROM pg_class WHERE relkind IN ('r', 'v', 'S') AND relnamespace::regnamespace::text IN ('public', 'early')
+              CASE relkind WHEN 'S' THEN 'SEQUENCE' WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END AS kind
+            FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'S') AND relnamespace::regnamespace::text IN ('public', 'early')
           LOOP
             EXECUTE format('DROP %s IF EXISTS %s CASCADE', relation.kind, relation.name);
           END LOOP;
@@ -244,11 +244,7 @@ class ConfinedSchemaChangeTest {
     execute(second, "SELECT lazyrep.transaction_id()");
     execute(second, write);
     execute(first, change);
-    if (commits) {
-      execute(second, "COMMIT");
-    } else {
-      assertFails(second, "COMMIT", "40001");
-    }
+    expectCommit(commits);
   }
 
   @ParameterizedTest
@@ -280,6 +276,68 @@ class ConfinedSchemaChangeTest {
       return "00000";
     } catch (SQLException exception) {
       return exception.getSQLState();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO scans VALUES (2), true",
+    "TRUNCATE late_scans, true",
+    "INSERT INTO scans VALUES (1), false"
+  })
+  void truncatesOnePartitionBesideTheUsersOfAnother(String write, boolean commits)
+      throws Exception {
+    execute(
+        first,
+        """
+        CREATE TABLE scans (day int PRIMARY KEY) PARTITION BY LIST (day);
+        CREATE TABLE early_scans PARTITION OF scans FOR VALUES IN (1);
+        CREATE TABLE late_scans PARTITION OF scans DEFAULT
+        """);
+    execute(second, "BEGIN");
+    execute(second, "SELECT lazyrep.transaction_id()");
+    execute(second, write);
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.scans")) {
+      execute(first, "TRUNCATE early_scans");
+      expectCommit(commits);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PERFORM FROM orders, true",
+    "PERFORM FROM venues, false",
+    "PERFORM count_venues(), false"
+  })
+  void abortsOnlyCodeThatHasReadATruncatedTable(String code, boolean commits) throws Exception {
+    execute(
+        first,
+        """
+        CREATE OR REPLACE FUNCTION count_venues() RETURNS void LANGUAGE plpgsql AS $$
+        BEGIN PERFORM FROM venues; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END $$
+        """);
+    execute(second, "BEGIN");
+    execute(second, "SELECT lazyrep.transaction_id()");
+    execute(second, "TRUNCATE marker");
+    execute(second, "TABLE orders");
+    execute(first, "TRUNCATE venues; CREATE TABLE halls ()");
+    try (Connection reader = openSession(2, "replica-2")) {
+      execute(reader, "TABLE halls");
+    }
+    String block = "DO $$ BEGIN " + code + "; END $$";
+    if (commits) {
+      execute(second, block);
+      execute(second, "COMMIT");
+    } else {
+      assertFails(second, block, "40001");
+    }
+  }
+
+  private void expectCommit(boolean commits) throws SQLException {
+    if (commits) {
+      execute(second, "COMMIT");
+    } else {
+      assertFails(second, "COMMIT", "40001");
     }
   }
 

@@ -113,6 +113,11 @@ public final class SessionEffects {
         || hasDynamicSql();
   }
 
+  /** Whether a parallel worker can call a routine, which the leader then does not count. */
+  public boolean mayRunInWorker() {
+    return flags.contains(Flag.MAY_RUN_IN_WORKER);
+  }
+
   /** Whether a routine body has a literal such as {@code 'now'}, whose value its plan keeps. */
   boolean hasRelativeTime() {
     return flags.contains(Flag.HAS_RELATIVE_TIME);

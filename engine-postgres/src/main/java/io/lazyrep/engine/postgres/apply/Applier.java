@@ -42,6 +42,7 @@ public final class Applier {
   private final BackendConnection connection;
   private final Executor eventLoop;
   private final RewriteHistory rewrites = new RewriteHistory();
+  private final NameHashHistory nameHashes = new NameHashHistory();
   private final PositionWriter positions = new PositionWriter();
   private final ParallelApplier parallelApplier;
   private final EarlyApplier earlyApplier;
@@ -148,6 +149,10 @@ public final class Applier {
 
   public long getGlobalSchemaVersion() {
     return globalSchemaVersion;
+  }
+
+  public NameHashHistory getNameHashes() {
+    return nameHashes;
   }
 
   public RewriteHistory getRewrites() {
@@ -555,6 +560,7 @@ public final class Applier {
               recordRewrites(steps, newPlanner.getCatalog(), target.version());
               if (changesSchema) {
                 discardRowStatements();
+                nameHashes.recordReplacement(getCatalog().getObjectNamesHash(), target.version());
                 // Before the commit, so that no snapshot is ever newer than the catalog.
                 planner = newPlanner;
                 schemaVersion = target.version();
@@ -590,7 +596,7 @@ public final class Applier {
       boolean isRewritten = oldTable != null && oldTable.fileNode() != table.fileNode();
       boolean isReplaced = namesake != null && namesake.oid() != table.oid();
       if (isRewritten || isReplaced || truncatedNames.contains(table.name())) {
-        rewrites.recordRewrite(table.rootName(), version);
+        rewrites.recordRewrite(table, version);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.apply;
 
+import io.lazyrep.engine.postgres.catalog.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,18 +14,21 @@ public final class RewriteHistory {
   private static final int MAX_TABLES = 10_000;
 
   private final Map<String, Long> versions = new HashMap<>();
+  private final Map<Long, Long> versionsByOid = new HashMap<>();
   private long latestVersion;
 
   /** Snapshots below this version are invalid for every table. */
   private long evictedVersion;
 
   /** Must precede the commit, while the applier's locks keep readers away from the table. */
-  void recordRewrite(String rootName, long version) {
-    if (versions.size() >= MAX_TABLES) {
+  void recordRewrite(Table table, long version) {
+    if (versionsByOid.size() >= MAX_TABLES || versions.size() >= MAX_TABLES) {
+      versionsByOid.clear();
       versions.clear();
       evictedVersion = latestVersion;
     }
-    versions.put(rootName, version);
+    versions.put(table.rootName(), version);
+    versionsByOid.put(table.oid(), version);
     latestVersion = version;
   }
 
@@ -35,5 +39,13 @@ public final class RewriteHistory {
             && snapshotVersion >= evictedVersion
             && tables.stream()
                 .allMatch(name -> versions.getOrDefault(name, 0L) <= snapshotVersion));
+  }
+
+  /**
+   * Like {@link #isSnapshotValid}, for a statement that has used only the relations {@code oids}.
+   */
+  public boolean isSnapshotValidFor(long snapshotVersion, List<Long> oids) {
+    return snapshotVersion >= evictedVersion
+        && oids.stream().allMatch(oid -> versionsByOid.getOrDefault(oid, 0L) <= snapshotVersion);
   }
 }

@@ -199,6 +199,15 @@ public final class CapturedChanges {
     Catalog catalog = member.chooseCatalog(initialCatalog, context.applier().getCatalog());
     boolean isCatalogNewer = context.applier().getSchemaVersion() > snapshotVersion;
     boolean hasNewerGlobalChange = context.applier().getGlobalSchemaVersion() > snapshotVersion;
+    if (schemaHash != null
+        && !changesSchema()
+        && context
+            .applier()
+            .getNameHashes()
+            .wasReplacedAfter(Long.parseLong(schemaHash.getText(0)), snapshotVersion)) {
+      // It has seen the names of its snapshot, and so has changed none.
+      schemaHash = null;
+    }
     CompletableFuture<@Nullable Writeset> result = new CompletableFuture<>();
     Changes.computeInlineIfSmall(
             byteCount,

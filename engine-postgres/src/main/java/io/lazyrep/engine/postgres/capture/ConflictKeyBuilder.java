@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>As in PostgreSQL, {@code FOR UPDATE} excludes new references and {@code FOR KEY SHARE} is one.
  * So the first also takes the row's referenceable keys, and the second only shares those.
+ *
+ * <p>A partition counts as its root, with one exception. A truncation without DDL locks only its
+ * own name, which every use of its rows references.
  */
 final class ConflictKeyBuilder {
   private static final long NULL_MARKER = 0x6e756c6cL;
@@ -50,11 +53,16 @@ final class ConflictKeyBuilder {
     final LongOpenHashSet exclusiveKeys = new LongOpenHashSet(4);
     final LongOpenHashSet sharedKeys = new LongOpenHashSet(0);
     final ScopeSet scopes = new ScopeSet();
+
+    void raiseToWrite() {
+      mode = mode == TableAccess.Mode.EXCLUSIVE ? mode : TableAccess.Mode.WRITE;
+    }
   }
 
   private final Catalog catalog;
   private final long snapshotVersion;
   private final Map<String, Access> accesses = new LinkedHashMap<>();
+  private final Set<Long> truncatedOids = new HashSet<>(0);
   private final List<CaptureEvent> keyedEvents = new ArrayList<>();
   private final IdentityHashMap<byte[], RowImage> derivedRecords = new IdentityHashMap<>(0);
 
@@ -71,6 +79,11 @@ final class ConflictKeyBuilder {
       Map<String, Long> statementVersions) {
     this.catalog = catalog;
     this.snapshotVersion = snapshotVersion;
+    for (CaptureEvent event : events) {
+      if (!changesSchema && event.kind() == CaptureEvent.TRUNCATE) {
+        truncatedOids.add(event.relationOid());
+      }
+    }
     addTableLocks(events, statementVersions);
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.MAINTENANCE_LOCK) {
@@ -114,8 +127,9 @@ final class ConflictKeyBuilder {
         String rootName = catalog.findRootName(event.relationOid());
         if (rootName != null) {
           long version = hasStatement ? statementVersions.getOrDefault(event.getText(0), 0L) : 0;
+          getAccess(rootName).raiseToWrite();
           lockTable(
-              rootName,
+              findLockName(event.relationOid(), rootName),
               ignoresRows && version > 0 ? Long.MAX_VALUE : Math.max(version, snapshotVersion));
         }
       }
@@ -126,10 +140,24 @@ final class ConflictKeyBuilder {
           String rootName = catalog.findRootName(event.relationOid());
           if (rootName != null && isExclusive(rootName)) {
             lockTable(rootName, snapshotVersion);
+          } else if (rootName != null && truncatedOids.contains(event.relationOid())) {
+            lockTable(findLockName(event.relationOid(), rootName), snapshotVersion);
           }
         }
       }
     }
+  }
+
+  private String findLockName(long oid, String rootName) {
+    return truncatedOids.contains(oid)
+        ? Objects.requireNonNullElse(catalog.findPartitionName(oid), rootName)
+        : rootName;
+  }
+
+  /** Returns whether {@code oid} is a partition that the transaction has truncated. */
+  private boolean addPartitionAccess(long oid) {
+    String name = catalog.findPartitionName(oid);
+    return name != null && getAccess(name).mode == TableAccess.Mode.EXCLUSIVE;
   }
 
   /** Whether the transaction is one command that has the same effect after any other commits. */
@@ -161,13 +189,14 @@ final class ConflictKeyBuilder {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.WEAK_TABLE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid())).ifPresent(this::getAccess);
+        addPartitionAccess(event.relationOid());
       }
     }
   }
 
   private void addMaintenanceKey(String rootName) {
     if (!isExclusive(rootName)) {
-      getAccess(rootName).mode = TableAccess.Mode.WRITE;
+      getAccess(rootName).raiseToWrite();
       // A key of the table itself would abort a validation that outlasts the conflict window.
       getAccess(MAINTENANCE_TABLE).exclusiveKeys.add(Hashing.hash(MAINTENANCE_SEED, rootName));
     }
@@ -247,7 +276,7 @@ final class ConflictKeyBuilder {
       }
     }
     Access access = getAccess(table.rootName());
-    if (access.mode == TableAccess.Mode.EXCLUSIVE) {
+    if (access.mode == TableAccess.Mode.EXCLUSIVE || addPartitionAccess(table.oid())) {
       return;
     }
     if (event.kind() == CaptureEvent.FOR_UPDATE) {

@@ -79,6 +79,7 @@ final class KeyStreamer {
 
   private boolean hasOwnKeys(Table table, RowBlock block) {
     return !exclusiveTables.contains(table.rootName())
+        && !exclusiveTables.contains(table.name().toString())
         && (block.hasOldImages() || !table.keys().constraintKeys().isEmpty());
   }
 

@@ -85,6 +85,18 @@ public final class Catalog {
     return rows == null ? null : rows.findRootName(treeRootNames);
   }
 
+  /** Returns the own name of a table that is a partition, or null for other relations. */
+  public @Nullable String findPartitionName(long oid) {
+    if (treeRootNames.isEmpty() || !tablesByOid.containsKey(oid)) {
+      return null;
+    }
+    CatalogRows.Relation table = relations.get(oid).relation();
+    return !table.parentOids().isEmpty()
+            && relations.get(table.parentOids().get(0).longValue()).relation().kind().equals("p")
+        ? table.name().toString()
+        : null;
+  }
+
   /** Returns the relations that were created, dropped or read again for {@code newer}. */
   Set<Long> listChangedRelations(Catalog newer) {
     Set<Long> oids = new HashSet<>();

@@ -363,6 +363,11 @@ public final class PostgresTransaction
       continueAfter(getWriter().getSnapshotCheck().completeAnalyses(), analyzed -> onSegmentEnd());
       return;
     }
+    if (replies.getError() == null && getWriter().getSnapshotCheck().needsLocks(snapshotVersion)) {
+      continueAfter(
+          getWriter().getSnapshotCheck().readLocks(start.isPinned()), read -> onSegmentEnd());
+      return;
+    }
     BackendConnection connection = getBackend().connection;
     recordCost();
     PostgresException error = replies.getError();

@@ -10,6 +10,7 @@ import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Tells whether the statements of one run can have read a table that their snapshot lacks. */
 public final class SnapshotCheck {
@@ -23,6 +24,12 @@ public final class SnapshotCheck {
   /** The other statements of the current run: those whose analysis had not completed. */
   private final List<StatementProfile> unanalyzedStatements = new ArrayList<>(0);
 
+  /** Whether the current run can have released a lock other than by calling a routine. */
+  private boolean mayHaveReleasedLocks;
+
+  /** The relations that the backend has locked after the current run, once it has been asked. */
+  private @Nullable List<Long> lockedOids;
+
   SnapshotCheck(TransactionExecutor executor, AnalysisContext context, PooledBackend backend) {
     this.executor = executor;
     this.context = context;
@@ -31,6 +38,8 @@ public final class SnapshotCheck {
 
   void beginRun() {
     runFacts.clear();
+    mayHaveReleasedLocks = false;
+    lockedOids = null;
     unanalyzedStatements.clear();
   }
 
@@ -38,6 +47,11 @@ public final class SnapshotCheck {
    * {@code isAnalyzable} is false if the session's own state can change the statement's meaning.
    */
   void addStatement(StatementProfile profile, StatementFacts facts, boolean isAnalyzable) {
+    mayHaveReleasedLocks |=
+        profile.kind() == StatementKind.ROLLBACK_TO
+            || profile.effects().mayReleaseLocks()
+            || (profile.kind() != StatementKind.TRUNCATE
+                && executor.getSchemaFacts().routines().effects().mayRunInWorker());
     if (facts.isOpaque() && profile.shape() != null && isAnalyzable) {
       unanalyzedStatements.add(profile);
     } else if (profile.kind() != StatementKind.SET) {
@@ -70,9 +84,37 @@ public final class SnapshotCheck {
                                 : StatementFacts.UNKNOWN)));
   }
 
+  /**
+   * Whether {@link #readLocks} could make {@link #isSnapshotValid} true. It needs the end of a run
+   * without errors.
+   */
+  boolean needsLocks(long snapshotVersion) {
+    return lockedOids == null
+        && !mayHaveReleasedLocks
+        && !isSnapshotValid(snapshotVersion)
+        && backend.connection.getTransactionStatus() == 'T';
+  }
+
+  /** {@code isPinned} tells that the session can have routines which the catalog lacks. */
+  CompletableFuture<Void> readLocks(boolean isPinned) {
+    return backend
+        .connection
+        .query(
+            "SELECT lazyrep_internal.list_read_relations($1::pg_catalog.bool)",
+            isPinned
+                || executor.isSchemaChanging()
+                || backend.schemaEpoch != executor.getSchemaEpoch()
+                || backend.code.privateEffects.mayReleaseLocks()
+                || executor.getSchemaFacts().routines().effects().mayReleaseLocks())
+        .thenAccept(
+            result -> lockedOids = result.rows().stream().map(row -> row.getLong(0)).toList());
+  }
+
   /** Whether no table of the current run was truncated or rewritten after the snapshot. */
   public boolean isSnapshotValid(long snapshotVersion) {
-    if (needsAnalyses(snapshotVersion)) {
+    if (lockedOids != null && !lockedOids.contains(0L)) {
+      return executor.getDatabase().isSnapshotValidFor(snapshotVersion, lockedOids);
+    } else if (needsAnalyses(snapshotVersion)) {
       return false;
     }
     for (StatementFacts facts : runFacts) {

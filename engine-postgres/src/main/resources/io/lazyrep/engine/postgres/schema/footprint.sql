@@ -18,6 +18,18 @@ BEGIN
     RETURN ARRAY(SELECT relation_id FROM lazyrep_internal.own_relations WHERE is_changed);
 END $$;
 
+-- The relations that the statements so far can have read, or one row with 0 if they are unknown. The
+-- exception handler of a routine releases the locks of its block.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_read_relations(has_handlers boolean)
+RETURNS SETOF bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF has_handlers AND EXISTS (SELECT FROM lazyrep_count_routine_calls()) THEN
+        RETURN NEXT 0;
+    ELSE
+        RETURN QUERY SELECT relation_id::bigint FROM lazyrep_internal.own_locks;
+    END IF;
+END $$;
+
 -- The names that a relation occupies in its schema, besides its own. The name of a constraint matters
 -- only to the generated names of others.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_part_names(table_id oid) RETURNS text[]
