@@ -101,6 +101,7 @@ class ConfinedSchemaChangeTest {
     }
     try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.venues")) {
       execute(first, "ALTER TABLE venues ADD city text");
+      execute(first, "GRANT SELECT ON venues TO PUBLIC");
       execute(
           first, "CREATE TABLE tickets (id serial PRIMARY KEY, venue_id int REFERENCES venues)");
       for (String query : queries) {
@@ -119,6 +120,7 @@ class ConfinedSchemaChangeTest {
           SELECT total FROM totals | CREATE OR REPLACE VIEW totals AS SELECT count(*) AS total FROM venues | 2
           SELECT count(*) FROM venues | CREATE TABLE early.venues () | 0
           SELECT count(*) FROM venues | ALTER TABLE venues RENAME TO halls | 42P01
+          SELECT total FROM totals | REVOKE ALL ON orders FROM CURRENT_USER | 42501
           SELECT to_json(NULL::venues) IS NULL | DROP TABLE venues | 42704
           SELECT 'venues'::regclass IS NULL | DROP TABLE venues | 42P01
           SELECT to_regclass('halls') IS NULL | CREATE TABLE halls () | f
@@ -230,7 +232,7 @@ class ConfinedSchemaChangeTest {
       textBlock =
           """
           INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood ADD VALUE 'calm' | true
-          INSERT INTO orders (state) VALUES ('sad') | GRANT SELECT ON venues TO PUBLIC | true
+          INSERT INTO orders (state) VALUES ('sad') | GRANT USAGE ON TYPE amount TO PUBLIC | true
           INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'; ALTER TYPE mood ADD VALUE 'sad' | false
           INSERT INTO payments VALUES (1, 5, 'venues') | CREATE TABLE halls () | true
           INSERT INTO payments VALUES (1, 5, 'venues') | ALTER TABLE venues RENAME TO halls | false

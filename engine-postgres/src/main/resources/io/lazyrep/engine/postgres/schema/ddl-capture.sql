@@ -125,7 +125,9 @@ BEGIN
     PERFORM lazyrep_internal.require_agent_session();
     -- The tuple counters of this transaction must not be taken for those of the backend's next one.
     PERFORM pg_stat_force_next_flush();
-    IF NOT lazyrep_internal.is_relation_command(TG_TAG) THEN
+    IF NOT lazyrep_internal.is_relation_command(TG_TAG)
+        OR (TG_TAG IN ('GRANT', 'REVOKE') AND lazyrep_internal.get_ddl_depth() > 0)
+    THEN
         INSERT INTO lazyrep_internal.events (kind) VALUES ('G');
     END IF;
     IF lazyrep_internal.get_ddl_depth() > 0 THEN
@@ -248,6 +250,9 @@ BEGIN
     THEN
         PERFORM lazyrep_internal.refuse(format('a function ran DDL during %s', TG_TAG),
             'Call the function in a statement of its own.');
+    END IF;
+    IF TG_TAG IN ('GRANT', 'REVOKE') THEN
+        PERFORM lazyrep_internal.record_granted_relations(source);
     END IF;
     relation_ids := lazyrep_internal.list_changed_relations(TG_TAG);
     PERFORM lazyrep_internal.check_definitions(TG_TAG, relation_ids);

@@ -4,7 +4,24 @@
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_relation_command(command_tag text) RETURNS boolean
 LANGUAGE sql IMMUTABLE
 RETURN command_tag ~ '^(CREATE|ALTER|DROP|REFRESH) (TABLE|INDEX|SEQUENCE|(MATERIALIZED )?VIEW|TRIGGER|POLICY|RULE)$'
-    OR command_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'COMMENT');
+    OR command_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'COMMENT', 'GRANT', 'REVOKE');
+
+-- Follows GRANT or REVOKE, which neither lock nor report their objects. A command for a whole schema
+-- would also change the relations that others create before it is applied.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_granted_relations(source text) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = on AS $$
+BEGIN
+    IF source ~* '\mschema\M' OR EXISTS (
+        SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type NOT IN ('TABLE', 'SEQUENCE'))
+    THEN
+        INSERT INTO lazyrep_internal.events (kind) VALUES ('G');
+        RETURN;
+    END IF;
+    INSERT INTO lazyrep_internal.events (kind, relation_id)
+    SELECT 'g'::"char", oid FROM pg_class WHERE relacl IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+    UNION SELECT 'g', attrelid FROM pg_attribute
+    WHERE (SELECT lazyrep_internal.may_have_written('pg_attribute')) AND lazyrep_internal.is_own_row(xmin);
+END $$;
 
 -- The relations that this transaction has locked, dropped ones included. An index counts as its table.
 CREATE OR REPLACE VIEW lazyrep_internal.own_relations AS
@@ -152,7 +169,7 @@ BEGIN
     INTO changed_ids, locked_ids
     FROM (TABLE lazyrep_internal.own_relations
         UNION ALL SELECT relation_id, true FROM lazyrep_internal.own_events e
-        WHERE kind = 'L' AND (SELECT true FROM pg_index WHERE indexrelid = e.relation_id) IS NULL) relations;
+        WHERE kind IN ('L', 'g') AND (SELECT true FROM pg_index WHERE indexrelid = e.relation_id) IS NULL) relations;
     IF NOT lazyrep_internal.is_confined(changed_ids) THEN
         RETURN;
     END IF;
