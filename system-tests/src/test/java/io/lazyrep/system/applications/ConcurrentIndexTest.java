@@ -105,6 +105,8 @@ class ConcurrentIndexTest {
       assertFails(connection, "CREATE INDEX CONCURRENTLY ON fans ((1 / (rank - 7)))", "22012");
       assertFails(connection, "DROP INDEX CONCURRENTLY fans_pkey", "2BP01");
       assertFails(connection, "CREATE INDEX lazyrep_pending_1 ON fans (id)", "0A000");
+      execute(connection, "CREATE TABLE scans (day int) PARTITION BY RANGE (day)");
+      assertFails(connection, "CREATE INDEX CONCURRENTLY ON scans (day)", "0A000");
       execute(connection, "CREATE ROLE stranger; GRANT stranger TO CURRENT_USER");
       execute(connection, "GRANT USAGE ON SCHEMA public TO stranger; SET ROLE stranger");
       assertFails(connection, "CREATE INDEX CONCURRENTLY ON fans (id)", "42501");

@@ -14,30 +14,49 @@ public final class IndexMembership {
   /**
    * What a member's writeset needs.
    *
+   * @param table the table before the change
    * @param changedTable the table after the change
    * @param newKey the conflict key that the change adds to it, if any
    */
   public record Terms(
-      String changeId, ChangeGroup group, Table changedTable, @Nullable KeyDefinition newKey) {}
+      String changeId,
+      ChangeGroup group,
+      Table table,
+      Table changedTable,
+      @Nullable KeyDefinition newKey) {
+    /** Whether no other schema change has given {@code current} other keys or another identity. */
+    public boolean appliesTo(@Nullable Table current) {
+      return current != null
+          && current.identity().equals(table.identity())
+          && (current.hasSameKeys(table) || current.hasSameKeys(changedTable));
+    }
+  }
 
   private @Nullable Terms terms;
+  private boolean isActive;
   private boolean isRevoked;
   private long maxSnapshotVersion = Long.MAX_VALUE;
 
   /** Has no effect if the change gives the table's rows another identity. */
-  public void activate(String changeId, String token, Table table, Table changedTable) {
+  public void prepare(String changeId, String token, Table table, Table changedTable) {
     if (table.identity().equals(changedTable.identity())) {
       List<Long> seeds = table.keys().constraintKeys().stream().map(KeyDefinition::seed).toList();
       terms =
           new Terms(
               changeId,
               new ChangeGroup(table.rootName(), token),
+              table,
               changedTable,
               changedTable.keys().constraintKeys().stream()
                   .filter(key -> !seeds.contains(key.seed()))
                   .findAny()
                   .orElse(null));
     }
+  }
+
+  /** Writesets join the group from now on. */
+  public void activate() {
+    isActive = true;
   }
 
   /** Must precede the moment at which the index stops checking rows. */
@@ -52,6 +71,6 @@ public final class IndexMembership {
 
   /** Returns null unless a transaction with {@code snapshotVersion} is a member. */
   public @Nullable Terms findTerms(long snapshotVersion) {
-    return isRevoked || snapshotVersion > maxSnapshotVersion ? null : terms;
+    return !isActive || isRevoked || snapshotVersion > maxSnapshotVersion ? null : terms;
   }
 }

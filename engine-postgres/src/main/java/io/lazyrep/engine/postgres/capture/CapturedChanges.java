@@ -174,7 +174,9 @@ public final class CapturedChanges {
       long snapshotVersion, VersionAssigner assigner) {
     if (largeRows == null) {
       return buildInMemory(
-              snapshotVersion, GroupMember.of(memberships, snapshotVersion), this::runTrial)
+              snapshotVersion,
+              GroupMember.of(memberships, context.applier().getCatalog(), snapshotVersion),
+              this::runTrial)
           .<@Nullable Writeset>thenCompose(
               writeset ->
                   writeset == null

@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes one writeset valid both before and after the commits of the running index changes. */
@@ -31,13 +30,15 @@ final class GroupMember {
   }
 
   /** Call it after the transaction's last write. */
-  static GroupMember of(List<IndexMembership> memberships, long snapshotVersion) {
+  static GroupMember of(List<IndexMembership> memberships, Catalog catalog, long snapshotVersion) {
     return memberships.isEmpty()
         ? NONE
         : new GroupMember(
             memberships.stream()
                 .map(membership -> membership.findTerms(snapshotVersion))
-                .filter(Objects::nonNull)
+                .filter(
+                    terms ->
+                        terms != null && terms.appliesTo(catalog.findTable(terms.table().oid())))
                 .toList());
   }
 

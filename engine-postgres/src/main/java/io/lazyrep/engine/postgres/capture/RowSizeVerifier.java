@@ -41,7 +41,7 @@ public final class RowSizeVerifier {
         WHERE indrelid = attrelid AND amname IN ('btree', 'brin')
           AND (NOT lazyrep_internal.is_pending_index(indexrelid) OR relname IN (
             SELECT lazyrep_internal.get_pending_name(change_id) FROM lazyrep_internal.index_changes
-            WHERE state = 'enforcing'))
+            WHERE state IN ('ready', 'enforcing')))
           AND (attnum = ANY (indkey)
           OR indexprs::text ~ format(':varattno (0|%s) ', attnum))))
       """;

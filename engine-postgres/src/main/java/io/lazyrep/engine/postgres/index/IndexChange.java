@@ -42,6 +42,11 @@ final class IndexChange {
       RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END
       """;
 
+  private static final String SET_STATE =
+      "UPDATE lazyrep_internal.index_changes SET state = $2::text WHERE change_id = $1::text AND state <> 'committed'";
+  private static final String FORMAT_COMMIT =
+      "SELECT lazyrep_internal.format_index_commit($1::text)";
+
   private final IndexChangeRequest request;
   private final ConcurrentStatement statement;
   private final AnalysisContext session;
@@ -54,6 +59,7 @@ final class IndexChange {
   private IndexPlan plan;
   private @Nullable BackendConnection connection;
   private boolean isStopped;
+  private boolean hasCommitted;
   private long buildStartVersion = Long.MAX_VALUE;
 
   /** {@code membershipListener} is called once the index checks every later write. */
@@ -140,24 +146,35 @@ final class IndexChange {
                             getPendingName())
                         .createPlan())
             .thenAccept(created -> plan = created);
-    if (statement.kind() == ConcurrentStatement.Kind.DROP_INDEX) {
-      return runAfter(planned, () -> register("ready", schemaVersion))
-          .thenRun(() -> membershipListener.accept(membership));
-    }
-    CompletableFuture<?> built = runAfter(planned, () -> build("building", schemaVersion));
-    CompletableFuture<?> hidden =
-        runAfter(built, this::completeBuild).thenRun(() -> membershipListener.accept(membership));
-    return runAfter(runAfter(hidden, () -> awaitTransactions("0")), () -> setState("ready"));
+    CompletableFuture<?> ready =
+        runAfter(
+            planned,
+            () ->
+                statement.kind() == ConcurrentStatement.Kind.DROP_INDEX
+                    ? register("ready", schemaVersion)
+                        .thenRun(() -> membershipListener.accept(membership))
+                    : buildPendingIndex(schemaVersion));
+    return runAfter(ready, () -> applier.runLocalJob(this::prepareMembership));
   }
 
+  /** The reload shows the index to the checks of large rows and of extreme keys. */
+  private CompletableFuture<?> buildPendingIndex(long schemaVersion) {
+    CompletableFuture<?> hidden =
+        runAfter(build("building", schemaVersion), this::completeBuild)
+            .thenRun(() -> membershipListener.accept(membership));
+    CompletableFuture<?> unused = runAfter(hidden, () -> awaitTransactions("0"));
+    return runAfter(runAfter(unused, () -> setState("ready")), applier::reloadCatalog);
+  }
+
+  /** The future fails if the index is gone. */
   private CompletableFuture<?> setState(String state) {
-    return applier.runLocalJob(
-        job ->
-            job.query(
-                "UPDATE lazyrep_internal.index_changes SET state = $2::text WHERE change_id = $1::text"
-                    + " AND state <> 'committed'",
-                request.changeId(),
-                state));
+    return applier
+        .runLocalJob(
+            job -> {
+              job.enqueue(SET_STATE, request.changeId(), state);
+              return job.query(FORMAT_COMMIT, request.changeId());
+            })
+        .thenAccept(result -> requireIndex(!result.getOnlyRow().isNull(0)));
   }
 
   private CompletableFuture<?> build(String state, long schemaVersion) {
@@ -211,19 +228,18 @@ final class IndexChange {
         .thenAccept(result -> requireIndex(!result.getOnlyRow().isNull(0)));
   }
 
-  /** The reload shows the index to the checks of large rows and of extreme keys. */
+  /** All replicas run this at once, so it must not delay their appliers. */
   private CompletableFuture<?> enforce() {
-    CompletableFuture<?> reloaded = runAfter(setState("enforcing"), applier::reloadCatalog);
-    CompletableFuture<?> activated =
-        runAfter(reloaded, () -> applier.runLocalJob(this::activateMembership));
-    return runAfter(activated, () -> awaitTransactions(UNRELATED_TIMEOUT));
+    return runAfter(
+        setState("enforcing").thenRun(membership::activate),
+        () -> awaitTransactions(UNRELATED_TIMEOUT));
   }
 
   /** Tries the commit, to learn which conflict keys the table will have. */
-  private CompletableFuture<Void> activateMembership(BackendConnection job) {
+  private CompletableFuture<Void> prepareMembership(BackendConnection job) {
     Catalog catalog = applier.getCatalog();
     job.enqueue("BEGIN");
-    return job.query("SELECT lazyrep_internal.format_index_commit($1::text)", request.changeId())
+    return job.query(FORMAT_COMMIT, request.changeId())
         .thenCompose(
             result -> {
               requireIndex(!result.getOnlyRow().isNull(0));
@@ -232,7 +248,7 @@ final class IndexChange {
         .thenCompose(committed -> CatalogLoader.reloadLockedRelations(job, catalog))
         .thenAccept(
             changed ->
-                membership.activate(
+                membership.prepare(
                     request.changeId(),
                     request.changeId()
                         + "-"
@@ -295,7 +311,7 @@ final class IndexChange {
         .thenCompose(
             deleted ->
                 // The table may need its owner's rights no longer, and REINDEX changes object ids.
-                applier.reloadCatalog());
+                hasCommitted ? CompletableFuture.completedFuture(null) : applier.reloadCatalog());
   }
 
   private CompletableFuture<QueryResult> abandonUnlessCommitted(BackendConnection job) {
@@ -305,7 +321,8 @@ final class IndexChange {
         .thenCompose(
             committed -> {
               membership.limitTo(applier.getPosition().version());
-              if (committed.rows().isEmpty()) {
+              hasCommitted = !committed.rows().isEmpty();
+              if (!hasCommitted) {
                 membership.revoke();
               }
               return job.query(

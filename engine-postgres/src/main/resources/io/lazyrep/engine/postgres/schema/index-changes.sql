@@ -46,6 +46,9 @@ DECLARE
     original record;
 BEGIN
     PERFORM lazyrep_internal.require_secret(secret);
+    PERFORM lazyrep_internal.refuse(format('cannot create index on partitioned table "%s" concurrently', relname),
+        'Create it ON ONLY the table, then build and attach an index of each partition.')
+    FROM pg_class WHERE oid = table_id AND relkind = 'p';
     SELECT relname, relowner INTO original FROM lazyrep_internal.user_relations
     WHERE oid = table_id AND relkind IN ('r', 'm') AND pg_has_role(role_name, relowner, 'USAGE')
         AND has_schema_privilege(role_name, nspname, 'CREATE');
@@ -97,6 +100,9 @@ RETURNS TABLE (table_id bigint, index_name name)
 LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ AS $$
 BEGIN
     PERFORM lazyrep_internal.require_secret(secret);
+    PERFORM lazyrep_internal.refuse(format('cannot drop partitioned index "%s" concurrently', relname),
+        'Drop it without CONCURRENTLY.')
+    FROM pg_class WHERE oid = index_id AND relkind = 'I';
     RETURN QUERY SELECT indrelid::bigint, relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid
     WHERE indexrelid = index_id AND pg_has_role(role_name, relowner, 'USAGE')
         AND lazyrep_internal.is_independent_index(index_id);
@@ -198,7 +204,7 @@ DECLARE
     change lazyrep_internal.index_changes;
 BEGIN
     SELECT * INTO change FROM lazyrep_internal.index_changes
-    WHERE change_id = requested_id AND state = 'enforcing';
+    WHERE change_id = requested_id AND state IN ('ready', 'enforcing');
     IF change.definition IS NULL THEN
         RETURN (SELECT format('SELECT lazyrep_internal.withdraw_index(%L, %L)', requested_id, indexrelid::regclass)
             FROM pg_index JOIN pg_class c ON c.oid = indexrelid
@@ -221,7 +227,7 @@ LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@
     SET session_replication_role = replica AS $$
 DECLARE
     changed_id oid := (SELECT table_id FROM lazyrep_internal.index_changes
-        WHERE change_id = requested_id AND login = session_user);
+        WHERE change_id = requested_id AND login = session_user AND state = 'enforcing');
     statement text := lazyrep_internal.format_index_commit(requested_id);
 BEGIN
     PERFORM lazyrep_internal.require_agent_session();
