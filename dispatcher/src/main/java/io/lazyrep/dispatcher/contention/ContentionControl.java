@@ -121,7 +121,12 @@ public final class ContentionControl {
       state.firstShape = statement.shape();
       state.history = shapes.get(state.firstShape);
     }
-    state.isContended = state.history != null && state.history.isContended(cluster.getNanoTime());
+    state.isContended |= state.history != null && state.history.isContended(cluster.getNanoTime());
+  }
+
+  /** Makes {@code transaction} claim the home, whatever the history of its shape. */
+  public void markContended(Transaction transaction) {
+    transaction.contention.isContended |= isEnabled;
   }
 
   /** Whether {@link #tryQueue} may queue the first batch of {@code transaction}. */

@@ -46,9 +46,10 @@ public final class ContentionState {
     return permit != null && permit.isAwaited();
   }
 
-  /** Whether the transactions that begin like it keep losing conflicts. */
+  /** Whether it, or the transactions that begin like it, keep losing conflicts. */
   public boolean isContended() {
-    return isContended;
+    // The permit orders groups. At home they would also queue behind each single statement.
+    return isContended && mode != TransactionStart.Mode.GROUP;
   }
 
   /** Whether its replay after a conflict is likely to have other results. */

@@ -766,7 +766,8 @@ public final class BatchExecution
     if (isFirstBatch) {
       return canRetry();
     }
-    return !output.isStreaming()
+    return (batch.needsSnapshot() || finish)
+        && !output.isStreaming()
         && !hasIrreversibleCall
         && session.canChangeReplica()
         && SnapshotRenewal.canReplay(session, transaction)

@@ -142,7 +142,12 @@ final class ConflictRecovery {
     caller.suspend();
     ContentionControl control = session.getContention();
     control.classify(transaction, batch);
-    if (needsPermit()
+    boolean isGroupable = isGroupable();
+    if (retryPolicy.needsHome() && !isGroupable) {
+      control.markContended(transaction);
+    }
+    if (!isGroupable
+        && needsPermit()
         && control.awaitRow(session, transaction, rowKey, preconditions::resumeAfterLoss)) {
       return true;
     } else if (transaction.contention.hasPermit() && rowKey != 0) {
@@ -153,20 +158,19 @@ final class ConflictRecovery {
     return true;
   }
 
-  /**
-   * A replay that will probably differ should fail without a wait, and a group has its own permit.
-   */
+  /** A replay that will probably differ should fail without a wait. */
   private boolean needsPermit() {
-    if (transaction.runsAtReadCommitted()) {
-      return false;
-    } else if (transaction.hasStarted()) {
-      return !transaction.contention.expectsFailedMove();
-    }
-    return !(finish
+    return !transaction.runsAtReadCommitted()
+        && !(transaction.hasStarted() && transaction.contention.expectsFailedMove());
+  }
+
+  /** Such statements commit far faster in groups, which they would delay by taking turns. */
+  private boolean isGroupable() {
+    return finish
+        && !transaction.hasStarted()
         && !transaction.isExplicit()
         && batch.isUpdate()
-        && transaction.contention.isContended()
-        && ReadCommitted.canRunOptimistically(cluster, session, batch));
+        && ReadCommitted.canRunOptimistically(cluster, session, batch);
   }
 
   /**

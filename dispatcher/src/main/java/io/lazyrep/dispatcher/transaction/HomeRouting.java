@@ -171,7 +171,8 @@ public final class HomeRouting {
       Batch batch,
       Attempt open,
       boolean canReplay) {
-    if (open.hasEnded() || batch.isEmpty() || batch.continuesCopy()) {
+    // A replay can wait for rows, which a client does not expect of a Parse.
+    if (open.hasEnded() || !batch.needsSnapshot() || batch.continuesCopy()) {
       return false;
     }
     return open.isReadCommitted() != transaction.runsAtReadCommitted()

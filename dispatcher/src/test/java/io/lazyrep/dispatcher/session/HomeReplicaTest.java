@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.pgwire.FrontendMessages;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,20 @@ class HomeReplicaTest {
       assertThat(client.query("SELECT seats FOR UPDATE; COMMIT")).endsWith("C:COMMIT Z:I");
     }
     assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void aParseStartsNoReplay() {
+    client.query("BEGIN; SELECT seats FOR UPDATE");
+    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
+    other.query("SELECT fans");
+    assertThat(
+            client.exchange(
+                buffer -> FrontendMessages.writeParse(buffer, "", "UPDATE seats", List.of())))
+        .isEqualTo("1 Z:T");
+    assertThat(cluster.getCount("moves")).isZero();
+    client.query("UPDATE seats");
+    assertThat(cluster.getCount("moves")).isEqualTo(1);
   }
 
   @Test
