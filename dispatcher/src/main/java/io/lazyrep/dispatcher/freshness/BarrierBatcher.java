@@ -63,6 +63,9 @@ public final class BarrierBatcher {
   private long lastAnswerNanos;
   private Homing homing = Homing.NONE;
   private long homingRound;
+  private long rateStartNanos;
+  private long rateStartVersion;
+  private double commitsPerSecond;
 
   public BarrierBatcher(
       Scheduler scheduler, BarrierFeed feed, VersionVector versions, CommitHistory history) {
@@ -108,6 +111,23 @@ public final class BarrierBatcher {
     return scheduler.getNanoTime() - lastAnswerNanos;
   }
 
+  /** The rate of the whole cluster, as of the last interval of at least a second. */
+  public double getCommitsPerSecond() {
+    return commitsPerSecond;
+  }
+
+  private void updateCommitRate() {
+    double elapsedSeconds = (lastAnswerNanos - rateStartNanos) / 1e9;
+    if (rateStartVersion == 0 || elapsedSeconds >= 1) {
+      commitsPerSecond =
+          rateStartVersion == 0
+              ? 0
+              : (versions.getCommittedVersion() - rateStartVersion) / elapsedSeconds;
+      rateStartNanos = lastAnswerNanos;
+      rateStartVersion = versions.getCommittedVersion();
+    }
+  }
+
   private Round joinNextRound() {
     if (openRounds.isEmpty() || openRounds.getLast().number != feed.getNextRound()) {
       openRounds.add(new Round(feed.requestRound()));
@@ -130,6 +150,7 @@ public final class BarrierBatcher {
     lastAnswerNanos = scheduler.getNanoTime();
     roundTrip.addSample(lastAnswerNanos - sendNanos);
     versions.merge(barrier);
+    updateCommitRate();
     if (roundNumber > homingRound) {
       homingRound = roundNumber;
       homing = barrier.homing();

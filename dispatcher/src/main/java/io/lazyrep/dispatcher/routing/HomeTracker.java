@@ -27,6 +27,9 @@ public final class HomeTracker {
   /** A home that trails the commits by more than this gives way to a healthy replica. */
   private static final long MAX_LAG_NANOS = 2_000_000_000L;
 
+  /** What one replica can certainly execute. */
+  private static final double MAX_HOME_COMMITS_PER_SECOND = 3000;
+
   private final Scheduler scheduler;
   private final CertifierClient certifier;
   private final BarrierBatcher barriers;
@@ -91,6 +94,12 @@ public final class HomeTracker {
     ReplicaConnection home = findHome();
     return Optional.ofNullable(home == null && expectsClaim ? findHealthy() : home)
         .map(ReplicaConnection::getId);
+  }
+
+  /** Whether conflicts alone may home {@code tables}, whose writers could be all of the traffic. */
+  public boolean hasCapacityFor(Collection<String> tables) {
+    return barriers.getCommitsPerSecond() <= MAX_HOME_COMMITS_PER_SECOND
+        || tables.stream().allMatch(getHoming()::includes);
   }
 
   /** Whether a recent barrier has reported a working home for all of {@code tables}. */

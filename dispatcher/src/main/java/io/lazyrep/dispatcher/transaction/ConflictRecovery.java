@@ -28,6 +28,8 @@ final class ConflictRecovery {
     void suspend();
   }
 
+  private static final int ROW_CONFLICTS_BEFORE_HOME = 4;
+
   private final ClusterAccess cluster;
   private final SessionContext session;
   private final Transaction transaction;
@@ -36,6 +38,7 @@ final class ConflictRecovery {
   private final Preconditions preconditions;
   private final RetryPolicy retryPolicy;
   private final Caller caller;
+  private int rowConflictCount;
 
   // These describe the last conflict.
   private String table = "";
@@ -74,11 +77,13 @@ final class ConflictRecovery {
   /** Follows a failure of the batch itself, for which {@link RetryPolicy#isConflict} holds. */
   boolean tryAfterFailure(Outcome.Failed failure) {
     boolean isDeadlock = !RetryPolicy.isRowConflict(failure);
-    session.getContention().recordConflict(transaction);
     transaction.meter.setFailedOperation(batch, failure.operationIndex());
     table = transaction.meter.takeConflictTable(failure.errorResponse(), cluster.versions());
     rowKey = isDeadlock ? 0 : getFreshness().hashTargetRow(batch);
     error = ClusterErrors.createRowConflict(table);
+    if (hasTable()) {
+      recordRowConflict();
+    }
     // The client of an open transaction must learn of a deadlock, which its next run may repeat.
     return tryRecovery(
         !transaction.hasStarted() || (!isDeadlock && hasTable() && !hasScanned(findBatchTables())),
@@ -100,8 +105,9 @@ final class ConflictRecovery {
 
   boolean tryAfterVerdict(Verdict.Aborted abort, @Nullable Writeset writeset) {
     boolean isConflict = abort.cause() == Verdict.Cause.CONFLICT;
-    if (isConflict) {
-      session.getContention().recordConflict(transaction);
+    // Without a key, the winner has locked or altered the whole table.
+    if (isConflict && abort.key() != 0) {
+      recordRowConflict();
     }
     table = abort.table();
     rowKey = abort.key();
@@ -125,6 +131,11 @@ final class ConflictRecovery {
     transaction.meter.setReportedTable(table);
   }
 
+  private void recordRowConflict() {
+    rowConflictCount++;
+    session.getContention().recordConflict(transaction);
+  }
+
   private boolean tryRecovery(boolean isAllowed, @Nullable Writeset lostWriteset) {
     Duration delay = isAllowed && caller.canRunAgain() ? retryPolicy.recordLoss() : null;
     if (delay == null) {
@@ -143,7 +154,7 @@ final class ConflictRecovery {
     ContentionControl control = session.getContention();
     control.classify(transaction, batch);
     boolean isGroupable = isGroupable();
-    if (retryPolicy.needsHome() && !isGroupable) {
+    if (rowConflictCount >= ROW_CONFLICTS_BEFORE_HOME && !isGroupable) {
       control.markContended(transaction);
     }
     if (!isGroupable

@@ -120,7 +120,9 @@ public final class HomeRouting {
       }
       List<String> knownTables = analysis == null ? null : analysis.tables();
       List<String> tables = Objects.requireNonNullElse(knownTables, ALL_TABLES);
-      if (statement.locksRows() || isReadCommitted || transaction.contention.isContended()) {
+      if (statement.locksRows()
+          || isReadCommitted
+          || (transaction.contention.isContended() && homes.hasCapacityFor(tables))) {
         addClaim(homes, tables);
       } else if (knownTables != null || statement.kind() != StatementKind.QUERY) {
         // Most queries with unknown tables only read. The certifier sends the others home.

@@ -22,7 +22,7 @@ final class RetryPolicy {
 
   private static final int LARGE_WRITESET_KEYS = 64;
   private static final int LOSSES_BEFORE_LARGE_FENCE = 2;
-  private static final int LOSSES_BEFORE_HOME = 4;
+
   private static final int LOSSES_BEFORE_FENCE = 10;
   private static final long STARVATION_NANOS = 1_000_000_000;
 
@@ -84,11 +84,6 @@ final class RetryPolicy {
     }
     return lossCount >= LOSSES_BEFORE_FENCE
         && cluster.getNanoTime() - startNanos >= STARVATION_NANOS;
-  }
-
-  /** Whether the transaction should stop competing with the writers on other replicas. */
-  boolean needsHome() {
-    return lossCount >= LOSSES_BEFORE_HOME;
   }
 
   private static boolean isLarge(Writeset writeset) {
