@@ -75,7 +75,8 @@ public record ClusterAccess(
                 certifier,
                 barriers,
                 replicas,
-                config.engine() == EngineKind.POSTGRES,
+                config.engine() == EngineKind.POSTGRES
+                    && !io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED,
                 Timeouts.of(config).replicaNanos()),
             new AnalysisCache(reactor, replicas, versions),
             new VerifierCache(replicas, versions, barriers),

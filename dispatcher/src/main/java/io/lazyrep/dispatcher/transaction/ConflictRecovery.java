@@ -134,7 +134,9 @@ final class ConflictRecovery {
     cluster.metrics().recordRetriedConflict(table);
     cluster.metrics().recordRetry();
     transaction.leaveOptimisticLevel(session);
-    if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
+    if (!io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED
+        && !transaction.runsAtReadCommitted()
+        && retryPolicy.needsFences(lostWriteset)) {
       preconditions.addFences(listWrittenTables(lostWriteset));
     }
     preconditions.renewStartDeadline();
@@ -142,7 +144,9 @@ final class ConflictRecovery {
     caller.suspend();
     ContentionControl control = session.getContention();
     control.classify(transaction, batch);
-    if (needsPermit()
+    if (io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED) {
+      preconditions.resumeAfterLoss();
+    } else if (needsPermit()
         && control.awaitRow(session, transaction, rowKey, preconditions::resumeAfterLoss)) {
       return true;
     } else if (transaction.contention.hasPermit() && rowKey != 0) {

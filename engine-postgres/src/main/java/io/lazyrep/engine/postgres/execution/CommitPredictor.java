@@ -23,7 +23,8 @@ public final class CommitPredictor {
   }
 
   public boolean mayPrecedeCommit(int index) {
-    return continuationCounts[index] < MAX_CONTINUATION_COUNT;
+    return io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED
+        || continuationCounts[index] < MAX_CONTINUATION_COUNT;
   }
 
   public void recordContinuation(int index) {
