@@ -116,12 +116,6 @@ final class EventLoopReactor implements NettyReactor {
   @Override
   public <Q, R> Cancellable connect(
       Protocol<Q, R> protocol, String nodeId, LinkHandler<R, Q> handler) {
-    if (nodeId.equals(transport.getLocalId()) && protocol.name().equals("execution")) {
-      @SuppressWarnings("unchecked")
-      Service<Q, R> service =
-          (Service<Q, R>) java.util.Objects.requireNonNull(transport.findService(protocol.name()));
-      return LocalLink.connect(this, nodeId, service, handler);
-    }
     Connector<Q, R> connector = new Connector<>(transport, this, protocol, nodeId, handler);
     execute(connector::connect);
     return connector;

@@ -156,20 +156,6 @@ public final class NettyTransport implements Transport {
     shutdowns.forEach(Future::awaitUninterruptibly);
   }
 
-  /** Returns a transport whose only reactor is the one that serves {@code protocolName}. */
-  public Transport shareReactor(String protocolName) {
-    NettyReactor shared = Objects.requireNonNull(findService(protocolName)).reactor();
-    return new Transport() {
-      @Override
-      public NettyReactor createReactor(String threadName) {
-        return shared;
-      }
-
-      @Override
-      public void close() {}
-    };
-  }
-
   ClusterConfig getCluster() {
     return cluster;
   }

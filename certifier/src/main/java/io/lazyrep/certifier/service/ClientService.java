@@ -42,7 +42,6 @@ final class ClientService {
   private static final class Leadership {
     final long term;
     final ProposalQueue proposals;
-    final KeyLockTable keyLocks = new KeyLockTable();
     long recordedSecond = Long.MIN_VALUE;
     final HomeTable homes = new HomeTable(HOME_LEASE.dividedBy(LEASE_TICK));
 
@@ -117,9 +116,6 @@ final class ClientService {
   void sendResult(LogEntry.Request request, CommandResult result) {
     if (leadership != null && request.command().equals(CLAIM_MARKER)) {
       leadership.homes.confirmClaim();
-    }
-    if (leadership != null && request.command() instanceof Command.Certify certify) {
-      leadership.keyLocks.releaseKeys(certify.session());
     }
     Link<CertifierResponse> link =
         leadership == null ? null : linksByClientId.get(request.clientId());
@@ -207,23 +203,7 @@ final class ClientService {
       } else if (request instanceof CertifierRequest.ReadBarrier barrier) {
         answerBarrier(link, barrier);
       } else if (request instanceof CertifierRequest.Submit submit) {
-        if (leadership != null && submit.command() instanceof Command.ClaimKeys claim) {
-          leadership.keyLocks.claimKeys(
-              claim,
-              isGranted ->
-                  link.send(
-                      new CertifierResponse.Applied(
-                          submit.requestId(),
-                          new CommandResult.Value(
-                              isGranted
-                                  ? state
-                                      .get()
-                                      .findKeysVersion(claim.keys(), claim.snapshotVersion())
-                                  : -1))));
-        } else if (leadership != null && submit.command() instanceof Command.ReleaseKeys release) {
-          leadership.keyLocks.releaseKeys(release.session());
-          link.send(new CertifierResponse.Applied(submit.requestId(), new CommandResult.Done()));
-        } else if (leadership != null && leadership.term == submit.term()) {
+        if (leadership != null && leadership.term == submit.term()) {
           recordTime(leadership);
           Command command =
               admitCommand(resolveHoming(submit.command(), leadership.homes), leadership.proposals);

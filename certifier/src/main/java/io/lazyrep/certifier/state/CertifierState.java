@@ -427,15 +427,4 @@ public final class CertifierState {
       commitWriteset(new Writeset(position.version(), false, List.of(), List.of(), changes));
     }
   }
-
-  /**
-   * Returns the last version after {@code snapshotVersion} that wrote one of {@code keys}, or 0.
-   */
-  public long findKeysVersion(long[] keys, long snapshotVersion) {
-    long version = 0;
-    for (long key : keys) {
-      version = Math.max(version, window.findKeyVersion(key, snapshotVersion));
-    }
-    return version;
-  }
 }

@@ -86,11 +86,6 @@ public final class NodeServer {
                   new NodeContext(cluster, node, transport, metrics), new StatusViews(sampler));
           HttpEndpoint ignored = serveHttp(sampler, certificate)) {
         role = started;
-        Integer combinedPort = Integer.getInteger("lazyrep.combinedPort");
-        if (combinedPort != null && node.role() == Role.REPLICA) {
-          startDispatcher(transport, combinedPort, sampler);
-          startDispatcher(transport.shareReactor("execution"), combinedPort + 1, sampler);
-        }
         LOG.info(
             "{} of cluster {} runs on {} with ports {}",
             node.id(),
@@ -102,24 +97,6 @@ public final class NodeServer {
         started.drain(cluster.get(NodeSettings.DRAIN_TIMEOUT));
       }
     }
-  }
-
-  /** Starts a dispatcher inside a replica's process, for measurements only. It never drains. */
-  private void startDispatcher(
-      io.lazyrep.transport.Transport transport, int sqlPort, StatusSampler sampler) {
-    NodeConfig dispatcher =
-        new NodeConfig(
-            cluster.getNodes(Role.DISPATCHER).get(0).id(),
-            Role.DISPATCHER,
-            node.host(),
-            0,
-            0,
-            sqlPort,
-            node.dataDirectory());
-    Roles.start(
-        new NodeContext(
-            cluster, dispatcher, transport, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)),
-        new StatusViews(sampler));
   }
 
   private void followConfigUntilStop(NettyTransport transport, RunningNode started) {

@@ -1,8 +1,6 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.message.Command;
-import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
@@ -78,7 +76,6 @@ public final class BatchExecution
   private @Nullable CacheableRead cacheableRead;
   private @Nullable ReplicaConnection avoidedReplica;
   private @Nullable LockCallHandler lockCalls;
-  private Cancellable keyClaim = () -> {};
   private Cancellable writesetMemory = () -> {};
 
   /** {@code finish} commits the transaction after the batch. */
@@ -588,81 +585,18 @@ public final class BatchExecution
       commit(new Finished(source, result));
     } else if (outcome instanceof Outcome.Failed failure) {
       onOperationFailed(source, result, failure);
-    } else if (!tryClaimKeys(source, messages, result)) {
-      acceptOpenResult(source, messages, result);
-    }
-  }
-
-  /** Claims the new keys of the preview, and returns false if there are none. */
-  private boolean tryClaimKeys(Attempt source, byte[] messages, Completion result) {
-    if (!io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED
-        || !(result.outcome() instanceof Outcome.Open open)
-        || open.preview() == null
-        || open.preview().writeset() == null
-        || !canRunAgain()) {
-      return false;
-    }
-    var writeset = open.preview().writeset();
-    long[] keys =
-        writeset.tables().stream()
-            .flatMapToLong(access -> java.util.Arrays.stream(access.exclusiveKeys()))
-            .filter(transaction.claimedKeys::add)
-            .sorted()
-            .toArray();
-    if (keys.length == 0) {
-      return false;
-    }
-    transaction.keyRelease =
-        () -> cluster.certifier().submit(new Command.ReleaseKeys(session.getId()), done -> {});
-    long snapshotVersion = writeset.snapshotVersion();
-    submitClaim(
-        keys,
-        snapshotVersion,
-        false,
-        version -> {
-          if (version == 0) {
-            acceptOpenResult(source, messages, result);
-            return;
-          }
-          cluster.metrics().recordQueuedTransaction();
-          transaction.needsReplay = transaction.hasStarted();
-          suspend();
-          if (version > 0) {
-            resumeAfterGrant(version);
-          } else {
-            submitClaim(keys, snapshotVersion, true, this::resumeAfterGrant);
-          }
-        });
-    return true;
-  }
-
-  private void submitClaim(
-      long[] keys, long snapshotVersion, boolean waits, java.util.function.LongConsumer callback) {
-    keyClaim =
-        cluster
-            .certifier()
-            .submit(
-                new Command.ClaimKeys(session.getId(), keys, snapshotVersion, waits),
-                reply -> callback.accept(((CommandResult.Value) reply).value()));
-  }
-
-  private void resumeAfterGrant(long version) {
-    preconditions.raiseMinimumVersion(version);
-    preconditions.resumeAfterLoss();
-  }
-
-  private void acceptOpenResult(Attempt source, byte[] messages, Completion result) {
-    Outcome outcome = result.outcome();
-    transaction.hasEffects = !(outcome instanceof Outcome.Open open) || open.hasEffects();
-    if (outcome instanceof Outcome.Open) {
-      transaction.history.addBatch(
-          batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
-      transaction.recordBatchSuccess(batch, cluster.getNanoTime());
     } else {
-      transaction.history.discard();
+      transaction.hasEffects = !(outcome instanceof Outcome.Open open) || open.hasEffects();
+      if (outcome instanceof Outcome.Open) {
+        transaction.history.addBatch(
+            batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
+        transaction.recordBatchSuccess(batch, cluster.getNanoTime());
+      } else {
+        transaction.history.discard();
+      }
+      acceptResult(source, result);
+      listener.onOpen(outcome instanceof Outcome.CopyIn);
     }
-    acceptResult(source, result);
-    listener.onOpen(outcome instanceof Outcome.CopyIn);
   }
 
   private void onOperationFailed(Attempt source, Completion result, Outcome.Failed failure) {
@@ -777,7 +711,6 @@ public final class BatchExecution
 
   @Override
   public void onCommitted() {
-    transaction.keyRelease = null;
     Certifying certifying = (Certifying) machine.getState();
     reportCommit(certifying.finished(), certifying.certification());
   }
@@ -799,7 +732,6 @@ public final class BatchExecution
 
   @Override
   public void onAborted(Verdict.Aborted abort) {
-    transaction.claimedKeys.clear();
     preconditions.raiseMinimumVersion(abort.retryVersion());
 
     if (canMove() && transaction.getRevealedId() == null && getFreshness().isAvoidable(abort)) {
@@ -955,7 +887,6 @@ public final class BatchExecution
   }
 
   private void stopWaiting() {
-    keyClaim.cancel();
     preconditions.stopWaiting();
     if (lockCalls != null) {
       lockCalls.cancel();

@@ -75,8 +75,7 @@ public record ClusterAccess(
                 certifier,
                 barriers,
                 replicas,
-                config.engine() == EngineKind.POSTGRES
-                    && !io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED,
+                config.engine() == EngineKind.POSTGRES,
                 Timeouts.of(config).replicaNanos()),
             new AnalysisCache(reactor, replicas, versions),
             new VerifierCache(replicas, versions, barriers),

@@ -134,9 +134,7 @@ final class ConflictRecovery {
     cluster.metrics().recordRetriedConflict(table);
     cluster.metrics().recordRetry();
     transaction.leaveOptimisticLevel(session);
-    if (!io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED
-        && !transaction.runsAtReadCommitted()
-        && retryPolicy.needsFences(lostWriteset)) {
+    if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
       preconditions.addFences(listWrittenTables(lostWriteset));
     }
     preconditions.renewStartDeadline();
@@ -144,9 +142,7 @@ final class ConflictRecovery {
     caller.suspend();
     ContentionControl control = session.getContention();
     control.classify(transaction, batch);
-    if (io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED) {
-      preconditions.resumeAfterLoss();
-    } else if (needsPermit()
+    if (needsPermit()
         && control.awaitRow(session, transaction, rowKey, preconditions::resumeAfterLoss)) {
       return true;
     } else if (transaction.contention.hasPermit() && rowKey != 0) {

@@ -62,12 +62,6 @@ public final class Transaction {
 
   boolean hasEffects;
 
-  /** The keys that it holds in the leader's lock table. */
-  final java.util.Set<Long> claimedKeys = new java.util.HashSet<>();
-
-  /** Present from its first claim until a verdict has released its keys. */
-  @Nullable Runnable keyRelease;
-
   /** When its last batch ended, if it has written rows. */
   private OptionalLong writerIdleSinceNanos = OptionalLong.empty();
 
@@ -226,10 +220,6 @@ public final class Transaction {
       attempt.abort();
     }
     home.release();
-    if (keyRelease != null) {
-      keyRelease.run();
-      keyRelease = null;
-    }
     if (freshness != null) {
       freshness.recordEnd();
     }

@@ -155,19 +155,6 @@ public sealed interface Command {
   record CertifyUnlessHomed(Certify certify) implements Command {}
 
   /**
-   * Locks {@code keys} until the session's next verdict. Not logged. The result is -1 if a key is
-   * held and {@code waits} is false, else the keys' last version after {@code snapshotVersion} or
-   * 0.
-   */
-  @Tag(0x68f1)
-  record ClaimKeys(SessionId session, long[] keys, long snapshotVersion, boolean waits)
-      implements Command {}
-
-  /** Releases the keys of {@code session} and ends its wait. Not logged. */
-  @Tag(0x68f2)
-  record ReleaseKeys(SessionId session) implements Command {}
-
-  /**
    * Certifies and locks the accesses of {@code writeset} for a large transaction, and commits its
    * changes, if any, as a version that accesses no table. The result is {@link
    * CommandResult.PartAdded}, an abort, or for index 0 {@link CommandResult.UploadRejected}, after

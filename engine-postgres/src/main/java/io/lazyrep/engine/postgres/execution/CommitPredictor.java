@@ -23,8 +23,7 @@ public final class CommitPredictor {
   }
 
   public boolean mayPrecedeCommit(int index) {
-    return io.lazyrep.core.runtime.LockTablePrototype.IS_ENABLED
-        || continuationCounts[index] < MAX_CONTINUATION_COUNT;
+    return continuationCounts[index] < MAX_CONTINUATION_COUNT;
   }
 
   public void recordContinuation(int index) {
