@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.ConstraintValidation;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
@@ -56,6 +57,9 @@ public record FenceRequest(Set<String> tables, boolean waits) {
     if (kind != StatementKind.DDL && kind != StatementKind.TRUNCATE && kind != StatementKind.LOCK) {
       return NONE;
     }
+    if (ConstraintValidation.matches(tokens)) {
+      return NONE;
+    }
     CommandCursor cursor = new CommandCursor(tokens);
     Set<String> tables = new HashSet<>();
     if (cursor.acceptAny("truncate", "lock")
@@ -73,9 +77,6 @@ public record FenceRequest(Set<String> tables, boolean waits) {
         addTable(cursor, tables);
       }
     }
-    if (tokens.get(0).isWord("alter") && acceptValidations(cursor)) {
-      return NONE;
-    }
     // Writers hold ROW EXCLUSIVE, which does not conflict with these modes.
     if (kind == StatementKind.LOCK
         && (cursor.accept("in", "access", "share")
@@ -91,19 +92,6 @@ public record FenceRequest(Set<String> tables, boolean waits) {
       }
     }
     return new FenceRequest(Set.copyOf(tables), !cursor.skipPast("nowait"));
-  }
-
-  /**
-   * Whether the rest of an {@code ALTER TABLE} only validates constraints, which stops no writer.
-   */
-  private static boolean acceptValidations(CommandCursor cursor) {
-    do {
-      if (!cursor.accept("validate", "constraint") || cursor.acceptIdentifier() == null) {
-        return false;
-      }
-    } while (cursor.accept(","));
-    cursor.accept(";");
-    return cursor.isAtEnd();
   }
 
   /** Returns a request for the tables of both. */

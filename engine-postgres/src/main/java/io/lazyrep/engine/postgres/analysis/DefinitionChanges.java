@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.analysis;
 
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.Definitions;
+import io.lazyrep.engine.postgres.changes.ConcurrentCommit;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +36,20 @@ public final class DefinitionChanges {
     public boolean isCurrent() {
       return changes.isCurrent(this);
     }
+
+    /** Whether no change since can have given the statement writes that the analysis lacks. */
+    public boolean hasSameWrites() {
+      return changes.writeEpoch <= checkedEpoch || isCurrent();
+    }
   }
 
   private final Long2LongOpenHashMap epochsByName = new Long2LongOpenHashMap();
   private long epoch;
   private long globalEpoch;
+
+  /** The last epoch of a change that is no {@link ConcurrentCommit}. */
+  private long writeEpoch;
+
   private boolean isChanging;
 
   public long getEpoch() {
@@ -67,6 +77,7 @@ public final class DefinitionChanges {
 
   private void recordChange(CommittedWriteset change) {
     epoch++;
+    writeEpoch = ConcurrentCommit.matches(change) ? writeEpoch : epoch;
     if (!change.isConfined() || epochsByName.size() > MAX_NAME_COUNT) {
       globalEpoch = epoch;
       epochsByName.clear();

@@ -5,6 +5,7 @@ import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.changes.ConcurrentCommit;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
@@ -84,8 +85,8 @@ public final class TransactionCapture {
         || kind == StatementKind.TRUNCATE
         || kind == StatementKind.PROCEDURAL) {
       statementVersions.putIfAbsent(computeMd5(text), lockVersion);
-      // The commit of an index is short on every replica, and early apply would stop the writers.
-      if (firstDdlNanos == null && !text.startsWith("CALL lazyrep_internal.commit_index_change(")) {
+      // Such a commit is short on every replica, and early apply would stop the writers.
+      if (firstDdlNanos == null && !ConcurrentCommit.isStatement(text)) {
         firstDdlNanos = System.nanoTime();
       }
     }

@@ -111,7 +111,7 @@ final class RowCaptureMode {
    */
   void afterRun(boolean hasSchemaChanged) {
     for (StatementFacts facts : trustedFacts) {
-      mayHaveMissedRows |= hasSchemaChanged && !facts.validity().isCurrent();
+      mayHaveMissedRows |= hasSchemaChanged && !facts.validity().hasSameWrites();
     }
     trustedFacts.clear();
   }
