@@ -69,6 +69,21 @@ class CatalogReloadTest {
   }
 
   @Test
+  void followsNewObjectsAndTheirLaterChanges() {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY)");
+    commitAndCompare(
+        "CREATE SCHEMA added CREATE TABLE u (id int REFERENCES public.t)",
+        "CREATE TYPE added.pair AS (a int, b int)",
+        "CREATE DOMAIN amount AS int",
+        "CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1",
+        "ALTER TABLE t ADD total amount UNIQUE, ADD p added.pair, SET (fillfactor = 50)",
+        "CREATE OR REPLACE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN $1 + $1",
+        "ALTER TYPE added.pair ADD ATTRIBUTE c regclass",
+        "ALTER SCHEMA added RENAME TO moved",
+        "DROP SCHEMA moved CASCADE");
+  }
+
+  @Test
   void followsChangesOfParentsThatLockNoChild() {
     PAIR.commit(
         "CREATE SCHEMA archive",
@@ -99,7 +114,7 @@ class CatalogReloadTest {
     // The index gets another OID, and the table another file.
     PAIR.first.execute("REINDEX INDEX CONCURRENTLY parent_pkey");
     PAIR.first.execute("VACUUM FULL child");
-    commitAndCompare("CREATE SCHEMA unrelated");
+    commitAndCompare("GRANT USAGE ON SCHEMA public TO PUBLIC");
     // A confined change finds the new index through either side of the foreign key.
     PAIR.first.execute("REINDEX INDEX CONCURRENTLY parent_pkey");
     commitAndCompare("ALTER TABLE child ADD name text");

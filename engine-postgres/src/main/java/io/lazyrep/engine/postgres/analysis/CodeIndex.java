@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,11 @@ public final class CodeIndex {
         AND EXISTS (SELECT FROM pg_depend
           WHERE refclassid = 'pg_proc'::regclass AND refobjid = p.oid
             AND classid <> 'pg_rewrite'::regclass)
-      UNION ALL
+      """;
+
+  /** Likewise, for what tables add. It scans the triggers and the columns of all of them. */
+  private static final String TABLE_DEFINITIONS =
+      """
       SELECT '', 'CONSTRAINT TRIGGER' WHERE EXISTS (TABLE lazyrep_internal.deferrable_triggers)
       UNION ALL
       SELECT relname::text, 'NULL::tid' FROM lazyrep_internal.user_relations
@@ -95,7 +100,8 @@ public final class CodeIndex {
 
   private final Map<String, List<String>> textsByName = new HashMap<>();
   private final Map<String, List<CodeWords>> wordsByName = new HashMap<>();
-  private final Map<String, List<Long>> sequenceOidsByName = new HashMap<>();
+  private final Map<String, List<Long>> sequenceOidsByName;
+  private final List<Row> tableDefinitions;
   private @Nullable Search implicitCode;
   private final Cache<String, Reach> results =
       Caffeine.newBuilder()
@@ -105,29 +111,54 @@ public final class CodeIndex {
               (text, reach) -> text.length() + reach.sequenceOids().size() + ENTRY_OVERHEAD_CHARS)
           .build();
 
-  private CodeIndex(List<Row> definitions, List<Row> sequences) {
-    for (Row row : definitions) {
-      textsByName
-          .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
-          .add(readText(row, 1));
-    }
-    for (Row row : sequences) {
-      sequenceOidsByName
-          .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
-          .add(row.getLong(1));
-    }
+  private CodeIndex(
+      List<Row> definitions,
+      List<Row> tableDefinitions,
+      Map<String, List<Long>> sequenceOidsByName) {
+    this.tableDefinitions = tableDefinitions;
+    this.sequenceOidsByName = sequenceOidsByName;
+    Stream.concat(definitions.stream(), tableDefinitions.stream())
+        .forEach(
+            row ->
+                textsByName
+                    .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
+                    .add(readText(row, 1)));
   }
 
   /** Adds its queries to the segment of a superuser's {@code connection}. */
   static CompletableFuture<CodeIndex> enqueueLoad(BackendConnection connection) {
+    var definitions = connection.enqueue(DEFINITIONS);
+    var tableDefinitions = connection.enqueue(TABLE_DEFINITIONS);
+    return connection
+        .enqueue(SEQUENCES)
+        .thenApply(
+            sequences -> {
+              Map<String, List<Long>> oidsByName = new HashMap<>();
+              for (Row row : sequences.rows()) {
+                oidsByName
+                    .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
+                    .add(row.getLong(1));
+              }
+              return new CodeIndex(
+                  definitions.join().rows(), tableDefinitions.join().rows(), oidsByName);
+            });
+  }
+
+  /** Like {@link #enqueueLoad}, after a confined change and {@link #updateSequences}. */
+  CompletableFuture<CodeIndex> enqueueReload(
+      BackendConnection connection, RelationChanges changes) {
+    CompletableFuture<List<Row>> tableRows =
+        changes.affectsAddressesOrDeferrableTriggers()
+            ? connection.enqueue(TABLE_DEFINITIONS).thenApply(result -> result.rows())
+            : CompletableFuture.completedFuture(tableDefinitions);
     return connection
         .enqueue(DEFINITIONS)
         .thenCombine(
-            connection.enqueue(SEQUENCES),
-            (definitions, sequences) -> new CodeIndex(definitions.rows(), sequences.rows()));
+            tableRows,
+            (definitions, rows) -> new CodeIndex(definitions.rows(), rows, sequenceOidsByName));
   }
 
-  /** Follows a confined change that has affected no code. */
+  /** Follows a confined change. */
   void updateSequences(RelationChanges changes) {
     Map<Long, String> oldSequences = changes.listOldSequences();
     Map<Long, String> newSequences = changes.listNewSequences();

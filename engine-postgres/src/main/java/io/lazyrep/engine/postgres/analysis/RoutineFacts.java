@@ -52,6 +52,7 @@ public record RoutineFacts(
           '^[^{}]*:args \\((\\{(RELABELTYPE|COERCEVIAIO|FIELDSELECT|FUNCEXPR|OPEXPR) [^{}]*)*\\{(VAR|COERCETODOMAINVALUE) '
         FROM (SELECT conbin::text FROM pg_constraint WHERE contypid >= 16384
           UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indexrelid >= 16384
+            AND EXISTS (SELECT FROM lazyrep_internal.user_functions WHERE provolatile = 'i')
           UNION ALL SELECT partexprs::text FROM pg_partitioned_table) AS cached_expressions (tree),
           generate_series(1, regexp_count(tree, ':(op)?funcid ')) AS occurrence,
           regexp_instr(tree, ':(op)?funcid ', 1, occurrence) AS start,

@@ -121,13 +121,35 @@ public final class SafeObjects {
     }
   }
 
-  /** Adds its queries to the segment. It takes the built-in functions from {@code previous}. */
+  /**
+   * Adds its queries to the segment. It takes the built-in functions from {@code previous}, and
+   * what the relations have added, so an {@link #enqueueUpdate} must follow.
+   */
   static CompletableFuture<SafeObjects> enqueueLoad(
       BackendConnection connection, @Nullable SafeObjects previous) {
     long firstOid = previous == null ? 0 : QueryTree.FIRST_USER_OID;
     SafeObjects loaded =
         new SafeObjects(new HashMap<>(previous == null ? Map.of() : previous.functions));
     loaded.functions.keySet().removeIf(oid -> oid >= firstOid);
+    CompletableFuture<Void> relations = CompletableFuture.completedFuture(null);
+    if (previous == null) {
+      relations =
+          connection
+              .enqueue(RELATION_EXPRESSIONS.formatted(">= 16384"))
+              .thenAccept(loaded::addExpressions);
+    } else {
+      loaded.expressions.put(Use.READ, previous.getExpressions(Use.READ));
+      loaded.expressions.put(Use.WRITE, previous.getExpressions(Use.WRITE));
+      // A row type names its relation. Its array is among the expressions of objects.
+      previous
+          .getExpressions(Use.TYPE)
+          .forEach(
+              (oid, tree) -> {
+                if (!tree.relations.isEmpty()) {
+                  loaded.getExpressions(Use.TYPE).put(oid, tree);
+                }
+              });
+    }
     return CompletableFuture.allOf(
             connection
                 .enqueue(SafeFunctions.QUERY, firstOid)
@@ -138,9 +160,7 @@ public final class SafeObjects {
                             .forEach(
                                 row -> loaded.functions.put(row.getLong(0), row.getBoolean(1)))),
             connection.enqueue(OBJECT_EXPRESSIONS).thenAccept(loaded::addExpressions),
-            connection
-                .enqueue(RELATION_EXPRESSIONS.formatted(">= 16384"))
-                .thenAccept(loaded::addExpressions))
+            relations)
         .thenApply(done -> loaded);
   }
 

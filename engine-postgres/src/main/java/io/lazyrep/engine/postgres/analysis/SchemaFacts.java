@@ -41,23 +41,33 @@ public record SchemaFacts(
         .thenCompose(result -> loadFrom(connection, null, collectOids(result)));
   }
 
-  /** Like {@link #load}, but keeps the facts of the built-in functions, which cannot change. */
-  public CompletableFuture<SchemaFacts> reload(BackendConnection connection) {
-    return loadFrom(connection, safeObjects, immutableFunctions);
+  /**
+   * Like {@link #load}, but keeps the facts of the built-in functions and of unchanged relations.
+   * This object must not be used afterwards.
+   */
+  public CompletableFuture<SchemaFacts> reload(
+      BackendConnection connection, RelationChanges changes) {
+    return loadFrom(connection, safeObjects, immutableFunctions)
+        .thenCompose(
+            facts ->
+                facts
+                    .safeObjects
+                    .enqueueUpdate(connection, changes)
+                    .thenCombine(connection.sync(), (updated, synced) -> facts));
   }
 
   /** Like {@link #reload}, after a confined change. This object must not be used afterwards. */
   public CompletableFuture<SchemaFacts> update(
       BackendConnection connection, RelationChanges changes) {
     CompletableFuture<Void> updated = safeObjects.enqueueUpdate(connection, changes);
+    code.updateSequences(changes);
     if (!changes.affectsCode()
         && changes.listNames().stream()
             .map(WireFormat::encodeUtf8)
             .noneMatch(routines.declaredNames()::contains)) {
-      code.updateSequences(changes);
       return connection.sync().thenCompose(synced -> updated).thenApply(done -> this);
     }
-    CompletableFuture<CodeIndex> newCode = CodeIndex.enqueueLoad(connection);
+    CompletableFuture<CodeIndex> newCode = code.enqueueReload(connection, changes);
     return RoutineFacts.load(connection)
         .thenCombine(
             updated,

@@ -22,6 +22,7 @@ final class StepRunner {
   private RowPlanner planner;
   private boolean isPlannerStale;
   private boolean isConfined;
+  private boolean onlyAddsObjects;
 
   /** {@code basePlanner} has the schema before the transaction. */
   StepRunner(
@@ -51,6 +52,8 @@ final class StepRunner {
                       ddl.sql(),
                       isTrial);
                 });
+      } else if (step instanceof Step.NewObjects) {
+        onlyAddsObjects = true;
       } else if (step instanceof Step.Confinement) {
         isConfined = true;
       } else if (step instanceof Step.AlignOids alignment) {
@@ -133,8 +136,8 @@ final class StepRunner {
   private CompletableFuture<RowPlanner> reloadPlanner() {
     connection.retainStatements(CatalogLoader.getQueries());
     Catalog base = basePlanner.getCatalog();
-    return (isConfined
-            ? CatalogLoader.reloadLockedRelations(connection, base)
+    return (isConfined || onlyAddsObjects
+            ? CatalogLoader.reloadLockedRelations(connection, base, onlyAddsObjects)
             : CatalogLoader.reload(connection, base))
         .thenApply(
             catalog -> {

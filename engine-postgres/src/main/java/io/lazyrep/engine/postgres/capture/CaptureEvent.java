@@ -97,6 +97,9 @@ record CaptureEvent(
   /** The fields of the {@code RelationSummary} after a confined change, or null after a drop. */
   static final char CHANGED_RELATION = 'P';
 
+  /** A change that would be confined, but for the types, routines or schemas that it creates. */
+  static final char NEW_OBJECTS = 'a';
+
   /** A confined change that has only created ordinary tables. */
   static final char PLAIN_CREATION = 'V';
 

@@ -95,6 +95,7 @@ final class StepBuilder {
         }
         case CaptureEvent.NEXT_OID -> steps.add(0, new Step.AlignOids(oid));
         case CaptureEvent.SEARCH_PATH -> steps.add(0, new Step.Confinement());
+        case CaptureEvent.NEW_OBJECTS -> steps.add(0, new Step.NewObjects());
         default -> {}
       }
     }

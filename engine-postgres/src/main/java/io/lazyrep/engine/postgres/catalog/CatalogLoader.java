@@ -96,6 +96,13 @@ public final class CatalogLoader {
    */
   public static CompletableFuture<Catalog> reloadLockedRelations(
       BackendConnection connection, Catalog previous) {
+    return reloadLockedRelations(connection, previous, false);
+  }
+
+  /** With {@code hasNewObjects}, the change has also created types, routines or schemas. */
+  public static CompletableFuture<Catalog> reloadLockedRelations(
+      BackendConnection connection, Catalog previous, boolean hasNewObjects) {
+    var namesHash = hasNewObjects ? connection.enqueue(NAMES_HASH_QUERY) : null;
     CatalogLoader loader = new CatalogLoader(connection, previous);
     return connection
         .query(CHANGED_RELATIONS_QUERY)
@@ -104,7 +111,13 @@ public final class CatalogLoader {
                 loader.readRelations(result.rows().stream().map(row -> row.getLong(0)).toList()))
         .thenCompose(read -> loader.readTypes(loader.readOids))
         .thenApply(
-            read -> loader.build(loader.readOids, previous.versions, loader.updateNamesHash()));
+            read ->
+                loader.build(
+                    loader.readOids,
+                    previous.versions,
+                    namesHash == null
+                        ? loader.updateNamesHash()
+                        : namesHash.join().getOnlyRow().getLong(0)));
   }
 
   /** Returns the loader's statements, whose types no schema change can alter. */

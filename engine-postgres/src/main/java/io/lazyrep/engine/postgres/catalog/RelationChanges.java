@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The relations that a confined schema change has created, altered or dropped. */
+/** The relations that a schema change has created, altered or dropped. */
 public final class RelationChanges {
   private final Set<Long> oids;
   private final List<Relation> oldRelations;
@@ -56,6 +56,12 @@ public final class RelationChanges {
   /** Whether a relation has or had a rule, a trigger, a policy or other code of a client. */
   public boolean affectsCode() {
     return streamRelations().anyMatch(Relation::hasCode);
+  }
+
+  /** Whether a relation can have, or have had, a {@code tid} column or a deferrable trigger. */
+  public boolean affectsAddressesOrDeferrableTriggers() {
+    return streamRelations()
+        .anyMatch(relation -> relation.hasOtherCode() || relation.hasDeferrableTriggers());
   }
 
   /** Returns the unqualified names of the relations, before and after the change. */

@@ -44,8 +44,10 @@ record RelationVersions(Map<Long, @Nullable Long> hashes) {
         UNION ALL SELECT tgrelid, tableoid, ctid, xmin, false FROM pg_trigger
           WHERE NOT tgisinternal OR tgenabled IN ('A', 'R')
         UNION ALL SELECT ev_class, tableoid, ctid, xmin, false FROM pg_rewrite
+        UNION ALL SELECT stxrelid, tableoid, ctid, xmin, false FROM pg_statistic_ext
         UNION ALL SELECT 0::oid, tableoid, ctid, xmin, false FROM pg_operator WHERE oid >= 16384
         UNION ALL SELECT 0::oid, tableoid, ctid, xmin, false FROM pg_amop WHERE oid >= 16384
+        UNION ALL SELECT 0::oid, tableoid, ctid, xmin, false FROM pg_amproc WHERE oid >= 16384
       ) versions (relation_id, catalog_id, row_id, row_xmin, has_dependencies)
       GROUP BY relation_id
       UNION ALL SELECT -oid::int8, hashnameextended(nspname, 0) FROM lazyrep_internal.user_schemas

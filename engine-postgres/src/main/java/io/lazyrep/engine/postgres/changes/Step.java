@@ -40,6 +40,12 @@ public sealed interface Step {
   @Tag(0x7c0f)
   record Confinement() implements Step {}
 
+  /**
+   * Takes the place of {@link Confinement} if the change also creates types, routines or schemas.
+   */
+  @Tag(0x2d95)
+  record NewObjects() implements Step {}
+
   /** SQL that the capture functions generated, which runs as the superuser. */
   @Tag(0x8292)
   record AgentStatement(String sql) implements Step {}

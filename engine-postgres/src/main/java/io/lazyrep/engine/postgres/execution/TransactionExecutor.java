@@ -241,10 +241,10 @@ public final class TransactionExecutor {
     return drained
         .thenCompose(ignored -> inPlaceCommitter.apply(batch, schemaChanges::apply))
         .thenCompose(
-            ignored ->
-                change.isConfined()
-                    ? updateFacts(new RelationChanges(oldCatalog, database.getCatalog()))
-                    : reloadFacts())
+            ignored -> {
+              RelationChanges changes = new RelationChanges(oldCatalog, database.getCatalog());
+              return change.isConfined() ? updateFacts(changes) : reloadFacts(changes);
+            })
         .thenAccept(
             facts -> {
               if (!facts.loginState().equals(schemaFacts.loginState())) {
@@ -257,11 +257,11 @@ public final class TransactionExecutor {
             });
   }
 
-  private CompletableFuture<SchemaFacts> reloadFacts() {
+  private CompletableFuture<SchemaFacts> reloadFacts(RelationChanges changes) {
     return agentCalls
         .reloadSequences(catalogConnection)
         .thenCompose(ignored -> reloadTypesAndDefaults())
-        .thenCompose(ignored -> schemaFacts.reload(catalogConnection));
+        .thenCompose(ignored -> schemaFacts.reload(catalogConnection, changes));
   }
 
   private CompletableFuture<SchemaFacts> updateFacts(RelationChanges changes) {

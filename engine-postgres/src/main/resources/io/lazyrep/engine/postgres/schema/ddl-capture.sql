@@ -128,7 +128,7 @@ BEGIN
     IF NOT lazyrep_internal.is_relation_command(TG_TAG)
         OR (TG_TAG IN ('GRANT', 'REVOKE') AND lazyrep_internal.get_ddl_depth() > 0)
     THEN
-        INSERT INTO lazyrep_internal.events (kind) VALUES ('G');
+        INSERT INTO lazyrep_internal.events (kind, first_value) VALUES ('G', convert_to(TG_TAG, 'UTF8'));
     END IF;
     IF lazyrep_internal.get_ddl_depth() > 0 THEN
         INSERT INTO lazyrep_internal.events (kind) VALUES ('(');

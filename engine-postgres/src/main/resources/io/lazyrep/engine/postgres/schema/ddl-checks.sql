@@ -138,10 +138,10 @@ BEGIN
         format('the owner of table %s cannot execute %s, which its constraints or indexes call',
             table_id::regclass, function_id::regprocedure),
         'Replicas apply rows as the owner. Grant EXECUTE to that role.')
-    FROM lazyrep_internal.row_expressions
-    JOIN lazyrep_internal.user_relations r ON r.oid = table_id,
+    FROM (SELECT * FROM lazyrep_internal.row_expressions WHERE table_id = ANY (relation_ids) OFFSET 0) e,
+        LATERAL (SELECT relowner FROM lazyrep_internal.user_relations WHERE oid = table_id OFFSET 0) r,
         lazyrep_internal.list_called_functions(expression) function_id
-    WHERE table_id = ANY (relation_ids) AND NOT has_function_privilege(relowner, function_id, 'EXECUTE');
+    WHERE NOT has_function_privilege(relowner, function_id, 'EXECUTE');
 END $$;
 
 -- Whether this transaction has written a catalog row that hash_schema_names reads.

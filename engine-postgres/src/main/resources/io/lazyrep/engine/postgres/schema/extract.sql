@@ -24,6 +24,7 @@ DECLARE
     has_ddl boolean := false;
     changes_schema boolean := false;
     is_confined boolean := false;
+    changed_ids oid[];
     is_writer boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
 BEGIN
     IF is_writer THEN
@@ -51,9 +52,14 @@ BEGIN
         RETURN QUERY SELECT f.kind, f.relation_id, last_command, f.first_value, NULL::bytea
         FROM lazyrep_internal.describe_footprint() f;
         is_confined := FOUND;
-        PERFORM lazyrep_internal.check_final_definitions(CASE WHEN is_confined
-            THEN lazyrep_internal.list_own_changed_relations()
-            ELSE ARRAY(SELECT oid FROM lazyrep_internal.user_relations) END);
+        changed_ids := lazyrep_internal.list_own_changed_relations();
+        IF NOT is_confined AND lazyrep_internal.is_confined(changed_ids, true) THEN
+            RETURN QUERY SELECT 'a'::"char", 0::oid, last_command, NULL::bytea, NULL::bytea;
+        ELSIF NOT is_confined THEN
+            changed_ids := ARRAY(SELECT DISTINCT table_id FROM lazyrep_internal.row_expressions
+                WHERE expression::text ~ ':(op)?funcid \d{5}' OR table_id = ANY (changed_ids));
+        END IF;
+        PERFORM lazyrep_internal.check_final_definitions(changed_ids);
     END IF;
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, NULL::bytea, NULL::bytea
@@ -81,7 +87,7 @@ BEGIN
             convert_to(format('SELECT lazyrep_internal.require_collations(%L)',
                 lazyrep_internal.describe_collations()), 'UTF8'), NULL::bytea;
     END IF;
-    IF changes_schema OR (is_writer AND lazyrep_internal.may_have_written('pg_class', 'pg_shdepend')
+    IF changes_schema OR (is_writer AND lazyrep_internal.may_have_written('pg_type', 'pg_shdepend')
         AND lazyrep_internal.has_own_object_names())
     THEN
         RETURN QUERY SELECT 'F'::"char", 0::oid, last_command,

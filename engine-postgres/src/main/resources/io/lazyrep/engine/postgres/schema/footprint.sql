@@ -96,11 +96,14 @@ BEGIN
         JOIN lazyrep_internal.user_schemas n ON n.oid = schema_id);
 END $$;
 
--- Whether this transaction has changed only relation_ids, and no other object depends on how.
-CREATE OR REPLACE FUNCTION lazyrep_internal.is_confined(relation_ids oid[]) RETURNS boolean
+-- Whether this transaction has changed only relation_ids, and no other object depends on how. With
+-- allows_new_objects, it may also have created types, routines and schemas.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_confined(relation_ids oid[], allows_new_objects boolean)
+RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN NOT EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'G')
+    RETURN NOT EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'G' AND (allows_new_objects
+            AND encode(first_value, 'escape') ~ '^CREATE (TYPE|DOMAIN|FUNCTION|PROCEDURE|SCHEMA)$') IS NOT TRUE)
         -- These counters show what no event trigger reports, such as a role or a dropped function.
         AND NOT EXISTS (
             SELECT FROM pg_class
@@ -108,8 +111,8 @@ BEGIN
                     'pg_attrdef', 'pg_constraint', 'pg_index', 'pg_inherits', 'pg_partitioned_table',
                     'pg_trigger', 'pg_rewrite', 'pg_policy', 'pg_sequence', 'pg_type', 'pg_depend',
                     'pg_shdepend', 'pg_description', 'pg_statistic', 'pg_statistic_ext_data')
-                AND pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
-                    + pg_stat_get_xact_tuples_deleted(oid) > 0)
+                AND CASE WHEN allows_new_objects THEN 0 ELSE pg_stat_get_xact_tuples_inserted(oid) END
+                    + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0)
         -- REASSIGN OWNED in a routine can change a type alone.
         AND (pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass) = 0 OR NOT EXISTS (
             SELECT FROM pg_shdepend, LATERAL (SELECT xmin FROM pg_type WHERE oid = objid OFFSET 0) t
@@ -170,7 +173,7 @@ BEGIN
     FROM (TABLE lazyrep_internal.own_relations
         UNION ALL SELECT relation_id, true FROM lazyrep_internal.own_events e
         WHERE kind IN ('L', 'g') AND (SELECT true FROM pg_index WHERE indexrelid = e.relation_id) IS NULL) relations;
-    IF NOT lazyrep_internal.is_confined(changed_ids) THEN
+    IF NOT lazyrep_internal.is_confined(changed_ids, false) THEN
         RETURN;
     END IF;
     RETURN QUERY
