@@ -2,7 +2,6 @@ package io.lazyrep.engine.postgres.apply;
 
 import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.runtime.Futures;
-import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.Chunks;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * <p>It holds two chunks in memory: the one that the server applies, and the next one.
  */
 final class EarlyApply {
-  private static final int MIN_COPIED_ROWS = 100;
 
   private record Chunk(List<Step> steps, boolean isLast) {}
 
@@ -54,7 +52,7 @@ final class EarlyApply {
               // It needs the latest rows and parts, and holds no snapshot between its statements.
               return opened.query("BEGIN ISOLATION LEVEL READ COMMITTED");
             })
-        .thenAccept(begun -> applyChunks(readChunk(), new BulkInserter(getConnection())))
+        .thenAccept(begun -> applyChunks(readChunk(), new BulkRunner(getConnection(), getRunner())))
         .exceptionally(this::fail);
   }
 
@@ -105,42 +103,18 @@ final class EarlyApply {
     return null;
   }
 
-  private void applyChunks(CompletableFuture<Chunk> reading, BulkInserter inserter) {
+  private void applyChunks(CompletableFuture<Chunk> reading, BulkRunner bulk) {
     reading
         .thenCompose(
             chunk -> {
               CompletableFuture<Chunk> next = chunk.isLast() ? null : readChunk();
               CompletableFuture<Void> running =
-                  Futures.forEachInOrder(chunk.steps(), step -> applyStep(step, inserter));
+                  Futures.forEachInOrder(chunk.steps(), bulk::runStep);
               return next == null
-                  ? running
-                      .thenCompose(done -> inserter.analyzeTables())
-                      .thenAccept(applied::complete)
-                  : running.thenRun(() -> applyChunks(next, inserter));
+                  ? running.thenCompose(done -> bulk.finishSteps()).thenAccept(applied::complete)
+                  : running.thenRun(() -> applyChunks(next, bulk));
             })
         .exceptionally(this::fail);
-  }
-
-  private CompletableFuture<Void> applyStep(Step step, BulkInserter inserter) {
-    inserter.recordStep(step);
-    if (!(step instanceof Step.Rows rows) || rows.inserted().size() < MIN_COPIED_ROWS) {
-      return getRunner().runSteps(List.of(step), 0);
-    }
-    return getRunner()
-        .getPlanner()
-        .thenCompose(
-            planner -> {
-              Table table = planner.getTable(rows.table());
-              if (!BulkInserter.supportsTable(table)) {
-                return getRunner().runSteps(List.of(step), 0);
-              }
-              return getRunner()
-                  .runSteps(
-                      List.of(
-                          new Step.Rows(rows.table(), rows.deleted(), rows.updated(), List.of())),
-                      0)
-                  .thenCompose(done -> inserter.insertRows(table, rows.inserted()));
-            });
   }
 
   private CompletableFuture<Chunk> readChunk() {

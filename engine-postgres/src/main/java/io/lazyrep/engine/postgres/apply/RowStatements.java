@@ -94,15 +94,27 @@ record RowStatements(String delete, @Nullable String update, String insert) {
 
   /** Deletes as many of the rows with each image as the array has, in one scan of the table. */
   private static String buildDeleteByImage(Table table) {
+    // The test keeps the planner from turning the hashed subplan into a join.
+    return buildDeleteByImage(table, "unnest(" + ImageArrays.PLACEHOLDER + ")", "IS TRUE");
+  }
+
+  /**
+   * As {@link #buildDeleteByImage}, for the rows of {@code source}, which need not fit the memory.
+   */
+  static String buildBulkDeleteByImage(Table table, String source) {
+    return buildDeleteByImage(table, source, "");
+  }
+
+  private static String buildDeleteByImage(Table table, String source, String test) {
     String image =
         (table.hasTextImages() || table.hasArrays() ? "textin(record_out(%s))" : "record_send(%s)")
             .formatted(table.selectStoredRow("t"));
     return """
         WITH expected AS MATERIALIZED (
-          SELECT %4$s AS image FROM unnest(%2$s) t),
+          SELECT %4$s AS image FROM %2$s t),
         candidates AS (
           SELECT t.ctid AS row_id, %4$s AS image FROM ONLY %1$s t
-          WHERE (%4$s IN (SELECT image FROM expected)) IS TRUE
+          WHERE (%4$s IN (SELECT image FROM expected)) %5$s
           UNION ALL SELECT NULL, image FROM expected)
         DELETE FROM ONLY %1$s WHERE ctid = ANY (ARRAY(
           SELECT coalesce(row_id, %3$s) FROM (
@@ -111,8 +123,7 @@ record RowStatements(String delete, @Nullable String update, String insert) {
             FROM candidates) ranked
           WHERE ordinal <= expected_count))
         """
-        .formatted(
-            table.name().toSql(), ImageArrays.PLACEHOLDER, buildMissingRowCall(table), image);
+        .formatted(table.name().toSql(), source, buildMissingRowCall(table), image, test);
   }
 
   private static String buildLookup(Table table) {
