@@ -24,8 +24,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs one large transaction up to its commit record: first its locks, then its changes. The caller
- * makes one call at a time, in the order of the methods. A future fails with {@link
+ * Logs one large transaction up to its commit record: its locks and its changes. The caller makes
+ * one call at a time, and adds every key before it awaits the replicas. A future fails with {@link
  * SqlErrorException} if the transaction cannot commit.
  *
  * <p>While other transactions commit, one small command is in flight at a time, at a limited rate,
@@ -69,6 +69,7 @@ public final class LargeUpload {
   private long knownVersion = -1;
   private long busyUntilNanos;
   private boolean isHandedOver;
+  private boolean hasConcurrentCommits;
 
   /**
    * @param largeId a random number
@@ -108,6 +109,7 @@ public final class LargeUpload {
         answer -> {
           if (answer instanceof CommandResult.PartAdded added) {
             knownVersion = added.committedVersion();
+            hasConcurrentCommits = knownVersion > header.snapshotVersion();
             result.complete(added.unchangedTables());
           } else if (answer instanceof CommandResult.UploadRejected) {
             schedule(MAX_POLL_INTERVAL, () -> submitFirst(command, result));
@@ -115,6 +117,11 @@ public final class LargeUpload {
             fail(convertRejection(answer));
           }
         });
+  }
+
+  /** Whether anything has committed between the snapshot and the end of {@link #begin}. */
+  public boolean hasConcurrentCommits() {
+    return hasConcurrentCommits;
   }
 
   /** Certifies and locks {@code accesses}. The future completes when more may be added. */

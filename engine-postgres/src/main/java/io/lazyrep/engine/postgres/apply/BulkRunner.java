@@ -14,6 +14,9 @@ final class BulkRunner {
   private final BulkInserter inserter;
   private final BulkDeleter deleter;
 
+  /** The server gets the next insertion while it runs this one. */
+  private CompletableFuture<Void> lastInsertion = CompletableFuture.completedFuture(null);
+
   BulkRunner(BackendConnection connection, StepRunner runner) {
     this.runner = runner;
     inserter = new BulkInserter(connection);
@@ -24,7 +27,7 @@ final class BulkRunner {
   CompletableFuture<?> runStep(Step step) {
     inserter.recordStep(step);
     if (!(step instanceof Step.Rows rows)) {
-      return deleter.flushRows().thenCompose(flushed -> runner.runSteps(List.of(step), 0));
+      return runAfterPending(step);
     }
     return runner
         .getPlanner()
@@ -33,23 +36,32 @@ final class BulkRunner {
 
   private CompletableFuture<?> runRows(Table table, Step.Rows rows) {
     if (BulkDeleter.supportsRows(table, rows)) {
-      return deleter.addRows(table, rows.deleted());
+      return lastInsertion.thenCompose(inserted -> deleter.addRows(table, rows.deleted()));
     }
-    boolean isCopied =
-        rows.inserted().size() >= MIN_COPIED_ROWS && BulkInserter.supportsTable(table);
-    Step rest =
-        isCopied ? new Step.Rows(rows.table(), rows.deleted(), rows.updated(), List.of()) : rows;
-    return deleter
-        .flushRows()
-        .thenCompose(flushed -> runner.runSteps(List.of(rest), 0))
+    if (rows.inserted().size() < MIN_COPIED_ROWS || !BulkInserter.supportsTable(table)) {
+      return runAfterPending(rows);
+    }
+    return (rows.deleted().isEmpty() && rows.updated().isEmpty()
+            ? deleter.flushRows()
+            : runAfterPending(
+                new Step.Rows(rows.table(), rows.deleted(), rows.updated(), List.of())))
         .thenCompose(
-            done ->
-                isCopied
-                    ? inserter.insertRows(table, rows.inserted())
-                    : CompletableFuture.completedFuture(null));
+            done -> {
+              CompletableFuture<Void> previous = lastInsertion;
+              lastInsertion = inserter.insertRows(table, rows.inserted());
+              return previous;
+            });
+  }
+
+  private CompletableFuture<Void> runAfterPending(Step step) {
+    return awaitPending().thenCompose(done -> runner.runSteps(List.of(step), 0));
+  }
+
+  private CompletableFuture<Void> awaitPending() {
+    return lastInsertion.thenCompose(inserted -> deleter.flushRows());
   }
 
   CompletableFuture<Void> finishSteps() {
-    return deleter.flushRows().thenCompose(flushed -> inserter.analyzeTables());
+    return awaitPending().thenCompose(done -> inserter.analyzeTables());
   }
 }

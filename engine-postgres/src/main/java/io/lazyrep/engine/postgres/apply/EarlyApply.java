@@ -6,7 +6,9 @@ import io.lazyrep.engine.postgres.changes.Chunks;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -15,17 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the stored parts of one large transaction on a connection of its own, and leaves them
- * uncommitted. The certifier has locked all of its keys before the first part, so the writesets up
- * to its commit record change other rows, and the order between them does not matter.
+ * uncommitted. It commits only if it conflicts with no writeset up to its commit record, so the
+ * order between them does not matter.
  *
- * <p>It holds two chunks in memory: the one that the server applies, and the next one.
+ * <p>It holds a few chunks in memory.
  */
 final class EarlyApply {
+
+  /** A read waits behind the running statement, so the parts of a chunk are read together. */
+  private static final int MAX_REQUESTED_PARTS = 24;
 
   private record Chunk(List<Step> steps, boolean isLast) {}
 
   private final long largeId;
   private final Executor eventLoop;
+  private final Deque<CompletableFuture<LargeRecord.Part>> requestedParts = new ArrayDeque<>();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
   private @Nullable BackendConnection connection;
   private @Nullable StepRunner runner;
@@ -124,12 +130,16 @@ final class EarlyApply {
   }
 
   private void readSlices(List<byte[]> slices, CompletableFuture<Chunk> chunk) {
-    if (readPartCount >= storedPartCount) {
+    while (requestedParts.size() < MAX_REQUESTED_PARTS && readPartCount < storedPartCount) {
+      requestedParts.add(PartStore.readPart(getConnection(), largeId, readPartCount++));
+    }
+    if (requestedParts.isEmpty()) {
       nextPartArrival = new CompletableFuture<>();
       nextPartArrival.thenRun(() -> readSlices(slices, chunk));
       return;
     }
-    PartStore.readPart(getConnection(), largeId, readPartCount++)
+    requestedParts
+        .remove()
         .thenCompose(
             part -> {
               slices.add(part.bytes());

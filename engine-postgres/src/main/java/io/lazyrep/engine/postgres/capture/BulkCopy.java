@@ -9,14 +9,27 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Surrounds a {@code COPY FROM STDIN} with the calls of {@code bulk-copy.sql}. */
 public final class BulkCopy {
-  private static final String ARGUMENTS =
-      "$1::pg_catalog.bytea, pg_catalog.to_regclass($2::pg_catalog.text)::pg_catalog.oid";
+  private static final String TABLE_OID =
+      "pg_catalog.to_regclass($2::pg_catalog.text)::pg_catalog.oid";
+  private static final String BEGIN =
+      "SELECT * FROM lazyrep_internal.begin_bulk_copy($1::pg_catalog.bytea, "
+          + TABLE_OID
+          + ", $3::pg_catalog.int4, $4::pg_catalog.int8, CURRENT_USER)";
+  private static final String EXTRACT =
+      "SELECT * FROM lazyrep_internal.extract_bulk_copy($1::pg_catalog.bytea, "
+          + TABLE_OID
+          + ", $3::pg_catalog.text)";
+
+  /** A table that has only the new rows, and that the client's role may read with {@code COPY}. */
+  private record Export(long oid, String qualifiedName, CopiedRowReader reader) {}
 
   /** A name without Unicode escapes, which {@code to_regclass} reads like the parser. */
   private static final Pattern PLAIN_NAME =
@@ -28,6 +41,7 @@ public final class BulkCopy {
   private final Cache<String, Long> rowCounts;
   private final String name;
   private final int copyNumber;
+  private @Nullable Export export;
 
   private BulkCopy(
       byte[] secret, String tableName, CapturedRows rows, Cache<String, Long> rowCounts) {
@@ -62,43 +76,49 @@ public final class BulkCopy {
   /** Must directly precede the Execute of the statement. */
   public void writeBegin(BackendConnection connection, ReplyHandler handler) {
     connection.writeInternalStatement(
-        "SELECT lazyrep_internal.begin_bulk_copy("
-            + ARGUMENTS
-            + ", $3::pg_catalog.int4, $4::pg_catalog.int8)",
-        handler,
+        BEGIN,
+        interceptMessages(handler, 'D', message -> readExport(Row.read(message))),
         secret,
         tableName,
         copyNumber,
         rowCounts.getIfPresent(name));
   }
 
-  /** Must directly follow its CopyDone. */
+  private void readExport(Row row) {
+    if (!row.isNull(0)) {
+      export =
+          new Export(
+              row.getLong(0),
+              row.getString(1),
+              new CopiedRowReader(
+                  Arrays.stream(row.getString(2).split(",", -1))
+                      .mapToInt(Integer::parseUnsignedInt)
+                      .toArray()));
+    }
+  }
+
+  /** Must directly follow its CopyDone. The reply to {@link #writeBegin} has arrived by then. */
   public void writeEnd(BackendConnection connection, ReplyHandler handler) {
-
+    Export direct = export;
+    if (direct != null) {
+      connection.writeInternalStatement(
+          "COPY " + direct.qualifiedName() + " TO STDOUT (FORMAT binary)",
+          interceptMessages(
+              handler,
+              'd',
+              message -> {
+                byte[] image = direct.reader().readImage(message);
+                if (image != null) {
+                  rows.addCopied(copyNumber, direct.oid(), image);
+                }
+              }));
+    }
     connection.writeInternalStatement(
-        "SELECT * FROM lazyrep_internal.extract_bulk_copy(" + ARGUMENTS + ")",
-        new ReplyHandler() {
-          @Override
-          public void onMessage(byte type, ByteBuf message) {
-            if (type == 'D') {
-              readRow(Row.read(message));
-            } else {
-              handler.onMessage(type, message);
-            }
-          }
-
-          @Override
-          public void onError(PostgresException error) {
-            handler.onError(error);
-          }
-
-          @Override
-          public void onSkipped(PostgresException cause) {
-            handler.onSkipped(cause);
-          }
-        },
+        EXTRACT,
+        interceptMessages(handler, 'D', message -> readRow(Row.read(message))),
         secret,
-        tableName);
+        tableName,
+        direct == null ? null : direct.qualifiedName());
   }
 
   private void readRow(Row row) {
@@ -107,5 +127,28 @@ public final class BulkCopy {
     } else {
       rows.addCopied(copyNumber, row.getLong(0), row.getBytes(1));
     }
+  }
+
+  /** Passes the messages of {@code dataType} to {@code consumer}, and errors to {@code handler}. */
+  private static ReplyHandler interceptMessages(
+      ReplyHandler handler, char dataType, Consumer<ByteBuf> consumer) {
+    return new ReplyHandler() {
+      @Override
+      public void onMessage(byte type, ByteBuf message) {
+        if (type == dataType) {
+          consumer.accept(message);
+        }
+      }
+
+      @Override
+      public void onError(PostgresException error) {
+        handler.onError(error);
+      }
+
+      @Override
+      public void onSkipped(PostgresException cause) {
+        handler.onSkipped(cause);
+      }
+    };
   }
 }

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /**
  * Computes the conflict keys of a large transaction one block at a time, and has its rows verified.
- * It blocks. This precedes the first part, whose early apply could lock the verifiers out.
+ * It blocks.
  */
 final class KeyStreamer {
   /** A table with more changed rows is locked as a whole. */
@@ -106,6 +106,25 @@ final class KeyStreamer {
     return false;
   }
 
+  /** Whether {@link #streamKeys} runs queries, which an early apply could lock out. */
+  boolean needsQueries() {
+    return layout
+        .streamBlocks()
+        .anyMatch(
+            block -> {
+              Table table = catalog.findTable(block.oid());
+              return table != null
+                  && (table.keys().derivation() != null || needsVerification(table, block));
+            });
+  }
+
+  private boolean needsVerification(Table table, RowBlock block) {
+    return !header.changesSchema()
+        && block.hasNewImages()
+        && (table.needsOwnerRights()
+            || block.maxEventBytes() > RowSizeVerifier.MAX_UNVERIFIED_BYTES);
+  }
+
   /** Passes on every key, except those of {@code unchangedTables}. */
   void streamKeys(Set<String> unchangedTables, Consumer<List<TableAccess>> output) {
     for (RowBlock block : layout.streamBlocks().toList()) {
@@ -118,11 +137,7 @@ final class KeyStreamer {
           (hasOwnKeys(table, block) && !unchangedTables.contains(table.rootName()))
               || !table.keys().referenceKeys().isEmpty()
               || table.keys().derivation() != null;
-      boolean needsVerification =
-          !header.changesSchema()
-              && block.hasNewImages()
-              && (table.needsOwnerRights()
-                  || block.maxEventBytes() > RowSizeVerifier.MAX_UNVERIFIED_BYTES);
+      boolean needsVerification = needsVerification(table, block);
       List<CaptureEvent> events = needsKeys || needsVerification ? block.readEvents() : List.of();
       if (needsVerification) {
         verifyRows(table, events);

@@ -133,15 +133,19 @@ final class LargeSubmission {
     Map<String, LockCoverage> coarseTables = keys.findCoarseTables();
     LargeUpload started =
         context.awaitOnLoop(() -> assigner.assignVersions(header).thenCompose(this::createUpload));
+    Set<String> unchangedTables =
+        Set.copyOf(context.awaitOnLoop(() -> started.begin(coarseTables)));
+    // The locks keep conflicting writers away from the early apply. An idle cluster has none, so
+    // there the keys are certified while the replicas work.
+    boolean areKeysFirst = started.hasConcurrentCommits() || keys.needsQueries();
+    if (!areKeysFirst) {
+      logSteps(catalog, layout, started);
+    }
     keys.streamKeys(
-        Set.copyOf(context.awaitOnLoop(() -> started.begin(coarseTables))),
-        accesses ->
-            context.awaitOnLoop(
-                () ->
-                    assigner
-                        .assignVersions(header.withTables(accesses))
-                        .thenCompose(part -> started.addKeys(part.tables()))));
-    logSteps(catalog, layout, started);
+        unchangedTables, accesses -> context.awaitOnLoop(() -> started.addKeys(accesses)));
+    if (areKeysFirst) {
+      logSteps(catalog, layout, started);
+    }
     return context.awaitOnLoop(() -> awaitReplicas(header, started, ownApply));
   }
 

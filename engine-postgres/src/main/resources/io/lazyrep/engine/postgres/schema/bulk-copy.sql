@@ -21,10 +21,12 @@ END $$;
 
 -- Precedes the COPY. It suspends the row triggers if extract_bulk_copy can take their place, and is
 -- likely to be cheaper: a trigger call takes as long as the scan of a page. An event gives the rows
--- their position, and a rollback to a savepoint removes it.
+-- their position, and a rollback to a savepoint removes it. The results are NULL unless the table is
+-- empty and the caller may read all of it. COPY TO then gets the rows in a third of the time.
 CREATE OR REPLACE FUNCTION lazyrep_internal.begin_bulk_copy(
-    secret bytea, table_id oid, copy_number integer, last_row_count bigint)
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+    secret bytea, table_id oid, copy_number integer, last_row_count bigint, caller name,
+    OUT exported_id bigint, OUT exported_name text, OUT type_ids text)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
     SET standard_conforming_strings = on @EVENT_PLANNER_SETTINGS@ AS $$
 DECLARE
     page_count bigint;
@@ -62,13 +64,19 @@ BEGIN
         PERFORM set_config('lazyrep_internal.bulk_copy', ARRAY[pg_stat_get_xact_tuples_inserted(table_id),
             table_id::bigint, page_count, event.transaction_id, event.command_id + 1]::text, true);
         SET LOCAL log_replication_commands = on;
+        SELECT c.oid::bigint, format('%I.%I', nspname, relname), string_agg(atttypid::text, ',' ORDER BY attnum)
+        INTO exported_id, exported_name, type_ids
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+        WHERE c.oid = table_id AND page_count = 0 AND attnum > 0 AND NOT (attisdropped OR relrowsecurity)
+            AND has_table_privilege(caller, c.oid, 'SELECT') AND has_schema_privilege(caller, n.oid, 'USAGE')
+        GROUP BY c.oid, nspname, relname;
     END IF;
 END $$;
 
 -- Follows the COPY. It returns the number of its rows without an image, and then each image with
--- the OID of the table, unless the triggers have recorded them. table_id is the table that the name
--- denotes now.
-CREATE OR REPLACE FUNCTION lazyrep_internal.extract_bulk_copy(secret bytea, table_id oid)
+-- the OID of the table, unless the triggers have recorded them or the agent has read exported_name.
+-- table_id is the table that the statement's name denotes now.
+CREATE OR REPLACE FUNCTION lazyrep_internal.extract_bulk_copy(secret bytea, table_id oid, exported_name text)
 RETURNS TABLE (number bigint, image bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_tidscan = on
     SET max_parallel_workers_per_gather = 0 AS $$
@@ -87,11 +95,16 @@ BEGIN
     RETURN QUERY SELECT coalesce(row_count, 0), NULL::bytea;
     IF state[2] IS NULL THEN
         RETURN;
-    ELSIF state[2] IS DISTINCT FROM table_id::bigint THEN
+    ELSIF state[2] IS DISTINCT FROM table_id::bigint
+        OR (exported_name IS NOT NULL AND to_regclass(exported_name)::oid IS DISTINCT FROM table_id)
+    THEN
         RAISE serialization_failure
             USING MESSAGE = 'a concurrent schema change has replaced the table of the COPY';
     END IF;
     SET LOCAL log_replication_commands = off;
+    IF exported_name IS NOT NULL THEN
+        RETURN;
+    END IF;
     -- Most rows are in new pages, but some can have filled the free space of any other.
     WHILE first_page > 0 LOOP
         first_page := greatest(0, first_page - search_page_count);
