@@ -8,10 +8,13 @@ import io.lazyrep.check.model.ModelKind;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -69,6 +72,33 @@ class LargeTransactionTest {
       assertContent(expectedContent);
     }
     assertThat(countEarlyCommits()).isGreaterThan(earlyCount);
+  }
+
+  @Test
+  void copiedRowsKeepTheirPositionAmongTheOtherChanges() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      Sql.execute(connection, "BEGIN; TRUNCATE t; SAVEPOINT s");
+      copyRows(connection, 1, 300);
+      Sql.execute(connection, "ROLLBACK TO s; TRUNCATE t");
+      copyRows(connection, 200, 600);
+      copyRows(connection, 601, 900);
+      Sql.execute(
+          connection, "UPDATE t SET code = -code WHERE id % 2 = 0; DELETE FROM t WHERE id > 800");
+      String expectedContent = Sql.queryValue(connection, CONTENT);
+      Sql.execute(connection, "COMMIT");
+      assertContent(expectedContent);
+    }
+  }
+
+  private static void copyRows(Connection connection, int firstId, int lastId) throws Exception {
+    String rows =
+        IntStream.rangeClosed(firstId, lastId)
+            .mapToObj(id -> id + "," + id + ",\n")
+            .collect(Collectors.joining());
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader(rows));
   }
 
   @Test

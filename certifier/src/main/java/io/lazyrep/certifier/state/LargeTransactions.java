@@ -5,7 +5,6 @@ import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.large.LockCoverage;
-import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
@@ -111,9 +110,7 @@ final class LargeTransactions {
    * writeset}, {@code CONFLICT} if one has committed after its snapshot, and otherwise null.
    */
   @Nullable Aborted findAbort(Writeset writeset, @Nullable Long ownId, long committedVersion) {
-    if (InjectedFault.SKIP_LARGE_LOCKS.isEnabled()) {
-      return null;
-    }
+
     for (int index = committed.size() - 1; index >= 0; index--) {
       Entry entry = committed.get(index);
       if (entry.version <= writeset.snapshotVersion()) {
