@@ -44,3 +44,11 @@ A certifier now applies 16 MB of further entries above the limit, unless its dis
 limit would have let a second large writeset into memory. Decoding, hashing and recording the keys still
 occupy its event loop, for about 0.6 s in that run. A transaction that needs a later commit still waits
 for the replicas' apply, and got `57P03` in that run.
+
+## Tables that have rows
+
+[Large transactions](large-transactions.md) removed the events table from this path, and with it the stall. The scan now
+also serves a table with pages. It selects by `xmin` and `cmin`, searches backward from the old end until it has as many
+rows as the statistics counted, and is not used once the transaction has updated or deleted a row of the table, which
+rules out combo command ids. In the worst case it reads the whole table, so the size of the previous `COPY` decides.
+A million rows took 10.8 s with the trigger and 6.1 s without it, against 3.5 s on one server, on a shared machine.

@@ -19,9 +19,12 @@ public sealed interface LargeRecord {
    * A slice of a chunk, which is a piece of the changes in the engine's own format.
    *
    * @param index counts the parts of the transaction from 0
+   * @param isPaced whether other transactions were committing. Replicas then wait for the last
+   *     part, so that their uncommitted transaction prevents pruning for as short a time as
+   *     possible.
    */
   @Tag(0x1a01)
-  record Part(long largeId, int index, End end, boolean changesSchema, byte[] bytes)
+  record Part(long largeId, int index, End end, boolean isPaced, byte[] bytes)
       implements LargeRecord {}
 
   /** What a part completes. */

@@ -164,7 +164,7 @@ public final class LargeUpload {
               largeId,
               partCount++,
               completes,
-              header.changesSchema(),
+              hasConcurrentCommits || isClusterBusy(),
               Arrays.copyOfRange(chunk, start, end));
       unsent.add(createCommand(List.of(), Map.of(), part.encode()));
     }

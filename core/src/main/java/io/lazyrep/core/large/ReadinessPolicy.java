@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the commit record of a large transaction is logged. A replica that is not ready then
- * falls behind until it is, so the commit waits for half of the replicas, and under load as long
- * again for the others. It does not wait for one that is down or silent.
+ * falls behind until it is, and one that is ready cannot prune until then. So the commit waits for
+ * half of the replicas, and under load up to half as long again for seven eighths. It does not wait
+ * for one that is down or silent.
  */
 final class ReadinessPolicy {
   enum Decision {
@@ -56,9 +57,9 @@ final class ReadinessPolicy {
       return Decision.WAIT;
     }
     if (deadlineNanos == null) {
-      deadlineNanos = nowNanos + (nowNanos - startNanos);
+      deadlineNanos = nowNanos + (nowNanos - startNanos) / 2;
     }
-    return applyingCount == 0 || !isClusterBusy || nowNanos - deadlineNanos >= 0
+    return applyingCount <= states.size() / 8 || !isClusterBusy || nowNanos - deadlineNanos >= 0
         ? Decision.COMMIT
         : Decision.WAIT;
   }

@@ -15,11 +15,19 @@ class ReadinessPolicyTest {
   private final ReadinessPolicy policy = new ReadinessPolicy(0);
 
   @Test
-  void slowReplicaDelaysTheCommitByTheTimeThatHalfOfThemNeeded() {
+  void slowReplicaDelaysTheCommitByHalfTheTimeOfTheOthers() {
     assertThat(decideAt(9, true, READY, APPLYING, APPLYING)).isEqualTo(Decision.WAIT);
     assertThat(decideAt(10, true, READY, READY, APPLYING)).isEqualTo(Decision.WAIT);
-    assertThat(decideAt(19, true, READY, READY, APPLYING)).isEqualTo(Decision.WAIT);
-    assertThat(decideAt(20, true, READY, READY, APPLYING)).isEqualTo(Decision.COMMIT);
+    assertThat(decideAt(14, true, READY, READY, APPLYING)).isEqualTo(Decision.WAIT);
+    assertThat(decideAt(15, true, READY, READY, APPLYING)).isEqualTo(Decision.COMMIT);
+  }
+
+  @Test
+  void oneOfEightReplicasIsNotAwaited() {
+    assertThat(decideAt(10, true, READY, READY, READY, READY, READY, READY, APPLYING, APPLYING))
+        .isEqualTo(Decision.WAIT);
+    assertThat(decideAt(11, true, READY, READY, READY, READY, READY, READY, READY, APPLYING))
+        .isEqualTo(Decision.COMMIT);
   }
 
   @Test

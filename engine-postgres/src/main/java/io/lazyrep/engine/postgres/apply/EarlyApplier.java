@@ -53,8 +53,26 @@ public final class EarlyApplier {
   private static final class OpenTransaction {
     int partCount;
     @Nullable EarlyApply apply;
+
+    /** See {@link LargeRecord.Part#isPaced}. */
+    boolean isDeferred;
+
+    boolean isConfirmed;
+
+    boolean isInPlace;
+    Runnable reporter = () -> {};
     Cancellable reporting = () -> {};
     Cancellable lastReport = () -> {};
+
+    ApplyReport.State getState() {
+      if (apply == null) {
+        return isInPlace ? ApplyReport.State.READY : ApplyReport.State.APPLYING;
+      }
+      if (!apply.isIntact()) {
+        return ApplyReport.State.FAILED;
+      }
+      return apply.getApplied().isDone() ? ApplyReport.State.READY : ApplyReport.State.APPLYING;
+    }
 
     void stopReporting() {
       reporting.cancel();
@@ -114,7 +132,7 @@ public final class EarlyApplier {
     return PartStore.countOpenParts(connection)
         .thenAccept(
             partCounts -> {
-              partCounts.forEach(this::recordParts);
+              partCounts.forEach((largeId, partCount) -> recordParts(largeId, partCount, false));
               store.deleteObsoleteParts();
             });
   }
@@ -135,7 +153,10 @@ public final class EarlyApplier {
     for (CommittedWriteset writeset : batch) {
       LargeRecord record = LargeRecord.decode(writeset.changes());
       if (record instanceof LargeRecord.Part part) {
-        recordParts(part.largeId(), part.index() + 1);
+        recordParts(
+            part.largeId(),
+            part.index() + 1,
+            part.isPaced() && part.end() != LargeRecord.End.TRANSACTION);
       } else if (record instanceof LargeRecord.Retain retain) {
         retainTransactions(retain.openIds());
         store.deleteObsoleteParts();
@@ -154,7 +175,7 @@ public final class EarlyApplier {
     }
   }
 
-  private void recordParts(long largeId, int partCount) {
+  private void recordParts(long largeId, int partCount, boolean isDeferred) {
     OpenTransaction open = transactions.get(largeId);
     if (open == null) {
       open = new OpenTransaction();
@@ -165,6 +186,8 @@ public final class EarlyApplier {
     if (open.apply != null) {
       open.apply.setStoredPartCount(open.partCount);
     }
+    open.isDeferred = isDeferred;
+    startIfDue(largeId, open);
   }
 
   /** The log of a restored backup never ends the transactions that were open in it. */
@@ -178,59 +201,56 @@ public final class EarlyApplier {
                   new Command.ReadApplyReports(largeId),
                   result -> {
                     if (result instanceof CommandResult.ApplyReports) {
-                      startEarly(member, largeId, open);
+                      startReporting(member, largeId, open);
+                      startIfDue(largeId, open);
                     }
                   });
     }
   }
 
-  private void startEarly(Membership member, long largeId, OpenTransaction open) {
+  private void startReporting(Membership member, long largeId, OpenTransaction open) {
     Origin origin = origins.get(largeId);
-    Runnable report =
+    open.isConfirmed = true;
+    open.isInPlace = origin != null && origin.isInPlace();
+    open.reporter =
         () -> {
           open.lastReport.cancel();
           open.lastReport =
               member
                   .certifier()
                   .submit(
-                      new Command.ReportApply(largeId, member.nodeId(), getState(open.apply)),
+                      new Command.ReportApply(largeId, member.nodeId(), open.getState()),
                       result -> {});
         };
-    open.reporting = member.scheduler().scheduleRepeating(ApplyReport.INTERVAL, report);
-    if (origin == null || !origin.isInPlace()) {
-      EarlyApply apply = new EarlyApply(largeId, open.partCount, connector.getEventLoop());
-      open.apply = apply;
-      apply.start(connect(true), plannerSupplier.get(), origin != null);
-      apply
-          .getApplied()
-          .whenComplete(
-              (done, failure) -> {
-                boolean isOpen = Objects.equals(transactions.get(largeId), open);
-                if (isOpen) {
-                  report.run();
-                }
-                if (failure != null && isOpen) {
-                  LOG.warn("cannot apply a large transaction early: {}", failure.getMessage());
-                }
-                if (origin != null && failure == null) {
-                  origin.applied().complete(apply);
-                } else if (origin != null) {
-                  origin.applied().completeExceptionally(failure);
-                }
-              });
-      startListener.run();
-    }
-    report.run();
+    open.reporting = member.scheduler().scheduleRepeating(ApplyReport.INTERVAL, open.reporter);
+    open.reporter.run();
   }
 
-  /** {@code apply} is null for a transaction that commits in place. */
-  private static ApplyReport.State getState(@Nullable EarlyApply apply) {
-    if (apply != null && !apply.isIntact()) {
-      return ApplyReport.State.FAILED;
+  private void startIfDue(long largeId, OpenTransaction open) {
+    if (!open.isConfirmed || open.isDeferred || open.isInPlace || open.apply != null) {
+      return;
     }
-    return apply == null || apply.getApplied().isDone()
-        ? ApplyReport.State.READY
-        : ApplyReport.State.APPLYING;
+    Origin origin = origins.get(largeId);
+    EarlyApply apply = new EarlyApply(largeId, open.partCount, connector.getEventLoop());
+    open.apply = apply;
+    apply.start(connect(true), plannerSupplier.get(), origin != null);
+    apply
+        .getApplied()
+        .whenComplete(
+            (done, failure) -> {
+              if (Objects.equals(transactions.get(largeId), open)) {
+                open.reporter.run();
+                if (failure != null) {
+                  LOG.warn("cannot apply a large transaction early: {}", failure.getMessage());
+                }
+              }
+              if (origin != null && failure == null) {
+                origin.applied().complete(apply);
+              } else if (origin != null) {
+                origin.applied().completeExceptionally(failure);
+              }
+            });
+    startListener.run();
   }
 
   private CompletableFuture<BackendConnection> connect(boolean hasLowPriority) {
