@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,5 +112,15 @@ public final class WireFormat {
     if (body.isReadable()) {
       throw new SqlErrorException(SqlError.PROTOCOL_VIOLATION, "invalid message format");
     }
+  }
+
+  /** Returns the length of {@code messages} without a final CommandComplete. */
+  public static int getLengthBeforeCommandComplete(byte[] messages) {
+    ByteBuffer buffer = ByteBuffer.wrap(messages);
+    int start = 0;
+    for (int next = 0; next < messages.length; next += 1 + buffer.getInt(next + 1)) {
+      start = next;
+    }
+    return messages.length > 0 && messages[start] == 'C' ? start : messages.length;
   }
 }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lock waits and isolation levels, between the sessions of two dispatchers. */
@@ -163,6 +164,28 @@ class RowLocksTest {
       }
     }
     assertThat(Sql.queryValue(session, "SHOW transaction_isolation")).isEqualTo("read committed");
+  }
+
+  /** A new reference locks its parent row, and does not raise the version of the parent table. */
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO sales VALUES (1), COMMIT",
+    "INSERT INTO sales VALUES (1), ROLLBACK",
+    LOCK_FIRST + ", COMMIT",
+    LOCK_FIRST + ", ROLLBACK"
+  })
+  void noLockIsVisibleAfterTheEndOfItsTransaction(String statement, String end)
+      throws SQLException {
+    cluster.execute("CREATE TABLE sales (stock_id int REFERENCES stock)");
+    try {
+      for (int round = 0; round < 30; round++) {
+        executeEach(first, BEGIN_READ_COMMITTED, statement, end);
+        String policy = round % 2 == 0 ? " SKIP LOCKED" : " NOWAIT";
+        assertThat(Sql.queryColumn(second, LOCK_FIRST + policy)).containsExactly("1");
+      }
+    } finally {
+      cluster.execute("DROP TABLE sales");
+    }
   }
 
   private static void assertWaits(Future<?> statement) {

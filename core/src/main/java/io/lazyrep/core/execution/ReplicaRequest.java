@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Messages from a dispatcher to a replica. Ids are unique within a link. Closing the link aborts
  * its attempts and closes its pinned sessions. A message for an ended attempt is ignored, except
- * that {@link Run} and {@link Resolve} are always answered.
+ * that {@link Run}, {@link RollBack} and {@link Resolve} are always answered.
  */
 public sealed interface ReplicaRequest {
   Protocol<ReplicaRequest, ReplicaResponse> PROTOCOL =
@@ -37,6 +37,12 @@ public sealed interface ReplicaRequest {
 
   /** Rolls the attempt back in any state. No reply, and a Run in flight gets no Done. */
   record Abort(long attemptId) implements ReplicaRequest {}
+
+  /**
+   * Aborts an attempt that has no Run in flight. The reply is a Done, after which no new statement
+   * at home sees the attempt's locks.
+   */
+  record RollBack(long attemptId) implements ReplicaRequest {}
 
   /** Cancels the Run in flight, which then ends with 57014 unless it was about to complete. */
   record Cancel(long attemptId) implements ReplicaRequest {}

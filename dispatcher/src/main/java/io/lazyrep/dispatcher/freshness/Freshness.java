@@ -165,6 +165,11 @@ public final class Freshness {
       required = versions.getSchemaVersion();
     }
     for (ParsedStatement statement : batch.getStatements()) {
+      if (statement.rowLocking().observesLocks()) {
+        // A committed transaction keeps its locks until it is applied, also in a table that it has
+        // only referenced, and whose version it has not raised.
+        return barrierVersion;
+      }
       Analysis analysis = findAnalysis(statement);
       if (analysis == null || analysis.tables() == null) {
         if (!isBlindInsertionAllowed || !TableCreation.isStandalone(statement)) {

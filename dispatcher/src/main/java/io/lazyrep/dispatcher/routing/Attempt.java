@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -198,6 +199,38 @@ public final class Attempt {
   public void settle(long version) {
     sendIfOpen(new ReplicaRequest.Settle(id, version));
     end();
+  }
+
+  /**
+   * Aborts an attempt that has no request in flight, and runs {@code callback} once its replica has
+   * confirmed that or has failed, or after {@code timeout}.
+   */
+  public void rollBack(Duration timeout, Runnable callback) {
+    Cancellable timer =
+        replica
+            .getScheduler()
+            .schedule(
+                timeout,
+                () -> {
+                  abort();
+                  callback.run();
+                });
+    requiredVersion = 0;
+    sendRequest(
+        new ReplicaRequest.RollBack(id),
+        new Listener() {
+          @Override
+          public void onOutput(Attempt attempt, byte[] messages) {}
+
+          @Override
+          public void onLockCall(Attempt attempt, LockCall call) {}
+
+          @Override
+          public void onDone(Attempt attempt, byte[] messages, Completion completion) {
+            timer.cancel();
+            callback.run();
+          }
+        });
   }
 
   /** Idempotent. The listener gets no further call. */

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.session.PipelineState.AwaitingReply;
 import io.lazyrep.dispatcher.session.PipelineState.ChangingIndex;
@@ -30,6 +31,7 @@ import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.ConcurrentStatement;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -71,6 +73,9 @@ final class Pipeline implements ResultListener {
   private Batch batch = new Batch();
   private PipelineState state = Simple.READY;
   private boolean isInScript;
+
+  /** The CommandComplete of the last {@link #commitCopy}. */
+  private byte[] heldCompletion = new byte[0];
 
   Pipeline(ClusterAccess cluster, SessionContext context, ClientOutput output, Owner owner) {
     this.cluster = cluster;
@@ -209,9 +214,30 @@ final class Pipeline implements ResultListener {
     }
   }
 
-  /** Rolls back. The batch must be empty. */
+  /**
+   * Ends the {@code COPY FROM STDIN} that ends a Query message, and commits. As on one server, its
+   * CommandComplete follows the commit, and an error of the commit replaces it.
+   */
+  void commitCopy() {
+    execute(
+        Purpose.END_COPY,
+        () -> {
+          byte[] completion = heldCompletion;
+          commit(() -> onOutput(completion));
+        },
+        null);
+  }
+
+  /** Rolls back, and waits for the release of row locks at home. The batch must be empty. */
   void rollBack(Runnable next) {
-    endTransaction(DispatcherMetrics.TransactionOutcome.ROLLED_BACK, next);
+    Runnable end = () -> endTransaction(DispatcherMetrics.TransactionOutcome.ROLLED_BACK, next);
+    Attempt holder = transaction.findLockHolder();
+    if (holder == null) {
+      end.run();
+    } else {
+      Duration timeout = Duration.ofNanos(cluster.timeouts().replicaNanos());
+      awaitRelease(callback -> holder.rollBack(timeout, callback), end);
+    }
   }
 
   /** Fails with {@code error} if the operations so far succeed. */
@@ -308,7 +334,12 @@ final class Pipeline implements ResultListener {
 
   @Override
   public void onOutput(byte[] messages) {
-    if (!(state instanceof Executing executing && executing.purpose() == Purpose.RUN_HIDDEN)) {
+    Purpose purpose = state instanceof Executing executing ? executing.purpose() : null;
+    if (purpose == Purpose.END_COPY) {
+      int length = WireFormat.getLengthBeforeCommandComplete(messages);
+      output.getBuffer().writeBytes(messages, 0, length);
+      heldCompletion = Arrays.copyOfRange(messages, length, messages.length);
+    } else if (purpose != Purpose.RUN_HIDDEN) {
       undoLog.confirmAndCopy(messages, output.getBuffer());
       ReadAddresses addresses = transaction.getReadAddresses();
       if (addresses != null) {

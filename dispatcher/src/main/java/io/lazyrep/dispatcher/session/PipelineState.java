@@ -43,6 +43,8 @@ sealed interface PipelineState {
     RUN,
     /** As {@link #RUN}, but the client does not see its result. */
     RUN_HIDDEN,
+    /** Like {@link #RUN}, and its CommandComplete is held until the commit. */
+    END_COPY,
     /** As {@link #RUN}, but it only prepares statements. */
     PREPARE,
     /** It prepares statements in a transaction of its own. */

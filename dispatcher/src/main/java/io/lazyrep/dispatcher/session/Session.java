@@ -307,7 +307,11 @@ final class Session implements Pipeline.Owner {
               : "unexpected message type " + type;
       pipeline.forward(
           type == 'c' ? new Operation.CopyDone() : new Operation.CopyFail(failure), null);
-      pipeline.runBatch();
+      if (script != null && !script.hasNext() && !pipeline.getTransaction().isExplicit()) {
+        pipeline.commitCopy();
+      } else {
+        pipeline.runBatch();
+      }
     }
   }
 

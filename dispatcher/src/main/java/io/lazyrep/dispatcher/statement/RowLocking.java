@@ -9,13 +9,20 @@ public enum RowLocking {
   NONE,
   /** {@code FOR UPDATE}, {@code FOR NO KEY UPDATE}, {@code FOR SHARE} or {@code FOR KEY SHARE}. */
   ALL_ROWS,
-  /** Such a clause in a statement that may limit its rows, write, or not wait. */
+  /** Such a clause in a statement that may limit its rows or write. */
   OTHER,
+  /** A clause with {@code NOWAIT}. */
+  NOWAIT,
   /** A clause with {@code SKIP LOCKED}. */
   SKIPS;
 
   private static final List<String> OTHER_WORDS =
-      List.of("limit", "fetch", "offset", "nowait", "with", "into");
+      List.of("limit", "fetch", "offset", "with", "into");
+
+  /** Whether the result depends on the locks that others hold at the moment. */
+  public boolean observesLocks() {
+    return this == NOWAIT || this == SKIPS;
+  }
 
   static RowLocking find(StatementKind kind, List<Token> tokens) {
     RowLocking locking = NONE;
@@ -34,6 +41,9 @@ public enum RowLocking {
       } else if (locking == ALL_ROWS && previous.isWord("skip") && token.isWord("locked")) {
         return SKIPS;
       }
+    }
+    if (locking == ALL_ROWS && tokens.stream().anyMatch(token -> token.isWord("nowait"))) {
+      return NOWAIT;
     }
     return locking == ALL_ROWS
             && tokens.stream().anyMatch(token -> OTHER_WORDS.stream().anyMatch(token::isWord))

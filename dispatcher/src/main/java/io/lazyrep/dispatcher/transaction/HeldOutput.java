@@ -1,7 +1,7 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.dispatcher.routing.Attempt;
-import java.nio.ByteBuffer;
+import io.lazyrep.pgwire.WireFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,14 +45,8 @@ final class HeldOutput {
   /** In the simple protocol a failed commit replaces the CommandComplete of the last statement. */
   void removeFinalCommandComplete() {
     byte[] last = parts.get(parts.size() - 1);
-    ByteBuffer messages = ByteBuffer.wrap(last);
-    int start = 0;
-    for (int next = 0; next < last.length; next += 1 + messages.getInt(next + 1)) {
-      start = next;
-    }
-    if (last.length > 0 && last[start] == 'C') {
-      parts.set(parts.size() - 1, Arrays.copyOf(last, start));
-    }
+    parts.set(
+        parts.size() - 1, Arrays.copyOf(last, WireFormat.getLengthBeforeCommandComplete(last)));
   }
 
   void release() {

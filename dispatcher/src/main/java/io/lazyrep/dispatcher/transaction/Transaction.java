@@ -197,6 +197,13 @@ public final class Transaction {
     return hasEffects || (isExplicit && revealedId != null);
   }
 
+  /** Returns its attempt if that is open at home and can hold locks, or else null. */
+  public @Nullable Attempt findLockHolder() {
+    return hasEffects && attempt != null && attempt.isAtHome() && !attempt.hasEnded()
+        ? attempt
+        : null;
+  }
+
   /** Whether it has started, and its next batch must fail because the attempt has ended. */
   public boolean hasLostAttempt() {
     return attempt != null && attempt.hasEnded();

@@ -2,6 +2,8 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Link;
@@ -84,6 +86,16 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
           .startRun(run);
     } else if (request instanceof ReplicaRequest.Abort abort) {
       attempts.remove(abort.attemptId());
+    } else if (request instanceof ReplicaRequest.RollBack rollBack) {
+      attempts.remove(rollBack.attemptId());
+      Outcome outcome = new Outcome.Aborted(SqlError.of(SqlError.QUERY_CANCELED, "rolled back"));
+      source.send(
+          new ReplicaResponse.Done(
+              rollBack.attemptId(),
+              new byte[0],
+              Completion.of(outcome, 0),
+              getAppliedVersion(),
+              0));
     } else if (request instanceof ReplicaRequest.Settle settle) {
       attempts.remove(settle.attemptId());
     } else if (request instanceof ReplicaRequest.Cancel cancel) {

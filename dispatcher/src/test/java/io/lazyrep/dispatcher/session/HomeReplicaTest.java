@@ -42,6 +42,27 @@ class HomeReplicaTest {
   }
 
   @Test
+  void onlyALockHolderWaitsForTheConfirmationOfItsRollback() {
+    client.query("BEGIN; UPDATE fans");
+    assertThat(client.query("ROLLBACK")).isEqualTo("C:ROLLBACK Z:I");
+    assertThat(cluster.countRequests(ReplicaRequest.RollBack.class)).isZero();
+
+    client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
+    assertThat(client.query("ROLLBACK")).isEqualTo("C:ROLLBACK Z:I");
+    assertThat(cluster.countRequests(ReplicaRequest.RollBack.class)).isEqualTo(1);
+    assertThat(cluster.countOpenAttempts()).isZero();
+  }
+
+  @Test
+  void aRollbackSucceedsWhileTheHomeIsSilent() {
+    client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
+    cluster.getLastReplica(client).reactor.setPaused(true);
+    client.startQuery("ROLLBACK");
+    assertThat(client.receiveForMillis(100)).isEmpty();
+    assertThat(client.awaitReady()).isEqualTo("C:ROLLBACK Z:I");
+  }
+
+  @Test
   void aWaiterAtHomeIsNotSentToASecondReplica() {
     client.query("SELECT seats FOR UPDATE");
     cluster.getLastReplica(client).isEngineStalled = true;

@@ -114,6 +114,20 @@ class ProtocolTest {
   }
 
   @Test
+  void completesACopyOnlyAfterItsCommit() {
+    client.startQuery("COPY seats FROM STDIN");
+    client.receiveForMillis(10);
+    client.write(FrontendMessages::writeCopyDone);
+    assertThat(client.awaitReady()).isEqualTo("C:COPY 0 Z:I");
+
+    client.startQuery("COPY seats FROM STDIN");
+    client.receiveForMillis(10);
+    cluster.certifier.commitForeignWrite("seats");
+    client.write(FrontendMessages::writeCopyDone);
+    assertThat(client.awaitReady()).isEqualTo("E:40001 Z:I");
+  }
+
+  @Test
   void rollsBackAFailedCopyOfTheExtendedProtocol() {
     assertThat(
             client.exchange(

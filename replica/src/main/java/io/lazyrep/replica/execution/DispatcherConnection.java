@@ -69,6 +69,9 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     } else if (message instanceof ReplicaRequest.Abort abort) {
       responses.discard(abort.attemptId());
       withAttempt(abort.attemptId(), AgentAttempt::abort);
+    } else if (message instanceof ReplicaRequest.RollBack rollBack) {
+      withAttempt(rollBack.attemptId(), AgentAttempt::abort);
+      sendOutcome(rollBack.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
     } else if (message instanceof ReplicaRequest.KeepLocks keep) {
       withAttempt(keep.attemptId(), AgentAttempt::keepLocks);
     } else if (message instanceof ReplicaRequest.SubmitPreview submit) {

@@ -72,6 +72,7 @@ public final class BackendPool {
   /** Borrowers whose pinned backend is still rolling its previous transaction back. */
   private final Map<PooledBackend, Borrower> pinnedWaiters = new HashMap<>();
 
+  private final LockReleases lockReleases = new LockReleases();
   private int openingCount;
   private long loginEpoch;
   private boolean isDispatchScheduled;
@@ -206,6 +207,10 @@ public final class BackendPool {
 
   ReplicatedDatabase getDatabase() {
     return database;
+  }
+
+  public LockReleases getLockReleases() {
+    return lockReleases;
   }
 
   /** Sends the deferred ROLLBACK of each backend that stays idle. */

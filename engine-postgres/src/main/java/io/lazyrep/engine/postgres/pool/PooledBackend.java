@@ -90,6 +90,7 @@ public final class PooledBackend {
   private boolean mayDeferRollback;
   private boolean isRollbackPending;
   private @Nullable CompletableFuture<?> lastSignal;
+  private CompletableFuture<Void> rollbackEnd = CompletableFuture.completedFuture(null);
 
   PooledBackend(
       BackendConnection connection,
@@ -195,6 +196,16 @@ public final class PooledBackend {
     }
   }
 
+  /**
+   * Makes the next {@link #release} roll back at once. The result completes when the locks are
+   * released, or the connection has ended.
+   */
+  public CompletableFuture<Void> expectRollback() {
+    mayDeferRollback = false;
+    rollbackEnd = new CompletableFuture<>();
+    return rollbackEnd;
+  }
+
   /** Stops whatever runs, rolls back, and returns this backend to the pool. */
   public void release() {
     borrower = null;
@@ -219,6 +230,9 @@ public final class PooledBackend {
 
   private void rollBack() {
     runsUnwrappedReads = false;
+    if (!connection.isOpen() || connection.getTransactionStatus() == 'I') {
+      rollbackEnd.complete(null);
+    }
     if (!connection.isOpen()) {
       return;
     }

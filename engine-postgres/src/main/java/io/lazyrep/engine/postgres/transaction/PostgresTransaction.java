@@ -141,7 +141,16 @@ public final class PostgresTransaction
     operations = runOperations;
     entries = runEntries;
     finishes = finish;
-    startRun();
+    CompletableFuture<Void> rollbacks =
+        isAtHome() && !runOperations.isEmpty() && (writer == null || !writer.isCopying())
+            ? executor.getPool().getLockReleases().findPendingRollbacks()
+            : null;
+    if (rollbacks == null) {
+      startRun();
+    } else {
+      state = State.ACQUIRING;
+      continueAfter(rollbacks, rolledBack -> startRun());
+    }
   }
 
   private void startRun() {
@@ -633,6 +642,10 @@ public final class PostgresTransaction
     } else if (previous == State.IDLE && backend != null) {
       // It has only read, so it holds no lock that a writer waits for.
       backend.allowDeferredRollback();
+    }
+    if (backend != null && previous != State.RUNNING && mayHoldAwaitedLocks()) {
+      // Nobody waits for a running statement, whose cancellation can take long.
+      executor.getPool().getLockReleases().addRollback(backend.expectRollback());
     }
     previewer.recordEnd();
     if (previous == State.ACQUIRING && backend == null) {
