@@ -55,9 +55,15 @@ was wrong too: one can duplicate an unchecked row that it has not seen. So there
 Members of a unique index add its keys, replace updates in place, and invalidate all scopes of the table.
 That lasts only for the last two phases, which follow the builds.
 
+A statement whose run overlapped the commit was still aborted, once in 576 transactions, because its
+analysis had become outdated. These commits add no trigger, so they are now exempt from that check. Three runs
+of 42 changes beside ten writers then had no error in 14,123 transactions.
+
 Four writers that never retry, with `RETURNING id` and `clock_timestamp()` in each transaction, had no
 error during three builds, a drop, a `REINDEX` and a validation. In 110 s with 10 kills and 4 pauses of
 replicas, the history checker ran 373 migrations and found no anomaly. 34 of 77 unique builds met a duplicate.
+Two further runs with failures of dispatchers and the certifier found none either: one with large transactions
+and a wiped replica, and one on PostgreSQL 18.
 
 ## VALIDATE CONSTRAINT
 
@@ -69,7 +75,8 @@ statement, which then does nothing. That needs no parser, and works in a transac
 
 Its fence covered the origin's execution, the trial and the apply. If the server shows that the command
 checked no row, it may commit after any other writes, and needs no fence. The origin's applier then waits
-for it, for up to 200 ms. After a failure it takes the fence.
+for it, for up to 500 ms, since the statement took up to 183 ms here. After a failure it
+takes the fence. It never takes the path of large transactions, which would lock the table on all replicas.
 
 Twelve alternating rounds on three replicas, with four writers and two readers of the table. Median and
 range, in ms:

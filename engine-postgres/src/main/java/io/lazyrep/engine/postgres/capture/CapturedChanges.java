@@ -156,6 +156,12 @@ public final class CapturedChanges {
     return true;
   }
 
+  /** Whether its only DDL adds columns without reading a row, which replicas apply at once. */
+  boolean hasOnlyUncheckedColumns() {
+    return events.stream().anyMatch(event -> event.kind() == CaptureEvent.UNCHECKED_COLUMN)
+        && events.stream().filter(event -> event.kind() == CaptureEvent.DDL_START).count() == 1;
+  }
+
   public List<Step> listSequenceBounds() {
     return List.copyOf(callEffects.getSequenceBounds());
   }

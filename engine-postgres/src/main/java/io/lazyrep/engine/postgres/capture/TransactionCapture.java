@@ -147,7 +147,8 @@ public final class TransactionCapture {
         context.large() != null
             && firstDdlNanos != null
             && System.nanoTime() - firstDdlNanos > context.large().slowDdlNanos()
-            && changes.changesSchema();
+            && changes.changesSchema()
+            && !changes.hasOnlyUncheckedColumns();
     if (isSlow || rows.isLarge()) {
       changes.setLargeRows(rows);
     } else {

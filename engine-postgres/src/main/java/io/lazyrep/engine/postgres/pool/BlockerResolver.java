@@ -29,7 +29,7 @@ public final class BlockerResolver {
   private static final long TERMINATION_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The lag of one replica costs less than a fence, which stops the table's writers on all. */
-  private static final long COLUMN_ADDITION_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long COLUMN_ADDITION_NANOS = Duration.ofMillis(500).toNanos();
 
   private final ReplicatedDatabase database;
   private final BackendPool pool;
