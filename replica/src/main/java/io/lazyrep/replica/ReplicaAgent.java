@@ -16,6 +16,7 @@ import io.lazyrep.replica.apply.ApplyFailures;
 import io.lazyrep.replica.apply.ApplyLag;
 import io.lazyrep.replica.apply.ApplyPacing;
 import io.lazyrep.replica.apply.StreamApplier;
+import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.contention.SemaphoreTable;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineCorruptionException;
@@ -63,6 +64,7 @@ public final class ReplicaAgent {
   private final ImageService images = new ImageService(this);
   private final ApplyFailures applyFailures = new ApplyFailures();
   private final SemaphoreTable semaphores;
+  private final HomeAdmission homeAdmission;
   private final ApplyPacing pacing;
   private final ApplyLag applyLag;
   private final DistributionSummary batchSizes;
@@ -92,6 +94,7 @@ public final class ReplicaAgent {
     this.rebuilder = rebuilder;
     recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
+    homeAdmission = new HomeAdmission(reactor, () -> isServing && engine.isFull());
     pacing = new ApplyPacing(reactor);
     applyLag = new ApplyLag(reactor, metrics);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
@@ -393,6 +396,10 @@ public final class ReplicaAgent {
 
   public Engine getEngine() {
     return engine;
+  }
+
+  public HomeAdmission getHomeAdmission() {
+    return homeAdmission;
   }
 
   public SemaphoreTable getSemaphores() {

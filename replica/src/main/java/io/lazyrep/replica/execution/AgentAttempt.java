@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.replica.ReplicaAgent;
+import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.util.Objects;
@@ -26,6 +27,7 @@ final class AgentAttempt implements TransactionListener {
   private final DispatcherConnection connection;
   private @Nullable EngineTransaction transaction;
   private @Nullable Cancellable holdBack;
+  private HomeAdmission.@Nullable Ticket ticket;
   private @Nullable Consumer<Boolean> lockCallback;
   private Cancellable lockResultDelay = () -> {};
   private long beginVersion;
@@ -48,6 +50,16 @@ final class AgentAttempt implements TransactionListener {
   void run(ReplicaRequest.Run run) {
     setRunning(true);
     isFinishing = run.finish();
+    if (start.isAtHome() && !start.isPinned() && ticket == null) {
+      ticket = agent.getHomeAdmission().createTicket(() -> isRunning, () -> awaitVersion(run));
+      holdBack = ticket;
+      ticket.request();
+    } else {
+      awaitVersion(run);
+    }
+  }
+
+  private void awaitVersion(ReplicaRequest.Run run) {
     long requiredVersion = Math.max(start.requiredVersion(), run.requiredVersion());
     if (requiredVersion <= agent.getAppliedVersion().get()) {
       runInEngine(run);
@@ -95,7 +107,7 @@ final class AgentAttempt implements TransactionListener {
   }
 
   void settle(long version) {
-    connection.removeAttempt(id);
+    end();
     Objects.requireNonNull(transaction).settle(version);
   }
 
@@ -125,7 +137,7 @@ final class AgentAttempt implements TransactionListener {
 
   void abort() {
     setRunning(false);
-    connection.removeAttempt(id);
+    end();
     lockResultDelay.cancel();
     if (holdBack != null) {
       holdBack.cancel();
@@ -172,7 +184,7 @@ final class AgentAttempt implements TransactionListener {
       agent.expectCommit();
     }
     if (endsAttempt(completion.outcome())) {
-      connection.removeAttempt(id);
+      end();
     }
     connection.sendForAttempt(
         id,
@@ -184,6 +196,13 @@ final class AgentAttempt implements TransactionListener {
   public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
     lockCallback = resultCallback;
     connection.sendForAttempt(id, new ReplicaResponse.LockCalled(id, call));
+  }
+
+  private void end() {
+    connection.removeAttempt(id);
+    if (ticket != null) {
+      ticket.cancel();
+    }
   }
 
   private boolean endsAttempt(Outcome outcome) {

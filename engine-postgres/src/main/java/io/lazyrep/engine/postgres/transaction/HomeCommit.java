@@ -89,7 +89,8 @@ final class HomeCommit implements PendingCommit.Owner {
 
   @Override
   public boolean hasEvents() {
-    return transaction.getWriter().getEffects().needsExtraction();
+    RowCaptureMode captureMode = transaction.getWriter().getEffects().getCaptureMode();
+    return captureMode == null || captureMode.usesTriggers();
   }
 
   @Override
