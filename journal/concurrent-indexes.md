@@ -87,6 +87,14 @@ range, in ms:
 | With the fence, as in a transaction block | 163 (114 to 231) | 48 (23 to 71) |
 | Without it | 48 (34 to 78) | 46 (33 to 81) |
 
+## Beside the on-sale
+
+One run at 2,000 transactions per second, on three replicas with a million seats: two new columns, two
+index builds and a drop on `seats`. No transaction failed or got `40001`, and the longest gap between commits
+was 146 ms. The worst second's update p99 was 311 ms at a new column and 127 ms at an index, against 28 to
+128 ms without a migration. An earlier run at 3,000 per second proved nothing: the machine could not sustain
+that rate even before the first statement.
+
 ## Open
 
 - `DETACH PARTITION CONCURRENTLY` is ordinary DDL. It scans nothing, but aborts the open writers of the tree.
