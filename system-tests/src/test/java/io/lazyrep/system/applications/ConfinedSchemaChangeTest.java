@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.system.SharedClusters;
 import io.lazyrep.system.TestCluster;
 import java.sql.Connection;
@@ -17,13 +18,17 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema change delays and aborts the transactions that depend on it, and no others. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConfinedSchemaChangeTest {
   /** A probe that takes longer to start proves less, but cannot fail for that reason. */
   private static final Duration LAG = Duration.ofMillis(40);
@@ -140,6 +145,44 @@ class ConfinedSchemaChangeTest {
       Polling.sleep(LAG);
     }
     assertThat(outcome.join()).isEqualTo(expectedOutcome);
+  }
+
+  @Test
+  void delaysAStatementThatAnotherReplicaHasAnalyzedSince() throws Exception {
+    assertThat(probeAfterNewAnalysis(false)).isEqualTo("0");
+  }
+
+  /** It is the last test, because the dispatchers keep the fault. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void readsTheHiddenTableWithoutTheVersionsOfNames() throws Exception {
+    getCluster().restartDispatchersWith(InjectedFault.SKIP_DEFINITION_VERSIONS);
+    first = openSession(1, "replica-1");
+    second = openSession(2, "replica-2");
+    assertThat(probeAfterNewAnalysis(true)).isEqualTo("2");
+  }
+
+  /**
+   * Counts the rows of a table that a new, empty one hides, on a replica that lacks the new one.
+   */
+  private String probeAfterNewAnalysis(boolean expectsNoDelay) throws Exception {
+    String probe = "SELECT count(*) FROM venues";
+    execute(second, "SET search_path = early, public");
+    execute(second, probe);
+    CompletableFuture<String> outcome;
+    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
+      execute(first, "INSERT INTO marker VALUES (1)");
+      execute(first, "CREATE TABLE early.venues ()");
+      execute(second, "SET lazyrep.replica = 'replica-1'");
+      waitForAnalysis(probe);
+      execute(second, "SET lazyrep.replica = 'replica-2'");
+      outcome = CompletableFuture.supplyAsync(() -> runProbe(probe));
+      if (expectsNoDelay) {
+        return outcome.join();
+      }
+      Polling.sleep(LAG);
+    }
+    return outcome.join();
   }
 
   @Test

@@ -71,11 +71,13 @@ public final class CodeIndex {
       FROM pg_rewrite r JOIN lazyrep_internal.user_relations v ON v.oid = ev_class
       WHERE r.oid >= 16384
       UNION ALL
-      SELECT '', quote_ident(proname) FROM pg_proc p
-      WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
-        AND EXISTS (SELECT FROM pg_depend
-          WHERE refclassid = 'pg_proc'::regclass AND refobjid = p.oid
-            AND classid <> 'pg_rewrite'::regclass)
+      -- OFFSET keeps the search away from the agent's functions, on which every table depends.
+      SELECT '', quote_ident(proname) FROM (
+        SELECT oid, proname FROM pg_proc
+        WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas) OFFSET 0) p
+      WHERE EXISTS (SELECT FROM pg_depend
+        WHERE refclassid = 'pg_proc'::regclass AND refobjid = p.oid
+          AND classid <> 'pg_rewrite'::regclass OFFSET 0)
       """;
 
   /** Likewise, for what tables add. It scans the triggers and the columns of all of them. */
@@ -144,7 +146,7 @@ public final class CodeIndex {
             });
   }
 
-  /** Like {@link #enqueueLoad}, after a confined change and {@link #updateSequences}. */
+  /** Like {@link #enqueueLoad}, after a schema change and {@link #updateSequences}. */
   CompletableFuture<CodeIndex> enqueueReload(
       BackendConnection connection, RelationChanges changes) {
     CompletableFuture<List<Row>> tableRows =
@@ -158,7 +160,7 @@ public final class CodeIndex {
             (definitions, rows) -> new CodeIndex(definitions.rows(), rows, sequenceOidsByName));
   }
 
-  /** Follows a confined change. */
+  /** Follows a schema change. */
   void updateSequences(RelationChanges changes) {
     Map<Long, String> oldSequences = changes.listOldSequences();
     Map<Long, String> newSequences = changes.listNewSequences();

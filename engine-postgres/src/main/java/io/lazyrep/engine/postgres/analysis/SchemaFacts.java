@@ -38,7 +38,9 @@ public record SchemaFacts(
   public static CompletableFuture<SchemaFacts> load(BackendConnection connection) {
     return connection
         .query(IMMUTABLE_FUNCTIONS)
-        .thenCompose(result -> loadFrom(connection, null, collectOids(result)));
+        .thenCompose(
+            result ->
+                loadFrom(connection, null, collectOids(result), CodeIndex.enqueueLoad(connection)));
   }
 
   /**
@@ -47,7 +49,9 @@ public record SchemaFacts(
    */
   public CompletableFuture<SchemaFacts> reload(
       BackendConnection connection, RelationChanges changes) {
-    return loadFrom(connection, safeObjects, immutableFunctions)
+    code.updateSequences(changes);
+    return loadFrom(
+            connection, safeObjects, immutableFunctions, code.enqueueReload(connection, changes))
         .thenCompose(
             facts ->
                 facts
@@ -77,9 +81,11 @@ public record SchemaFacts(
   }
 
   private static CompletableFuture<SchemaFacts> loadFrom(
-      BackendConnection connection, @Nullable SafeObjects previous, Set<Long> immutableFunctions) {
+      BackendConnection connection,
+      @Nullable SafeObjects previous,
+      Set<Long> immutableFunctions,
+      CompletableFuture<CodeIndex> code) {
     CompletableFuture<SafeObjects> safeObjects = SafeObjects.enqueueLoad(connection, previous);
-    CompletableFuture<CodeIndex> code = CodeIndex.enqueueLoad(connection);
     CompletableFuture<QueryResult> loginState = connection.enqueue(LOGIN_STATE);
     return RoutineFacts.load(connection)
         .thenApply(

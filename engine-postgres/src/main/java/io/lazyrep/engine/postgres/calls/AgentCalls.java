@@ -43,7 +43,7 @@ public final class AgentCalls {
     sequences = new SequenceAllocator(context.reactor(), context.certifier()::submit);
   }
 
-  /** Must follow the start and each schema change. {@code connection} is a superuser's. */
+  /** Must follow the start. {@code connection} is a superuser's. */
   public CompletableFuture<Void> reloadSequences(BackendConnection connection) {
     return SequenceRefresher.load(connection, sequences)
         .thenAccept(
@@ -56,7 +56,7 @@ public final class AgentCalls {
             });
   }
 
-  /** Like {@link #reloadSequences}, after a confined change. It adds a query to that connection. */
+  /** Like {@link #reloadSequences}, after a schema change. It adds a query to that connection. */
   public CompletableFuture<Void> enqueueSequenceUpdate(RelationChanges changes) {
     SequenceRefresher current = Objects.requireNonNull(refresher);
     List<String> oldNames =

@@ -258,9 +258,8 @@ public final class TransactionExecutor {
   }
 
   private CompletableFuture<SchemaFacts> reloadFacts(RelationChanges changes) {
-    return agentCalls
-        .reloadSequences(catalogConnection)
-        .thenCompose(ignored -> reloadTypesAndDefaults())
+    return CompletableFuture.allOf(
+            agentCalls.enqueueSequenceUpdate(changes), reloadTypesAndDefaults())
         .thenCompose(ignored -> schemaFacts.reload(catalogConnection, changes));
   }
 
