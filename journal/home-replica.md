@@ -38,6 +38,16 @@ times per second.
   Unless half of its kind need the home, a transaction now moves before its first effect.
 - A failed move left the transaction ready for another replay, which `ROLLBACK TO` would have started after its
   advisory locks were released. I found that by reading, and it has a test.
+- A lone session got 40001 when it locked a row after statements that cannot be replayed, because its previous
+  transaction had named another replica as the home. While the home is almost idle, every transaction starts there.
+- A Parse could start a move, whose replay waited for a row. pgbench prepares synchronously, so it hung when a
+  client on the same thread held that row.
+- Aborts by a schema change counted as conflicts. On 16 machines, one `ADD COLUMN` homed the on-sale for 3 s, at
+  3,000 instead of 60,000 per second. Only conflicts of rows count now, and none above 3,000 commits per second.
+- I blamed the home for a `counter` at a third of the previous release's rate (1,218-1,455 against 4,161-4,937, in
+  alternating runs), and kept groups and their statements out of it. That gained nothing measurable. The cause was twice as many
+  event loops, each with its own queue, and so groups of 31 instead of 75. One loop now runs a dispatcher's groups:
+  they have 96 statements, and the rate went from 2,797-3,363 to 5,631-5,910.
 
 ## Measurements
 
@@ -57,3 +67,21 @@ mean anything. Each cell is commits per second for lazyrep and for the peer.
 
 With one client, a TPC-B statement at READ COMMITTED took 1.8 ms, of which the barrier was 0.8, and the commit 4.8
 ms. The whole transaction took 3.4 ms on the peer. A lock is held across those statements, so this latency is the limit.
+
+So a later query now runs during its barrier, and again in the same transaction if it was stale. In TPC-C, 13,887
+statements did that and 462 ran twice, which left 7,481 barriers for 21,116 batches. Its gain in throughput was below the
+noise. Writes still wait: repeating one needs a savepoint, and a replay of the transaction could end in 40001. I
+did not let home writesets bypass the leader's pacing, which took 0.3 to 0.8 ms of each commit.
+
+Other spellings, with 32 clients at load averages of 45. lazyrep gave up no transaction.
+
+| workload | READ COMMITTED | REPEATABLE READ |
+|---|---|---|
+| `SKIP LOCKED` in the subquery of an autocommit `UPDATE` | 1,041 and 3,554 | 739, and 2,297 with 2.8% given up |
+| The same in a CTE, after an `INSERT` | 601 and 2,315 | 355, and 1,181 with 2.7% |
+| A counter between two `INSERT`s | 94 and 223 | 50, and 285 with 65% |
+| Skewed transfers | 742 and 1,913 | 573, and 3,290 with 5.6% |
+| An update of 2,000 of their rows, beside them | 1.8 and 2.7 | 0.95, and 0.24 with 99% |
+
+TPC-B at READ COMMITTED made 233, 334 and 466 per second with 32, 256 and 1,024 clients, without an error, while
+the machine's load changed. **The goal of the peer's rate is missed on this machine, by a factor of 2 to 8.**

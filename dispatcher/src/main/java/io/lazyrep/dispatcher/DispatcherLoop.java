@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.session.ActivityService;
@@ -14,7 +15,10 @@ import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +40,8 @@ final class DispatcherLoop {
     private final @Nullable SharedBarrierFeeds barrierFeeds;
     private @Nullable ResultCache results;
     private long resultsHistoryId;
+    private final Map<Long, AtomicReference<@Nullable ContentionControl>> groupOwnersByHistory =
+        new ConcurrentHashMap<>();
 
     SharedState(
         ActivityService.Node node,
@@ -117,6 +123,10 @@ final class DispatcherLoop {
             shared.getResultCache(initialConfig, historyId),
             new SecureRandom().nextLong());
     SqlServer server = new SqlServer(initialConfig, cluster, shared.registry, shared.statusSource);
+    server
+        .getContention()
+        .shareGroups(
+            shared.groupOwnersByHistory.computeIfAbsent(historyId, id -> new AtomicReference<>()));
     ActivityService activity = new ActivityService(reactor, server, shared.node);
     activity.setReplicas(initialConfig.getNodes(Role.REPLICA));
     return new Incarnation(cluster, server, activity);

@@ -133,7 +133,8 @@ class EarlySnapshotTest {
             connection.rollback();
           });
       AutoCloseable hold = holdApply(cluster);
-      cluster.execute(unappliedWrite);
+      // A fixed replica keeps a row lock from homing its table, which would end early snapshots.
+      cluster.execute("SET lazyrep.replica = 'replica-1'", unappliedWrite);
       Sql.execute(connection, firstStatement);
       return runAndRelease(
           hold,

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the transactions of an event loop that lose conflicts at snapshot isolation.
@@ -50,9 +52,25 @@ public final class ContentionControl {
   /** The queues that have members. */
   private final Map<QueueKey, StatementQueue> queues = new HashMap<>();
 
+  /** The instance that runs the groups of this dispatcher. The first one with a group sets it. */
+  private AtomicReference<@Nullable ContentionControl> groupOwner = new AtomicReference<>();
+
   public ContentionControl(ClusterAccess cluster, boolean isEnabled) {
     this.cluster = cluster;
     this.isEnabled = isEnabled;
+  }
+
+  /**
+   * Makes the event loops with the same {@code owner} form their groups together. Groups commit one
+   * at a time, so a queue for each loop would divide the rate by the number of loops.
+   */
+  public void shareGroups(AtomicReference<@Nullable ContentionControl> owner) {
+    groupOwner = owner;
+  }
+
+  /** May be called from any thread. */
+  ClusterAccess getCluster() {
+    return cluster;
   }
 
   /** Records that an attempt of {@code transaction} has lost to a concurrent writer. */
@@ -61,12 +79,8 @@ public final class ContentionControl {
     if (!isEnabled || shape == null || shape.length() > MAX_SHAPE_CHARS) {
       return;
     }
-    long nowNanos = cluster.getNanoTime();
-    transaction.contention.history = shapes.computeIfAbsent(shape, key -> new Contention(nowNanos));
-    transaction.contention.history.recordAttempt(true, nowNanos);
-    if (shapes.size() > MAX_SHAPE_COUNT) {
-      shapes.remove(shapes.keySet().iterator().next());
-    }
+    transaction.contention.history = findHistory(shape);
+    transaction.contention.history.recordAttempt(true, cluster.getNanoTime());
   }
 
   /** Records that {@code transaction} has committed as {@code version}. */
@@ -170,17 +184,43 @@ public final class ContentionControl {
     // Shapes with the same tables share a semaphore.
     List<String> tables = analysis.tables();
     long key = Hashing.hash(0, tables == null ? shape : new TreeSet<>(tables).toString());
-    Contention contention = Objects.requireNonNull(state.history);
+
     state.release();
     state.analyzedSchemaVersion = cluster.versions().getSchemaVersion();
+    QueueKey queueKey =
+        new QueueKey(shape, statement.statement().parameterTypes(), queued.session().getState());
+    groupOwner.compareAndSet(null, this);
+    ContentionControl owner = Objects.requireNonNull(groupOwner.get());
+    if (owner == this) {
+      enqueue(queueKey, key, queued);
+    } else {
+      new ForwardedMember(cluster.scheduler(), owner, queued)
+          .start(proxy -> owner.enqueue(queueKey, key, proxy));
+    }
+    return true;
+  }
+
+  private void enqueue(QueueKey queueKey, long semaphoreKey, QueuedBatch member) {
     queues
         .computeIfAbsent(
-            new QueueKey(
-                shape, statement.statement().parameterTypes(), queued.session().getState()),
-            queueKey ->
-                new StatementQueue(cluster, this, contention, key, () -> queues.remove(queueKey)))
-        .add(queued);
-    return true;
+            queueKey,
+            absent ->
+                new StatementQueue(
+                    cluster,
+                    this,
+                    findHistory(queueKey.shape()),
+                    semaphoreKey,
+                    () -> queues.remove(queueKey)))
+        .add(member);
+  }
+
+  private Contention findHistory(String shape) {
+    Contention history =
+        shapes.computeIfAbsent(shape, key -> new Contention(cluster.getNanoTime()));
+    if (shapes.size() > MAX_SHAPE_COUNT) {
+      shapes.remove(shapes.keySet().iterator().next());
+    }
+    return history;
   }
 
   /** Others may be waiting for the session's locks while they hold the permit. */

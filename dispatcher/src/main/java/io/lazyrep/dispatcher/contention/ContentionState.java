@@ -26,7 +26,7 @@ public final class ContentionState {
   @Nullable Permit permit;
 
   /** Present while it waits for a group or runs in one. */
-  @Nullable StatementQueue queue;
+  @Nullable GroupMembership queue;
 
   /** The schema version at which its statement was found fit for a group. */
   long analyzedSchemaVersion;

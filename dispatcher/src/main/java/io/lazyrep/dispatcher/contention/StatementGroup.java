@@ -181,7 +181,7 @@ public final class StatementGroup implements ResultListener {
     for (int index = 0; index < members.size(); index++) {
       QueuedBatch member = members.get(index);
       if (endMember(member, results.get(index))) {
-        member.transaction().attempt = transaction.attempt;
+        member.transaction().markExternalResult();
         member.session().setLastReplicaId(session.getLastReplicaId());
         member.listener().onCommitted(isUpdate);
       }

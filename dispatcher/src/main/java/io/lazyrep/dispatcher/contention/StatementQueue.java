@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The waiting autocommit updates of one shape and one session state. They run as one {@link
  * StatementGroup} after another, each under the only permit of a semaphore, so that the groups of
- * all event loops alternate and do not conflict.
+ * all dispatchers alternate and do not conflict.
  */
-public final class StatementQueue implements StatementGroup.Listener {
+public final class StatementQueue implements StatementGroup.Listener, GroupMembership {
   private static final int INITIAL_SIZE_LIMIT = 64;
   private static final int MAX_SIZE_LIMIT = 256;
 
@@ -57,7 +57,7 @@ public final class StatementQueue implements StatementGroup.Listener {
     }
   }
 
-  /** Handles a CancelRequest of a member. One whose group has been submitted still commits. */
+  @Override
   public void cancel(Transaction transaction) {
     QueuedBatch waiter =
         waiters.stream()
@@ -72,7 +72,7 @@ public final class StatementQueue implements StatementGroup.Listener {
     }
   }
 
-  /** Drops a member whose client has gone. One that is already running may commit. */
+  @Override
   public void remove(Transaction transaction) {
     waiters.removeIf(member -> member.transaction() == transaction);
     transaction.contention.queue = null;

@@ -65,6 +65,10 @@ public final class SqlServer {
     idleTimer = cluster.scheduler().scheduleRepeating(IDLE_CHECK_INTERVAL, this::checkIdleTimeouts);
   }
 
+  public ContentionControl getContention() {
+    return contention;
+  }
+
   /**
    * Refusing the newest connection instead of closing the oldest would let idle sockets block
    * logins.

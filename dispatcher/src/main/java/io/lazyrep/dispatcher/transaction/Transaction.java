@@ -29,7 +29,7 @@ public final class Transaction {
   private @Nullable ReadAddresses readAddresses;
   private @Nullable Boolean isReadOnly;
   private @Nullable Boolean isReadCommitted;
-  private boolean hasDetachedRead;
+  private boolean hasExternalResult;
   private boolean isDetachedRead;
   private DispatcherMetrics.@Nullable TransactionOutcome failure;
   private @Nullable TransactionId revealedId;
@@ -157,12 +157,17 @@ public final class Transaction {
 
   /** Whether a result has depended on a snapshot, which fixes the isolation level. */
   public boolean hasQueried() {
-    return hasDetachedRead || !history.isBeforeSnapshot();
+    return hasExternalResult || !history.isBeforeSnapshot();
+  }
+
+  /** Records that a group has run its statement. */
+  public void markExternalResult() {
+    hasExternalResult = true;
   }
 
   /** Returns the transaction for a batch that passes {@link ReadCommitted#isDetachedRead}. */
   public Transaction createDetachedRead() {
-    hasDetachedRead = true;
+    hasExternalResult = true;
     Transaction read = new Transaction();
     read.isReadCommitted = false;
     read.isDetachedRead = true;

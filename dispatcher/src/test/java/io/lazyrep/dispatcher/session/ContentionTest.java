@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Groups and permits, on a table whose concurrent writers all conflict. */
 class ContentionTest {
-  private final SimulatedCluster cluster = new SimulatedCluster();
+  final SimulatedCluster cluster = new SimulatedCluster();
   private final List<TestClient> clients = Stream.generate(cluster::connect).limit(20).toList();
 
   @Test

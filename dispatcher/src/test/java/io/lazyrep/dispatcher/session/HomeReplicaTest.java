@@ -10,6 +10,8 @@ import io.lazyrep.pgwire.FrontendMessages;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The routing of lock holders to one replica, and READ COMMITTED. */
 class HomeReplicaTest {
@@ -147,6 +149,26 @@ class HomeReplicaTest {
     assertThat(cluster.getCount("moves")).isZero();
     client.query("UPDATE seats");
     assertThat(cluster.getCount("moves")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "10000, false"})
+  void conflictsHomeATableOnlyAtARateThatOneReplicaCanRun(int commitCount, boolean isHomed) {
+    client.query("UPDATE seats");
+    client.query("SELECT fans");
+    for (int index = 0; index < commitCount; index++) {
+      cluster.certifier.commitForeignWrite("fans");
+    }
+    cluster.runForMillis(1000);
+    for (int round = 0; round < 12; round++) {
+      client.query("BEGIN; UPDATE seats");
+      cluster.certifier.commitForeignWrite("seats");
+      assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+      other.query("BEGIN; SELECT seats; UPDATE seats");
+      cluster.certifier.commitForeignWrite("seats");
+      assertThat(other.query("COMMIT")).isEqualTo("E:40001 Z:I");
+    }
+    assertThat(cluster.certifier.homing.includes("public.seats")).isEqualTo(isHomed);
   }
 
   @Test
