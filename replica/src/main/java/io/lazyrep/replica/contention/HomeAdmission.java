@@ -13,13 +13,13 @@ import java.util.function.BooleanSupplier;
  * run, and while no transaction ends. See journal/commit-in-place.md.
  */
 public final class HomeAdmission {
-  static final int MIN_LIMIT = 48;
+  static final int MIN_LIMIT = 32;
   static final Duration TICK = Duration.ofMillis(10);
 
   /** With fewer running statements, the open transactions mostly wait for their clients. */
   private static final int LOW_RUNNING_COUNT = 16;
 
-  private static final int HIGH_RUNNING_COUNT = 32;
+  private static final int HIGH_RUNNING_COUNT = 24;
   private static final int LIMIT_STEP = 4;
 
   /** Without an end for this many ticks, all may wait for one holder, which others do not need. */

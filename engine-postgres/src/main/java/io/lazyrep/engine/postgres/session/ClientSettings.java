@@ -63,7 +63,8 @@ public final class ClientSettings {
           }
         });
     parsingKey = key.toString();
-    hasDefaultIsolation = effectiveValues.containsKey(DEFAULT_ISOLATION);
+    hasDefaultIsolation =
+        effectiveValues.keySet().stream().anyMatch(DEFAULT_ISOLATION::equalsIgnoreCase);
   }
 
   static boolean isTransient(String name) {
