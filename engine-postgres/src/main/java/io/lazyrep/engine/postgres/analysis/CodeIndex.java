@@ -68,7 +68,8 @@ public final class CodeIndex {
              WHEN 'pg_class'::regclass THEN (SELECT quote_ident(relname) FROM pg_class WHERE oid = refobjid)
            END), ' ')
          FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid))
-      FROM pg_rewrite r JOIN lazyrep_internal.user_relations v ON v.oid = ev_class
+      FROM pg_rewrite r,
+        LATERAL (SELECT relname FROM lazyrep_internal.user_relations WHERE oid = ev_class OFFSET 0) v
       WHERE r.oid >= 16384
       UNION ALL
       -- OFFSET keeps the search away from the agent's functions, on which every table depends.
