@@ -189,7 +189,10 @@ public final class LargeUpload {
           }
           recordVersion(reports.committedVersion(), 0);
           ReadinessPolicy.Decision decision =
-              policy.decideCommit(reports.reports(), isClusterBusy(), scheduler.getNanoTime());
+              policy.decideCommit(
+                  reports.reports(),
+                  hasConcurrentCommits || isClusterBusy(),
+                  scheduler.getNanoTime());
           if (decision == ReadinessPolicy.Decision.WAIT) {
             Duration next = Collections.min(List.of(interval.plusMillis(1), MAX_POLL_INTERVAL));
             schedule(interval, () -> pollReports(policy, next, result));

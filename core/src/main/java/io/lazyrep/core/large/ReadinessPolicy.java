@@ -1,5 +1,6 @@
 package io.lazyrep.core.large;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,6 +22,9 @@ final class ReadinessPolicy {
   }
 
   private static final long SILENCE_NANOS = 6 * ApplyReport.INTERVAL.toNanos();
+
+  /** The time in which a replica that keeps up sends its first report. */
+  private static final long FIRST_REPORT_NANOS = Duration.ofMillis(100).toNanos();
 
   private record Observation(long reportCount, long changeNanos) {}
 
@@ -53,7 +57,8 @@ final class ReadinessPolicy {
     if (failedCount > readyCount + applyingCount) {
       return Decision.ABORT;
     }
-    if (readyCount == 0 || readyCount < applyingCount + failedCount) {
+    boolean mayLackReports = isClusterBusy && nowNanos - startNanos < FIRST_REPORT_NANOS;
+    if (mayLackReports || readyCount == 0 || readyCount < applyingCount + failedCount) {
       return Decision.WAIT;
     }
     if (deadlineNanos == null) {

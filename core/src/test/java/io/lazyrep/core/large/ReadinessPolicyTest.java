@@ -31,6 +31,12 @@ class ReadinessPolicyTest {
   }
 
   @Test
+  void originThatIsReadyAtOnceAwaitsTheFirstReports() {
+    assertThat(decideAt(0, true, READY)).isEqualTo(Decision.WAIT);
+    assertThat(decideAt(1, true, READY)).isEqualTo(Decision.COMMIT);
+  }
+
+  @Test
   void idleClusterCommitsOnceHalfAreReady() {
     assertThat(decideAt(1, false)).isEqualTo(Decision.WAIT);
     assertThat(decideAt(2, false, APPLYING, READY)).isEqualTo(Decision.COMMIT);
