@@ -125,6 +125,24 @@ class LargeTransactionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "INSERT INTO log VALUES (1)"})
+  void spooledRowLocksConflictWithWriters(String otherStatement) throws Exception {
+    // The statement cannot return the images of these locks, so the extraction finds them.
+    String script = "BEGIN; SELECT count(*) FROM (SELECT FROM t FOR UPDATE) locked; ";
+    try (Connection large = cluster.connect();
+        Connection small = cluster.connect()) {
+      Sql.execute(large, "SET lazyrep.replica = 'replica-1'");
+      Sql.execute(small, "SET lazyrep.replica = 'replica-2'");
+      Sql.execute(large, script + otherStatement + "; COMMIT");
+      Sql.execute(large, script + otherStatement);
+      try (AutoCloseable ignored = cluster.holdApply("replica-1", "public.t")) {
+        Sql.execute(small, "UPDATE t SET note = 'small' WHERE id = 100");
+        Sql.assertFails(large, "COMMIT", "40001");
+      }
+    }
+  }
+
   @Test
   void replicaThatIsRebuiltMeanwhileGetsTheParts() throws Exception {
     // The function waits on a replica, but not on the origin, until the table log has a row.

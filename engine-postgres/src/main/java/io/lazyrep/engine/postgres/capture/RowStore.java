@@ -22,11 +22,13 @@ final class RowStore {
   private static final long MAX_UNWRITTEN_BYTES = 8 << 20;
   private static final int BLOCK_OVERHEAD_BYTES = 200;
 
-  /** Events that have left the memory together. Those with {@code tagLimit} or more are undone. */
+  /**
+   * Events that have left the memory together. Those with a tag above {@code lastTag} are undone.
+   */
   private static final class Spill {
     final CompletableFuture<List<RowBlock>> blocks;
     final int firstTag;
-    int tagLimit = Integer.MAX_VALUE;
+    int lastTag = Integer.MAX_VALUE;
 
     Spill(CompletableFuture<List<RowBlock>> blocks, int firstTag) {
       this.blocks = blocks;
@@ -67,7 +69,7 @@ final class RowStore {
         memory.remove(event);
       }
       spills.removeIf(spill -> spill.firstTag >= tag);
-      spills.forEach(spill -> spill.tagLimit = Math.min(spill.tagLimit, tag));
+      spills.forEach(spill -> spill.lastTag = Math.min(spill.lastTag, tag - 1));
     }
 
     /** Returns all of its events unless it {@link #hasSpilled}. */
@@ -84,8 +86,8 @@ final class RowStore {
       List<RowBlock> blocks = new ArrayList<>();
       for (Spill spill : spills) {
         for (RowBlock block : spill.blocks.join()) {
-          if (block.minCommandId() < spill.tagLimit) {
-            blocks.add(block.selectCommands(Integer.MIN_VALUE, spill.tagLimit - 1));
+          if (block.minCommandId() <= spill.lastTag) {
+            blocks.add(block.selectCommands(Integer.MIN_VALUE, spill.lastTag));
           }
         }
       }
