@@ -1,5 +1,7 @@
 # Reloading the catalog after a schema change
 
+This is the reload of a global change. [Confined changes](confined-schema-changes.md) later replaced it for relations.
+
 1,000 rounds of `DROP TABLE IF EXISTS`, `CREATE TABLE` and `INSERT` took 254 s on three replicas. All
 figures are from PostgreSQL 15 on 16 shared cores, at load averages of 20 to 80.
 
