@@ -166,6 +166,48 @@ class RowLocksTest {
     assertThat(Sql.queryValue(session, "SHOW transaction_isolation")).isEqualTo("read committed");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SHARE, SELECT 1",
+    "EXCLUSIVE, DELETE FROM stock WHERE id = 2",
+    "ACCESS EXCLUSIVE, ALTER TABLE stock ADD CHECK (sold < 5)"
+  })
+  void aTableLockWaitsForTheCommitOfAWriterAtReadCommitted(String mode, String lastStatement)
+      throws Exception {
+    String lock = "LOCK TABLE stock IN " + mode + " MODE";
+    executeEach(first, BEGIN_READ_COMMITTED, "SELECT clock_timestamp()", SELL_FIRST);
+    executeEach(second, BEGIN_READ_COMMITTED);
+    Sql.assertFails(second, lock + " NOWAIT", "55P03");
+    executeEach(second, "ROLLBACK", BEGIN_READ_COMMITTED);
+    Future<?> waiter =
+        executor.submit(
+            () -> {
+              executeEach(second, lock);
+              return null;
+            });
+    assertWaits(waiter);
+    executeEach(first, "COMMIT");
+    waiter.get();
+
+    assertThat(Sql.queryValue(second, SELL_FIRST)).isEqualTo("2");
+    executeEach(second, lastStatement, "COMMIT");
+    assertThat(Sql.queryValue(first, READ_FIRST)).isEqualTo("2");
+  }
+
+  /** The applier does not lock a table that a writeset has only locked. */
+  @Test
+  void aTableLockAtHomeConflictsWithALockOnAnotherReplica() throws SQLException {
+    String lock = "LOCK TABLE stock IN EXCLUSIVE MODE";
+    cluster.execute("DROP TABLE IF EXISTS tickets", "CREATE TABLE tickets (id int)");
+    Sql.queryValue(first, "SELECT count(*) FROM tickets");
+    executeEach(first, BEGIN_READ_COMMITTED, lock, "SELECT count(*) FROM tickets");
+    boolean isOnFirst = Sql.queryValue(first, "SHOW lazyrep.last_replica").equals("replica-1");
+    executeEach(second, "SET lazyrep.replica = 'replica-" + (isOnFirst ? 2 : 1) + "'");
+    executeEach(second, "BEGIN", lock, "INSERT INTO tickets VALUES (1)", "COMMIT");
+
+    Sql.assertFails(first, "INSERT INTO tickets VALUES (2); COMMIT", "40001");
+  }
+
   /** A new reference locks its parent row, and does not raise the version of the parent table. */
   @ParameterizedTest
   @CsvSource({

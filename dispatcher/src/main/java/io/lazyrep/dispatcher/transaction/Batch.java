@@ -8,6 +8,7 @@ import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
 import io.lazyrep.sql.ColumnAddition;
 import io.lazyrep.sql.RelativeTime;
+import io.lazyrep.sql.StatementKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,6 +183,16 @@ public final class Batch {
     return !fences.tables().isEmpty()
         && statements.size() == 1
         && ColumnAddition.matches(statements.get(0).statement().text());
+  }
+
+  /** Whether it has fences, and all are those of {@code LOCK TABLE}. */
+  boolean onlyFencesForLocks() {
+    return !fences.tables().isEmpty()
+        && statements.stream()
+            .allMatch(
+                statement ->
+                    statement.kind() == StatementKind.LOCK
+                        || statement.fences().tables().isEmpty());
   }
 
   FenceRequest getFences() {

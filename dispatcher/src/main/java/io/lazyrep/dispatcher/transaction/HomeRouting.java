@@ -71,6 +71,19 @@ public final class HomeRouting {
     return home != null && home != attempt.getReplica();
   }
 
+  /**
+   * Whether the {@code LOCK TABLE} statements of {@code batch} claim all tables and take no fence.
+   * A fence would delay the commits of the writers whose locks the statements wait for at home.
+   */
+  static boolean locksTablesAtHome(
+      ClusterAccess cluster, SessionContext session, Transaction transaction, Batch batch) {
+    return transaction.runsAtReadCommitted()
+        && batch.onlyFencesForLocks()
+        && cluster.homes().isEnabled()
+        && session.canChangeReplica()
+        && !transaction.isReadOnly(session);
+  }
+
   /** Follows the certifier's refusal of a writeset that ran elsewhere. */
   void requireHome() {
     needsHome = true;
@@ -106,6 +119,9 @@ public final class HomeRouting {
     if (!session.getSetting(TrackedSetting.REPLICA).isEmpty()) {
       needsHome = isReadCommitted;
       return Requirement.NONE;
+    }
+    if (locksTablesAtHome(cluster, session, transaction, batch)) {
+      addClaim(homes, ALL_TABLES);
     }
     Freshness freshness = new Freshness(cluster, session, true);
     for (ParsedStatement statement : batch.getStatements()) {

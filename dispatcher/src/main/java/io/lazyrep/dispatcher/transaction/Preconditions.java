@@ -35,6 +35,7 @@ final class Preconditions {
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
   private final Batch batch;
+  private final boolean locksTablesAtHome;
   private FenceRequest fences;
   private FenceRequest deferredFences = FenceRequest.NONE;
   private Map<String, Long> fencedVersions = Map.of();
@@ -61,7 +62,8 @@ final class Preconditions {
     this.session = session;
     this.transaction = transaction;
     this.batch = batch;
-    fences = batch.getFences();
+    locksTablesAtHome = HomeRouting.locksTablesAtHome(cluster, session, transaction, batch);
+    fences = locksTablesAtHome ? FenceRequest.NONE : batch.getFences();
     if (transaction.hasStarted() && SnapshotRenewal.isApplicable(transaction, batch)) {
       // An idle transaction has lost its fences, which a replay needs again.
       fences = fences.merge(new FenceRequest(transaction.history.listFencedTables(), true));
@@ -170,7 +172,10 @@ final class Preconditions {
     }
     return batch.isEmpty()
         ? transaction.hasUnknownTables
-        : batch.takesSnapshot() || batch.getStatementCount() == 0 || batch.resumesPortal();
+        : locksTablesAtHome
+            || batch.takesSnapshot()
+            || batch.getStatementCount() == 0
+            || batch.resumesPortal();
   }
 
   private void awaitBarrier() {
@@ -183,7 +188,7 @@ final class Preconditions {
   }
 
   private void onBarrier() {
-    if (!fencedVersions.isEmpty()) {
+    if (locksTablesAtHome || !fencedVersions.isEmpty()) {
       // DDL must see the latest rows of its tables, and can lock more of them than it names.
       raiseMinimumVersion(cluster.versions().getCommittedVersion());
     }

@@ -266,10 +266,10 @@ public final class OperationWriter {
       return;
     }
     snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
+    if (statementVersions != null) {
+      statementVersions.addStatement(profile, facts, !effects.isParsingAltered());
+    }
     if (!facts.isPlainRead()) {
-      if (statementVersions != null) {
-        statementVersions.addStatement(profile, facts, !effects.isParsingAltered());
-      }
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
     }
     if (facts.isOpaque()) {

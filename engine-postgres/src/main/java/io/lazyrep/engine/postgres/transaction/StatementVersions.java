@@ -34,21 +34,36 @@ final class StatementVersions {
   /** The version of the first statement that can reach any table. */
   private long opaqueVersion = Long.MAX_VALUE;
 
+  /**
+   * {@code LOCK TABLE} reads no row, so its tables count from the next statement, which sees the
+   * commits that the lock has waited for.
+   */
+  private boolean followsTableLock;
+
   StatementVersions(TransactionExecutor executor, AnalysisContext context) {
     this.executor = executor;
     this.context = context;
   }
 
   /**
-   * Must precede each statement that is not a plain read. {@code isAnalyzable} is false if the
-   * session's own state can change its meaning.
+   * Must precede each statement. {@code isAnalyzable} is false if the session's own state can
+   * change its meaning.
    */
   void addStatement(StatementProfile profile, StatementFacts facts, boolean isAnalyzable) {
     if (profile.kind() == StatementKind.SET) {
       return;
+    } else if (profile.kind() == StatementKind.LOCK) {
+      followsTableLock = true;
+      return;
+    } else if (facts.isPlainRead() && !followsTableLock) {
+      return;
     }
     long version = executor.getAppliedVersion();
     firstVersion = Math.min(firstVersion, version);
+    if (followsTableLock) {
+      opaqueVersion = Math.min(opaqueVersion, version);
+      return;
+    }
     if (facts.isOpaque()
         && isAnalyzable
         && profile.shape() != null
