@@ -22,7 +22,8 @@ END $$;
 -- Precedes the COPY. It suspends the row triggers if extract_bulk_copy can take their place, and is
 -- likely to be cheaper: a trigger call takes as long as the scan of a page. An event gives the rows
 -- their position, and a rollback to a savepoint removes it. The results are NULL unless the table is
--- empty and the caller may read all of it. COPY TO then gets the rows in a third of the time.
+-- empty, the caller may read all of it, and the snapshot hides later commits. COPY TO then gets the
+-- rows in a third of the time.
 CREATE OR REPLACE FUNCTION lazyrep_internal.begin_bulk_copy(
     secret bytea, table_id oid, copy_number integer, last_row_count bigint, caller name,
     OUT exported_id bigint, OUT exported_name text, OUT type_ids text)
@@ -68,6 +69,7 @@ BEGIN
         INTO exported_id, exported_name, type_ids
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
         WHERE c.oid = table_id AND page_count = 0 AND attnum > 0 AND NOT (attisdropped OR relrowsecurity)
+            AND current_setting('transaction_isolation') = 'repeatable read'
             AND has_table_privilege(caller, c.oid, 'SELECT') AND has_schema_privilege(caller, n.oid, 'USAGE')
         GROUP BY c.oid, nspname, relname;
     END IF;
