@@ -112,6 +112,7 @@ class CommitInPlaceTest {
   @ValueSource(
       strings = {
         "LOCK TABLE events IN SHARE ROW EXCLUSIVE MODE",
+        "ANALYZE visits",
         "SELECT set_config('application_name', random()::text, false)",
         "DO $$ BEGIN PERFORM pg_advisory_xact_lock(1); UPDATE events SET id = id; END $$",
         "CREATE TEMPORARY TABLE staged (id int) ON COMMIT DROP",

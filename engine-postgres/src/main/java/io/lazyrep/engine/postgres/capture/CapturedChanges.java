@@ -147,6 +147,7 @@ public final class CapturedChanges {
       if (!event.isRowWrite()
           && !event.isRowLock()
           && event.kind() != CaptureEvent.WEAK_TABLE_LOCK
+          && event.kind() != CaptureEvent.MAINTENANCE_LOCK
           && event.kind() != CaptureEvent.TABLE_LOCK
           && event.kind() != CaptureEvent.BULK_COPY
           && event.kind() != CaptureEvent.NOTIFICATION) {
