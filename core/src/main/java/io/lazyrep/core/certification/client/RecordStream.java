@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Receives consecutive {@link LogRecord}s from whichever certifier serves them best.
  *
- * <p>It prefers the leader, which learns of each commit first. It stays connected to the other
- * nodes, whose progress reports reveal a source that is stalled, so a switch needs no handshake.
+ * <p>It prefers the leader, which learns of each commit first, unless {@link StreamOffload} chooses
+ * a follower. It stays connected to the other nodes, whose progress reports reveal a source that is
+ * stalled, so a switch needs no handshake.
  */
 public final class RecordStream implements CertifierClient.Subscription {
   /** A source that owes records for this many ticks in a row is replaced. */
@@ -97,6 +98,7 @@ public final class RecordStream implements CertifierClient.Subscription {
   private final List<Source> sources = new ArrayList<>();
   private final List<Cancellable> resources = new ArrayList<>();
   private final boolean notificationsOnly;
+  private final StreamOffload offload;
   private final Listener listener;
   private @Nullable Source source;
   private LogCursor cursor;
@@ -113,6 +115,17 @@ public final class RecordStream implements CertifierClient.Subscription {
       LogCursor cursor,
       boolean notificationsOnly,
       Listener listener) {
+    this(reactor, nodeIds, cursor, notificationsOnly, new StreamOffload(0, 0), listener);
+  }
+
+  RecordStream(
+      Reactor reactor,
+      List<String> nodeIds,
+      LogCursor cursor,
+      boolean notificationsOnly,
+      StreamOffload offload,
+      Listener listener) {
+    this.offload = offload;
     this.cursor = cursor;
     this.notificationsOnly = notificationsOnly;
     this.listener = listener;
@@ -139,6 +152,7 @@ public final class RecordStream implements CertifierClient.Subscription {
     stalledTicks = 0;
     for (LogRecord record : message.records()) {
       unacknowledgedBytes += record.payload().length;
+      offload.addBytes(record.payload().length);
     }
     listener.onRecords(message.records());
     acknowledgeBytes();
@@ -160,6 +174,7 @@ public final class RecordStream implements CertifierClient.Subscription {
       stalledTicks = 0;
     }
     tick++;
+    offload.onTick(sources.stream().mapToLong(node -> node.committedVersion).max().orElse(0));
     for (Source node : sources) {
       if (node.link != null && tick - node.lastMessageTick > MAX_SILENT_TICKS) {
         node.link.close();
@@ -176,15 +191,34 @@ public final class RecordStream implements CertifierClient.Subscription {
   }
 
   private void selectSource() {
+    Source follower = findFollower();
+    Source best = follower == null ? findNewestSource() : follower;
+    if (best != null && best != source) {
+      subscribe(best);
+    }
+  }
+
+  /** Returns null unless the stream should come from a follower, and one is current. */
+  private @Nullable Source findFollower() {
+    List<Source> followers = sources.stream().filter(this::isUsableFollower).toList();
+    return followers.isEmpty() ? null : followers.get(offload.chooseFollower(followers.size()));
+  }
+
+  private boolean isUsableFollower(Source node) {
+    return node.leaderTerm < 0
+        && node.committedVersion >= 0
+        && node.penaltyEndTick <= tick
+        && offload.acceptsFollower(node.committedVersion);
+  }
+
+  private @Nullable Source findNewestSource() {
     Source best = source != null && source.penaltyEndTick <= tick ? source : null;
     for (Source node : sources) {
       if (node.committedVersion >= 0 && node.penaltyEndTick <= tick && isBetter(node, best)) {
         best = node;
       }
     }
-    if (best != null && best != source) {
-      subscribe(best);
-    }
+    return best;
   }
 
   private boolean isBetter(Source node, @Nullable Source best) {

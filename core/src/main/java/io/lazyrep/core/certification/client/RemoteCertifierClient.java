@@ -31,6 +31,8 @@ import java.util.function.LongConsumer;
 public final class RemoteCertifierClient implements CertifierClient {
   private final Reactor reactor;
   private final List<String> nodeIds;
+  private final long clientId;
+  private final int replicaHostCount;
   private final CertifierLinks links;
   private final BarrierReader barriers;
   private final CommandSender commands;
@@ -47,16 +49,19 @@ public final class RemoteCertifierClient implements CertifierClient {
         reactor,
         cluster.getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList(),
         new SecureRandom().nextLong(),
-        historyId);
+        historyId,
+        (int) cluster.getNodes(Role.REPLICA).stream().map(NodeConfig::host).distinct().count());
   }
 
   /** {@code clientId} must differ from that of every other client, past or present. */
   public RemoteCertifierClient(Reactor reactor, List<String> nodeIds, long clientId) {
-    this(reactor, nodeIds, clientId, 0);
+    this(reactor, nodeIds, clientId, 0, 0);
   }
 
   private RemoteCertifierClient(
-      Reactor reactor, List<String> nodeIds, long clientId, long historyId) {
+      Reactor reactor, List<String> nodeIds, long clientId, long historyId, int replicaHostCount) {
+    this.clientId = clientId;
+    this.replicaHostCount = replicaHostCount;
     this.reactor = reactor;
     this.nodeIds = nodeIds;
     links = new CertifierLinks(reactor, nodeIds, clientId, historyId, new LinkListener());
@@ -129,7 +134,14 @@ public final class RemoteCertifierClient implements CertifierClient {
   @Override
   public Subscription subscribe(LogPosition position, StreamListener listener) {
     WritesetStream stream =
-        new WritesetStream(reactor, nodeIds, barriers, position, listener, streams::remove);
+        new WritesetStream(
+            reactor,
+            nodeIds,
+            barriers,
+            new StreamOffload(replicaHostCount, clientId),
+            position,
+            listener,
+            streams::remove);
     streams.add(stream);
     return stream;
   }

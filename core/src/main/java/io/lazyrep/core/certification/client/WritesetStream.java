@@ -31,6 +31,7 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
       Reactor reactor,
       List<String> nodeIds,
       BarrierReader barriers,
+      StreamOffload offload,
       LogPosition position,
       CertifierClient.StreamListener listener,
       Consumer<WritesetStream> onCancel) {
@@ -40,7 +41,7 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
     isPositionVerified = position.version() == 0;
     barrierRequest = barriers.requestBarrier(position.version(), this::checkBarrier);
     LogCursor cursor = new LogCursor(Math.max(1, position.version()), 0);
-    records = new RecordStream(reactor, nodeIds, cursor, false, this);
+    records = new RecordStream(reactor, nodeIds, cursor, false, offload, this);
   }
 
   private void checkBarrier(Barrier barrier) {
