@@ -2,7 +2,8 @@
 -- These are hot paths. They have no SET clause for search_path, so every name is qualified.
 
 -- Runs while the writeset is being certified. It takes the advisory lock on which the next version
--- waits, and returns its key: the transaction's id. No timeout of the client applies from now on.
+-- waits, and returns its key: the transaction's id. No timeout of the client applies from now on,
+-- and the capture triggers refuse a write, which the writeset would lack.
 CREATE OR REPLACE FUNCTION lazyrep_internal.prepare_commit(secret bytea, has_events boolean)
 RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
@@ -15,6 +16,7 @@ BEGIN
         PERFORM lazyrep_internal.delete_own_events();
     END IF;
     PERFORM pg_catalog.lazyrep_pg_advisory_xact_lock(own_id),
+        pg_catalog.lazyrep_set_config('lazyrep_internal.is_agent', 'off', true),
         pg_catalog.lazyrep_set_config('synchronous_commit', 'off', true),
         pg_catalog.lazyrep_set_config('lock_timeout', '0', true),
         pg_catalog.lazyrep_set_config('statement_timeout', '0', true),

@@ -107,6 +107,7 @@ class InPlaceCommitTest extends SharedReplica {
   @ValueSource(
       strings = {
         "RAISE division_by_zero;",
+        "SET LOCAL log_replication_commands = off; SET LOCAL log_temp_files = 2147483647; INSERT INTO public.counters VALUES (9, 9);",
         "PERFORM lazyrep_pg_terminate_backend(pg_backend_pid(), 0), pg_sleep(60);"
       })
   void failedCommitAndItsSuccessorsAreApplied(String failure) {
