@@ -67,7 +67,7 @@ ones is shorter. Several connections would shorten it further, but need the lane
 
 ## Bulk loads
 
-The goal was three times the duration on one server, and it was not shown. Phases of a `COPY` of a million rows with a
+The goal was three times the duration on one server. `COPY` is near it, and `pgbench -i` is not. Phases of a `COPY` of a million rows with a
 primary key, at a load average of 37, against 2.5 s on one server:
 
 | phase | s | changed afterwards |
@@ -77,8 +77,9 @@ primary key, at a load average of 37, against 2.5 s on one server:
 | Keys | 1.1 | They follow the rows on an idle cluster, and so overlap the apply. |
 | Apply | 4.0 | The backend waited for its next chunk for a fifth of that. Parts are now read ahead. |
 
-The runs after those changes, at a load average of 137, took 3.1 to 5.4 times as long as the control, and
-`pgbench -i -s 30` 4.4 times. Replicas insert with binary `COPY`: 1.7 µs per row against 2.8 µs from an array, in separate runs.
+After those changes, in alternating runs at a load average of 60 to 90, that `COPY` took 8.8, 7.9 and 8.9 s against 2.2, 2.9
+and 3.1 s, and `pgbench -i -s 100` took 66 and 64 s against 16 s. At a load average of 137 the factors were 3.1 to 5.4.
+Replicas insert with binary `COPY`: 1.7 µs per row against 2.8 µs from an array, in separate runs.
 The load runs twice in sequence, so about 2.3 is the floor of this design. Committing in place on the origin would
 remove one run, but only by leaving all other replicas behind for as long.
 
@@ -87,4 +88,6 @@ remove one run, but only by leaving all other replicas behind for as long.
 - **Every part can repeat the header's schema check.** Only the header marks a schema change as confined, so a slow
   `CREATE TABLE` conflicted with any other. Running the SQL cases with both thresholds at their minimum found that.
 - **Aborted transactions can be rolled back after their batch.** Later writesets of that batch need their locks.
+- **Every replica reports before the first is ready.** An origin that commits in place is ready at once. One replica applied
+  114 of 189 transactions late in a run with faults. With a wait of 100 ms for reports, and without faults, it was 8 of 157.
 - **A table without a key is just slower.** Each megabyte of deletions scanned it. They now collect in a temporary table.
