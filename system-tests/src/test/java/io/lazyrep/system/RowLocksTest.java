@@ -101,6 +101,20 @@ class RowLocksTest {
   }
 
   @Test
+  void aFunctionWithSkipLockedGivesOpenTransactionsDifferentRows() throws SQLException {
+    cluster.execute(
+        "CREATE OR REPLACE FUNCTION take_stock() RETURNS int LANGUAGE sql AS 'SELECT id FROM stock ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED'");
+    for (int round = 0; round < 8; round++) {
+      executeEach(first, "BEGIN");
+      executeEach(second, "BEGIN");
+      assertThat(Sql.queryValue(first, "SELECT take_stock()")).isEqualTo("1");
+      assertThat(Sql.queryValue(second, "SELECT * FROM take_stock()")).isEqualTo("2");
+      executeEach(first, "ROLLBACK");
+      executeEach(second, "ROLLBACK");
+    }
+  }
+
+  @Test
   void aWaiterAtSnapshotIsolationMovesUnlessItsClientHasSeenTheOldRow() throws Exception {
     executeEach(first, "BEGIN", LOCK_FIRST, SELL_FIRST);
     executeEach(second, "BEGIN", "SELECT sold FROM stock WHERE id = 2");

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param checks present if they and {@code scopeKeys} cover all that a write depends on
  * @param definitions the {@code Definitions} keys of the names whose confined schema changes can
  *     affect this analysis or the statement; null for all, as for a statement that reads a catalog
+ * @param locksRows whether a query is known to lock rows, also through a view or a function that it
+ *     calls itself. It only selects the replica.
  */
 public record Analysis(
     @Nullable List<String> tables,
@@ -33,7 +35,8 @@ public record Analysis(
     boolean isRepeatable,
     boolean isDiscardable,
     @Nullable ConstraintChecks checks,
-    @Nullable List<Long> definitions) {
+    @Nullable List<Long> definitions,
+    boolean locksRows) {
   /**
    * The rows that the constraints of a write read.
    *
@@ -45,6 +48,10 @@ public record Analysis(
   public record ConstraintChecks(boolean isInsertion, List<ScopeKey> keys) {}
 
   public static final Analysis UNKNOWN = new Analysis(null, false);
+
+  /** A query with unknown tables that locks rows. */
+  public static final Analysis UNKNOWN_LOCKING =
+      new Analysis(null, false, false, false, List.of(), false, false, null, null, true);
 
   /** Creates an analysis that every schema change outdates. */
   public Analysis(
@@ -65,7 +72,8 @@ public record Analysis(
         isRepeatable,
         isDiscardable,
         checks,
-        null);
+        null,
+        false);
   }
 
   /** Creates an analysis in which only a deterministic read is repeatable. */

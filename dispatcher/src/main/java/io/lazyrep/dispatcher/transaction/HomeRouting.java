@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ public final class HomeRouting {
   }
 
   private static final List<String> ALL_TABLES = List.of(Homing.ALL_TABLES);
+  private static final Pattern FUNCTION_CALL =
+      Pattern.compile("select (\\* from )?(\\w+ ?\\. ?)?\\w+ ?\\(");
 
   private @Nullable HomeTracker tracker;
 
@@ -47,6 +50,9 @@ public final class HomeRouting {
 
   private boolean needsHome;
   private boolean isPredicted;
+
+  /** Whether the batch of the last {@link #plan} locks rows. */
+  private boolean locksRows;
 
   /** Whether its next attempt keeps its locks until it commits in place. */
   public boolean isAtHome() {
@@ -89,11 +95,11 @@ public final class HomeRouting {
     needsHome = true;
   }
 
-  /** Whether {@link #plan} could send {@code batch} home. */
-  boolean isRelevant(ClusterAccess cluster, Transaction transaction, Batch batch) {
+  /** Whether {@link #plan} could send its batch home. */
+  private boolean isRelevant(ClusterAccess cluster, Transaction transaction) {
     return cluster.homes().isEnabled()
         && (isAtHome()
-            || batch.locksRows()
+            || locksRows
             || transaction.runsAtReadCommitted()
             || transaction.contention.isContended()
             || !cluster.homes().getHoming().replicaId().isEmpty());
@@ -111,7 +117,15 @@ public final class HomeRouting {
       Batch batch,
       boolean finish,
       boolean canAwaitAnalysis) {
-    if (!isRelevant(cluster, transaction, batch) || transaction.isReadOnly(session)) {
+    locksRows = batch.locksRows();
+    if (!finish
+        && !locksRows
+        && cluster.homes().isEnabled()
+        && !findIndirectLocks(cluster, session, batch)
+        && canAwaitAnalysis) {
+      return Requirement.ANALYSIS;
+    }
+    if (!isRelevant(cluster, transaction) || transaction.isReadOnly(session)) {
       return Requirement.NONE;
     }
     HomeTracker homes = cluster.homes();
@@ -137,6 +151,7 @@ public final class HomeRouting {
       List<String> knownTables = analysis == null ? null : analysis.tables();
       List<String> tables = Objects.requireNonNullElse(knownTables, ALL_TABLES);
       if (statement.locksRows()
+          || (analysis != null && analysis.locksRows())
           || isReadCommitted
           || (transaction.contention.isContended() && homes.hasCapacityFor(tables))) {
         addClaim(homes, tables);
@@ -195,7 +210,7 @@ public final class HomeRouting {
     }
     return open.isReadCommitted() != transaction.runsAtReadCommitted()
         || (isAwayFromHome(cluster, session, open)
-            && (batch.locksRows() || (canReplay && !transaction.history.hasVolatileResult())));
+            && (locksRows || (canReplay && !transaction.history.hasVolatileResult())));
   }
 
   /** Follows the end of the transaction. Idempotent. */
@@ -212,6 +227,24 @@ public final class HomeRouting {
     tracker = null;
     firstProfile = null;
     effectProfile = null;
+  }
+
+  /**
+   * Sets {@link #locksRows} if a query locks through a view or a function. Returns false if the
+   * call of a function has no analysis yet. Other queries do not wait for theirs.
+   */
+  private boolean findIndirectLocks(ClusterAccess cluster, SessionContext session, Batch batch) {
+    for (ParsedStatement statement : batch.getStatements()) {
+      String shape = statement.shape();
+      if (statement.kind() == StatementKind.QUERY && shape != null && statement.takesSnapshot()) {
+        Analysis analysis = new Freshness(cluster, session, true).findAnalysis(statement);
+        if (analysis == null && FUNCTION_CALL.matcher(shape).lookingAt()) {
+          return false;
+        }
+        locksRows |= analysis != null && analysis.locksRows();
+      }
+    }
+    return true;
   }
 
   private void addClaim(HomeTracker homes, List<String> tables) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -21,12 +22,14 @@ import java.util.stream.Collectors;
  * @param effects those of all routines and rules together
  * @param declaredNames the identifiers in the declarations of routines without a search path, one
  *     char for each UTF-8 byte. A second type with such a name changes {@code sharing}.
+ * @param lockingRoutineIds the routines whose source has a locking clause
  */
 public record RoutineFacts(
     SessionEffects effects,
     Map<Long, SessionEffects> effectsByOid,
     Sharing sharing,
-    Set<String> declaredNames) {
+    Set<String> declaredNames,
+    Set<Long> lockingRoutineIds) {
 
   /** What another session may reuse after routines have run. See journal/backend-isolation.md. */
   public enum Sharing {
@@ -98,6 +101,9 @@ public record RoutineFacts(
             AND typnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)) > 1)
       """;
 
+  private static final Pattern LOCKING_CLAUSE =
+      Pattern.compile("\\bfor\\s+(no\\s+)?(key\\s+)?(update|share)\\b", Pattern.CASE_INSENSITIVE);
+
   public boolean isEmpty() {
     return effectsByOid.isEmpty();
   }
@@ -121,19 +127,24 @@ public record RoutineFacts(
         .thenApply(
             result ->
                 result.getOnlyRow().getBoolean(0)
-                    ? new RoutineFacts(effects, effectsByOid, Sharing.NOTHING, declaredNames)
+                    ? new RoutineFacts(
+                        effects, effectsByOid, Sharing.NOTHING, declaredNames, lockingRoutineIds)
                     : this);
   }
 
   private static RoutineFacts create(List<Row> routines, String otherCode) {
     Set<String> declaredNames = new HashSet<>();
     Map<Long, SessionEffects> effectsByOid = new HashMap<>();
+    Set<Long> lockingRoutineIds = new HashSet<>();
     boolean keepsOnlyPlans = true;
     boolean hasPortablePlans = true;
     for (Row routine : routines) {
       String clauseNames = readBytes(routine, 2);
       List<Token> tokens = SqlLexer.tokenize(clauseNames + ";" + readBytes(routine, 1));
       effectsByOid.put(routine.getLong(0), SessionEffects.ofRoutine(tokens));
+      if (LOCKING_CLAUSE.matcher(readBytes(routine, 1)).find()) {
+        lockingRoutineIds.add(routine.getLong(0));
+      }
       // A SET clause defines its custom parameter for good.
       keepsOnlyPlans &= routine.getBoolean(3) && !SettingChange.isCustom(clauseNames);
       if (!clauseNames.contains("search_path")) {
@@ -151,7 +162,8 @@ public record RoutineFacts(
         effects,
         effectsByOid,
         keepsOnlyPlans ? (hasPortablePlans ? Sharing.PLANS : Sharing.BACKEND) : Sharing.NOTHING,
-        declaredNames);
+        declaredNames,
+        lockingRoutineIds);
   }
 
   /** PL/pgSQL resolves the types of declarations once for each backend. */

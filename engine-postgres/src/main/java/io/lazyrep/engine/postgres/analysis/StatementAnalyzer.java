@@ -11,6 +11,7 @@ import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -202,8 +203,16 @@ public final class StatementAnalyzer {
       @Nullable ReturningClause clause) {
     boolean usesSequence = tree.functions.remove(SequenceDraw.NEXTVAL_OID);
     List<String> tables = facts.safeObjects().findTableSet(tree, catalog.get());
+    boolean isLockingQuery =
+        (tree.locksRows && !tree.writes)
+            || !Collections.disjoint(tree.functions, facts.routines().lockingRoutineIds());
     if (tables == null) {
-      return new StatementFacts(Analysis.UNKNOWN, true, true, null, changes.createValidity(null));
+      return new StatementFacts(
+          isLockingQuery ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
+          true,
+          true,
+          null,
+          changes.createValidity(null));
     }
     List<Long> definitions =
         DefinitionDependencies.listDefinitions(
@@ -224,7 +233,8 @@ public final class StatementAnalyzer {
             isRepeatable,
             !usesSequence && !tree.hasIdentityDefault,
             ConstraintDependencies.findChecks(tree, catalog.get(), dml, !scopeKeys.isEmpty()),
-            definitions),
+            definitions,
+            isLockingQuery),
         tree.locksRows,
         tree.writes,
         clause,

@@ -35,7 +35,8 @@ class AnalysisTest extends SharedReplica {
                   !text.contains("FOR SHARE"),
                   true,
                   null,
-                  session.analyze("TABLE b").definitions()));
+                  session.analyze("TABLE b").definitions(),
+                  text.contains("FOR SHARE")));
     }
   }
 
