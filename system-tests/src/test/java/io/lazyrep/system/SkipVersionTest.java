@@ -9,6 +9,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.PostgresSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -61,7 +62,13 @@ class SkipVersionTest {
   }
 
   private static TestCluster startCluster(EngineKind engine, int replicaCount) {
-    return TestCluster.builder(engine).certifiers(1).replicas(replicaCount).dispatchers(1).start();
+    // The parts of a slow CREATE TABLE would shift the versions.
+    return TestCluster.builder(engine)
+        .set(PostgresSettings.SLOW_DDL.key(), Integer.MAX_VALUE)
+        .certifiers(1)
+        .replicas(replicaCount)
+        .dispatchers(1)
+        .start();
   }
 
   private static List<CommittedWriteset> readLog(TestCluster cluster, Path backupPath)
