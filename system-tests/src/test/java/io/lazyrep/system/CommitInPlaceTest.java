@@ -137,6 +137,31 @@ class CommitInPlaceTest {
     }
   }
 
+  /** All rows have one conflict key, and a generated id prevents a replay. */
+  @Test
+  void exclusionConstraintRejectsOnlyOverlapsAtReadCommitted() throws Exception {
+    cluster.execute(
+        "DROP TABLE IF EXISTS bookings",
+        "CREATE TABLE bookings (id serial, during int4range, EXCLUDE USING gist (during WITH &&))");
+    String insertion = "INSERT INTO bookings (during) VALUES ('[%1$d,%1$d]') RETURNING id";
+    Parallel.runThreads(
+        4,
+        index -> {
+          try (Connection connection = connectAtReadCommitted()) {
+            for (int round = 0; round < 10; round++) {
+              Sql.execute(connection, "BEGIN");
+              Sql.queryValue(connection, insertion.formatted(10 * index + round));
+              Sql.execute(connection, "COMMIT");
+            }
+            Sql.assertFails(connection, insertion.formatted(10 * index), "23P01");
+          }
+        });
+
+    try (Connection connection = cluster.connect()) {
+      assertThat(Sql.queryValue(connection, "SELECT count(*) FROM bookings")).isEqualTo("40");
+    }
+  }
+
   @Test
   void commandsOutsideTransactionsWorkWithADefaultOfReadCommitted() throws SQLException {
     try (Connection connection = connectAtReadCommitted()) {

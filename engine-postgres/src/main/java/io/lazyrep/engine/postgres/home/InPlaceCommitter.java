@@ -40,6 +40,7 @@ public final class InPlaceCommitter {
   private final Scheduler scheduler;
   private final Counter commitCounter;
   private final Counter rollbackCounter;
+  private final CommitQueue queue;
   private final LockHistory history = new LockHistory();
   private final Long2ObjectOpenHashMap<PendingCommit> commitsByTag = new Long2ObjectOpenHashMap<>();
   private @Nullable Catalog lossyCatalog;
@@ -59,9 +60,14 @@ public final class InPlaceCommitter {
       Applier applier, byte[] secret, Scheduler scheduler, MeterRegistry metrics) {
     this.applier = applier;
     this.secret = secret;
+    queue = new CommitQueue(applier::getCatalog);
     this.scheduler = scheduler;
     commitCounter = metrics.counter("lazyrep.postgres.commits_in_place");
     rollbackCounter = metrics.counter("lazyrep.postgres.rollbacks_in_place");
+  }
+
+  public CommitQueue getQueue() {
+    return queue;
   }
 
   /** The last version whose transaction can have released its locks by a commit. */

@@ -3,8 +3,10 @@ package io.lazyrep.engine.postgres.transaction;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.home.CommitQueue;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.PendingCommit;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,11 @@ final class HomeCommit implements PendingCommit.Owner {
   private final InPlaceCommitter committer;
   private final boolean isReadCommitted;
   private @Nullable PendingCommit offer;
+  private @Nullable CompletableFuture<Void> queueEnd;
+
+  /** The released version at the last {@link #createHolderFilter}. */
+  private long filterVersion;
+
   private boolean isSubmitted;
   private boolean isOutputPaused;
 
@@ -46,9 +53,46 @@ final class HomeCommit implements PendingCommit.Owner {
    */
   CapturedChanges.VersionAssigner createHolderFilter() {
     long maxVersion = committer.getReleasedVersion();
+    filterVersion = maxVersion;
     return isReadCommitted && !wasRunPaused
         ? writeset -> committer.skipEarlierHolders(writeset, maxVersion)
         : CapturedChanges.VersionAssigner.NONE;
+  }
+
+  /** Whether {@code writeset} must pass the {@link CommitQueue}, which a preview cannot. */
+  boolean needsQueue(Writeset writeset) {
+    return committer.getQueue().isRequired(writeset);
+  }
+
+  /** Returns a function that waits in the {@link CommitQueue} before it applies {@code filter}. */
+  CapturedChanges.VersionAssigner addQueueWait(CapturedChanges.VersionAssigner filter) {
+    return writeset -> {
+      if (wasRunPaused || transaction.hasEnded() || !needsQueue(writeset)) {
+        return filter.assignVersions(writeset);
+      }
+      queueEnd = new CompletableFuture<>();
+      CompletableFuture<Void> predecessors = committer.getQueue().enqueue(writeset, queueEnd);
+      return predecessors.isDone() && committer.getReleasedVersion() == filterVersion
+          ? filter.assignVersions(writeset)
+          : predecessors.thenCompose(ended -> renewHolderFilter(writeset));
+    };
+  }
+
+  /** A new reply of the backend proves that the transaction still holds all of its locks. */
+  private CompletableFuture<Writeset> renewHolderFilter(Writeset writeset) {
+    return transaction.hasEnded() || !isReadCommitted
+        ? CompletableFuture.completedFuture(writeset)
+        : getConnection()
+            .sync()
+            .thenCompose(replied -> createHolderFilter().assignVersions(writeset));
+  }
+
+  /** Follows the end of the transaction. */
+  void close() {
+    withdrawOffer();
+    if (queueEnd != null) {
+      queueEnd.complete(null);
+    }
   }
 
   /** Returns what the dispatcher must submit for {@code writeset}. */
@@ -69,7 +113,7 @@ final class HomeCommit implements PendingCommit.Owner {
     return isSubmitted;
   }
 
-  void withdrawOffer() {
+  private void withdrawOffer() {
     if (offer != null) {
       committer.remove(offer);
       offer = null;

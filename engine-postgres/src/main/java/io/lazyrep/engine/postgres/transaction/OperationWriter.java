@@ -526,7 +526,7 @@ public final class OperationWriter {
   CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner holderFilter) {
     return statementVersions == null
-        ? changes.buildWriteset(snapshotVersion)
+        ? changes.buildWriteset(snapshotVersion, holderFilter)
         : statementVersions.buildWriteset(changes, holderFilter);
   }
 

@@ -416,6 +416,9 @@ public final class PostgresTransaction
     if (homeCommit == null || writeset == null) {
       return new Outcome.Finished(writeset, null, false, false);
     }
+    if (homeCommit.needsQueue(writeset)) {
+      return null;
+    }
     Writeset filtered = homeCommit.createHolderFilter().assignVersions(writeset).getNow(null);
     return filtered == null
         ? null
@@ -631,7 +634,7 @@ public final class PostgresTransaction
     }
     state = State.ENDED;
     if (homeCommit != null) {
-      homeCommit.withdrawOffer();
+      homeCommit.close();
     }
     if (snapshotGuard != null) {
       snapshotGuard.close();

@@ -188,6 +188,8 @@ final class TransactionFinisher {
     changes.keepLocks();
     if (changes.isLarge()) {
       executor.getInPlaceCommitter().prepareEarly(transaction.getHomeCommit());
+    } else {
+      holderFilter = transaction.getHomeCommit().addQueueWait(holderFilter);
     }
     transaction.continueAfter(
         buildWriteset(changes),
