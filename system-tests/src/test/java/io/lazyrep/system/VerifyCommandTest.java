@@ -3,6 +3,7 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.PostgresSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -18,8 +19,14 @@ class VerifyCommandTest {
   @ParameterizedTest
   @EnumSource(EngineKind.class)
   void failsForAnUnreachableReplicaAndRebuildsAChangedOne(EngineKind engine) throws Exception {
+    // The parts of a slow CREATE TABLE would shift the versions.
     try (TestCluster cluster =
-        TestCluster.builder(engine).replicas(3).certifiers(1).dispatchers(1).start()) {
+        TestCluster.builder(engine)
+            .set(PostgresSettings.SLOW_DDL.key(), Integer.MAX_VALUE)
+            .replicas(3)
+            .certifiers(1)
+            .dispatchers(1)
+            .start()) {
       cluster.execute(
           "CREATE TABLE intact (id integer PRIMARY KEY)",
           "CREATE TABLE notes (id integer PRIMARY KEY, note text)",
