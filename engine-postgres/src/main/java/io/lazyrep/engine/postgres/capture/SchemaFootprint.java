@@ -33,7 +33,10 @@ final class SchemaFootprint {
   private static final Pattern NAME_SEPARATOR = Pattern.compile("[,(){}]");
 
   private final Catalog catalog;
-  private final List<String> searchPath;
+
+  /** The search path, and the schemas of the changed relations, which hold their indexes. */
+  private final Set<String> lookupSchemas;
+
   private final Set<Long> changedNames = new HashSet<>();
   private final Set<Long> usedNames = new HashSet<>();
   private boolean dependsOnAllNames;
@@ -42,7 +45,7 @@ final class SchemaFootprint {
 
   private SchemaFootprint(Catalog catalog, List<String> searchPath) {
     this.catalog = catalog;
-    this.searchPath = searchPath;
+    lookupSchemas = new HashSet<>(searchPath);
   }
 
   /** Returns null unless the change is confined. {@code catalog} is the schema before it. */
@@ -107,6 +110,7 @@ final class SchemaFootprint {
       return List.of();
     }
     namesHashDifference ^= summary.nameHash();
+    lookupSchemas.add(summary.name().schema());
     changedNames.add(Definitions.hashName(summary.name().toString()));
     return summary.listNames();
   }
@@ -139,7 +143,7 @@ final class SchemaFootprint {
   }
 
   private void addUnqualifiedName(String name) {
-    searchPath.forEach(schema -> usedNames.add(Definitions.hashName(schema + name)));
+    lookupSchemas.forEach(schema -> usedNames.add(Definitions.hashName(schema + name)));
   }
 
   /** False if every replica is known to get the origin's result, which invalidates no writeset. */

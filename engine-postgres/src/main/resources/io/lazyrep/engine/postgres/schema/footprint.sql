@@ -56,7 +56,7 @@ BEGIN
         SELECT (SELECT relname FROM pg_class WHERE oid = indexrelid) FROM pg_index
         WHERE indrelid = table_id AND NOT lazyrep_internal.is_pending_index(indexrelid)
         UNION SELECT conname FROM pg_constraint
-            WHERE conrelid = table_id AND conname ~ '_(fkey|check|not_null)\d*$'
+            WHERE conrelid = table_id AND conname ~ '_(pkey|key|excl|fkey|check|not_null)\d*$'
         ORDER BY 1);
 END $$;
 
