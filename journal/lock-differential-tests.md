@@ -37,7 +37,7 @@ server. All runs were on a shared, overloaded machine, so the counts below are n
 
 - A holder with DDL or `TRUNCATE`, or that becomes `READ ONLY`, is rolled back and applied. Its waiters see the old
   row and then get 40001.
-- `SKIP LOCKED` inside a view is not seen in the statement's text, so it may still miss a row that a committed
-  reference has locked.
+- At snapshot isolation, a lock inside a function or view is not seen in the statement's text, and homes nothing
+  until its statement has conflicted. `NOWAIT` in a function then gave no 55P03.
 - `LOCK TABLE` and then DDL at `READ COMMITTED` can get 40001 on a busy table, if a statement with unknown tables
   precedes the lock.
