@@ -247,6 +247,8 @@ class ConfinedSchemaChangeTest {
           CREATE VIEW halls_pkey AS SELECT | CREATE TABLE halls (id int PRIMARY KEY)
           ALTER TABLE marker ADD CONSTRAINT halls_pkey CHECK (true) | CREATE TABLE halls (id int PRIMARY KEY)
           CREATE VIEW early.halls AS SELECT | ALTER TABLE early.other ADD CONSTRAINT halls UNIQUE (id); ALTER TABLE early.other DROP CONSTRAINT halls
+          CREATE VIEW early.halls AS SELECT | CREATE TABLE early.staged (id int CONSTRAINT halls UNIQUE); DROP TABLE early.staged
+          CREATE VIEW early.venues_pkey AS SELECT | ALTER TABLE venues SET SCHEMA early; DROP TABLE early.venues
           CREATE TABLE early.marker () | SET search_path = early, public; CREATE TABLE halls (LIKE marker)
           CREATE VIEW halls AS SELECT | DROP TABLE IF EXISTS halls, marker
           DROP TABLE marker | CREATE TABLE halls (content marker[])

@@ -34,7 +34,7 @@ final class SchemaFootprint {
 
   private final Catalog catalog;
 
-  /** The search path, and the schemas of the changed relations, which hold their indexes. */
+  /** The search path, and the schemas of the changed relations and of each statement's target. */
   private final Set<String> lookupSchemas;
 
   private final Set<Long> changedNames = new HashSet<>();
@@ -115,13 +115,28 @@ final class SchemaFootprint {
     return summary.listNames();
   }
 
+  /** A relation that the transaction creates and drops has no summary to name its schema. */
+  private void addTargetSchema(List<Token> tokens) {
+    int index = 1;
+    while (index < tokens.size() && !tokens.get(index).isSymbol(".")) {
+      index++;
+    }
+    // The name of a database can precede the schema.
+    for (; index < tokens.size() && tokens.get(index).isSymbol("."); index += 2) {
+      lookupSchemas.add(tokens.get(index - 1).value());
+    }
+  }
+
   private void addStatement(List<Token> tokens) {
+    addTargetSchema(tokens);
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
       if (token.isIdentifier()) {
         dependsOnAllNames |=
             token.value().getBytes(StandardCharsets.UTF_8).length > MAX_EXACT_NAME_BYTES
                 || token.isWord("uescape")
+                // It moves indexes and sequences, whose names the text lacks.
+                || (token.isWord("schema") && index > 0 && tokens.get(index - 1).isWord("set"))
                 || NUMBERED_NAME.matcher(token.value()).find();
         if (index >= 2 && tokens.get(index - 1).isSymbol(".")) {
           usedNames.add(Definitions.hashName(tokens.get(index - 2).value() + token.value()));
