@@ -40,6 +40,10 @@ relations too. It now does so only after a name has got a number, and then runs 
 
 - A statement that is only parsed has no analysis, and waited for no change: lib/pq got `42P01` for a new table.
   It now waits for all.
+- The search path is not the only place of an unqualified name: an index lives in its table's schema. A transaction that
+  added and dropped a constraint `halls` there committed beside a new view `halls`, and every replica stopped with `42P07`.
+  Names now also count in the schemas of the changed relations and of each statement's target, and `SET SCHEMA` conflicts
+  with all changes. About 400 pairs of incompatible statements had not found this, because each side was one statement.
 - A volatile function in `oid = ANY (...)` ran once for each row of `pg_class`, and made a change slower than before.
 - `enable_seqscan = off` with generic plans turned three joins into scans of a whole index. One took 880 ms at 5,000 tables.
 - I expected concurrent schema changes to be all that `pg_restore --jobs` needs. Its data phase failed in three
