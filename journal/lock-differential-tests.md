@@ -37,7 +37,7 @@ server. All runs were on a shared, overloaded machine, so the counts below are n
 
 - A holder with DDL or `TRUNCATE`, or that becomes `READ ONLY`, is rolled back and applied. Its waiters see the old
   row and then get 40001.
-- At snapshot isolation, a lock inside a function or view is not seen in the statement's text, and homes nothing
-  until its statement has conflicted. `NOWAIT` in a function then gave no 55P03.
+- At snapshot isolation, the first use of a new function with `NOWAIT` gave no 55P03, and that of a view with
+  `SKIP LOCKED` returned a locked row. Later uses matched the plain server. The cause for the function was not found.
 - `LOCK TABLE` and then DDL at `READ COMMITTED` can get 40001 on a busy table, if a statement with unknown tables
   precedes the lock.
