@@ -300,6 +300,7 @@ public final class ReplicaAgent {
   }
 
   private void onHeartbeatTimer() {
+    dispatchers.forEach(DispatcherConnection::checkSilence);
     ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
     if (heartbeat != null) {
       dispatchers.forEach(dispatcher -> dispatcher.sendPeriodicHeartbeat(heartbeat));

@@ -193,6 +193,22 @@ class ReplicaAgentTest {
     assertThat(oldestSnapshotVersion).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void abortsATransactionOnlyWhenItsDispatcherIsSilent() {
+    startAttempt(1, 0, false);
+    for (int second = 0; second < 10; second++) {
+      link.send(new ReplicaRequest.KeepAlive());
+      runOneSecond();
+    }
+    assertThat(oldestSnapshotVersion).isZero();
+    network.runFor(ReplicaRequest.SILENCE_TIMEOUT);
+    assertThat(oldestSnapshotVersion).isEqualTo(Long.MAX_VALUE);
+    link.send(new ReplicaRequest.Run(1, null, 0, List.of(), true));
+    runOneSecond();
+    assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
+        .isEqualTo("40001");
+  }
+
   private void startAttempt(long attemptId, long requiredVersion) {
     startAttempt(attemptId, requiredVersion, true);
   }

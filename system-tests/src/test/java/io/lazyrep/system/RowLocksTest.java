@@ -101,6 +101,23 @@ class RowLocksTest {
   }
 
   @Test
+  void anIdleHolderKeepsItsLockUntilItsDispatcherIsPaused() throws Exception {
+    executeEach(first, BEGIN_READ_COMMITTED, "SELECT now()", SELL_FIRST);
+    executeEach(second, "SET default_transaction_isolation = 'read committed'");
+    executeEach(second, "SET lock_timeout = 4000");
+    Sql.assertFails(second, LOCK_FIRST, "55P03");
+    executeEach(second, "SET lock_timeout = 20000");
+    cluster.pause("dispatcher-1");
+    try {
+      assertThat(Sql.queryValue(second, SELL_FIRST)).isEqualTo("1");
+    } finally {
+      cluster.resume("dispatcher-1");
+    }
+    Sql.assertFails(first, "COMMIT", "40001");
+    assertThat(Sql.queryValue(second, READ_FIRST)).isEqualTo("1");
+  }
+
+  @Test
   void aFunctionWithSkipLockedGivesOpenTransactionsDifferentRows() throws SQLException {
     cluster.execute(
         "CREATE OR REPLACE FUNCTION take_stock() RETURNS int LANGUAGE sql AS 'SELECT id FROM stock ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED'");

@@ -2,6 +2,7 @@ package io.lazyrep.core.execution;
 
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Protocol;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ public sealed interface ReplicaRequest {
 
   /** A replica pauses an attempt while more than this many bytes of Output are unacknowledged. */
   int OUTPUT_WINDOW_BYTES = 1 << 20;
+
+  /** After this time without a request, a replica aborts the link's attempts that can write. */
+  Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   /**
    * Runs operations. The reply is any number of Output messages and then one Done. An attempt has
@@ -115,4 +119,9 @@ public sealed interface ReplicaRequest {
    * @param version a committed version that the next holder should see, or 0
    */
   record ReleasePermit(long requestId, long version) implements ReplicaRequest {}
+
+  /**
+   * Sent every second on a link with attempts. TCP keepalives also succeed for a paused process.
+   */
+  record KeepAlive() implements ReplicaRequest {}
 }

@@ -241,12 +241,15 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   /**
    * Forces a reconnection once {@code maxSilentChecks} calls have passed without a heartbeat.
-   * Counting calls instead of time keeps a pause of this process from closing healthy links.
+   * Counting calls instead of time keeps a pause of this process from closing healthy links. Until
+   * then, each call keeps the open attempts alive.
    */
   void checkLink(long maxSilentChecks) {
     if (link != null && ++silentCheckCount >= maxSilentChecks) {
       silentCheckCount = 0;
       link.close();
+    } else if (!isIdle()) {
+      send(new ReplicaRequest.KeepAlive());
     }
   }
 

@@ -80,6 +80,10 @@ final class AgentAttempt implements TransactionListener {
     transaction.run(run.operations(), run.finish());
   }
 
+  boolean canWrite() {
+    return !start.isReadOnly();
+  }
+
   boolean hasSnapshot() {
     return transaction != null && !transaction.hasEnded();
   }

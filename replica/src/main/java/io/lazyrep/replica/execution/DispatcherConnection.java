@@ -29,6 +29,9 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   /** The limit of attempts, and separately of lookups and of permits. More are refused. */
   private static final int MAX_PENDING_COUNT = 65_536;
 
+  private static final long MAX_SILENT_CHECK_COUNT =
+      ReplicaRequest.SILENCE_TIMEOUT.dividedBy(ReplicaResponse.HEARTBEAT_INTERVAL);
+
   private static final SqlError OUT_OF_SERVICE =
       SqlError.of(SqlError.CANNOT_CONNECT_NOW, "the replica is recovering or overloaded");
   private static final SqlError ATTEMPT_LOST =
@@ -43,6 +46,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   private final AttemptResponses responses = new AttemptResponses(this::send);
   private @Nullable ResponseSender sender;
   private int queueLength;
+  private long silentCheckCount;
 
   public DispatcherConnection(ReplicaAgent agent) {
     this.agent = agent;
@@ -64,6 +68,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
 
   @Override
   public void onMessage(Link<ReplicaResponse> source, ReplicaRequest message) {
+    silentCheckCount = 0;
     if (message instanceof ReplicaRequest.Run run) {
       onRun(run);
     } else if (message instanceof ReplicaRequest.Abort abort) {
@@ -139,7 +144,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
                   .thenApply(
                       verifier ->
                           new ReplicaResponse.Verifier(fetch.requestId(), verifier.orElse(null))));
-    } else {
+    } else if (!(message instanceof ReplicaRequest.KeepAlive)) {
       throw new IllegalStateException("unhandled request " + message.getClass());
     }
   }
@@ -218,6 +223,19 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
       action.accept(attempt);
     }
     return attempt != null;
+  }
+
+  /**
+   * Releases the locks of a paused dispatcher, for which the clients of others wait. Must be called
+   * once per heartbeat interval: a pause of this process then counts as one.
+   */
+  public void checkSilence() {
+    if (++silentCheckCount == MAX_SILENT_CHECK_COUNT) {
+      attempts.values().stream()
+          .filter(AgentAttempt::canWrite)
+          .toList()
+          .forEach(attempt -> attempt.fail(ATTEMPT_LOST));
+    }
   }
 
   /** Ends all work of this link, because the link or the engine failed. */
