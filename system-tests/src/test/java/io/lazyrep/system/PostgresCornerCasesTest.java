@@ -4,6 +4,7 @@ import static io.lazyrep.system.Sql.assertFails;
 import static io.lazyrep.system.Sql.execute;
 import static io.lazyrep.system.Sql.queryColumn;
 import static io.lazyrep.system.Sql.queryValue;
+import static io.lazyrep.system.Sql.startStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -452,20 +453,6 @@ class PostgresCornerCasesTest {
       assertFails(first, "SELECT pg_advisory_xact_lock(3)", "40P01");
       assertThat(update.get(60, TimeUnit.SECONDS)).isEmpty();
     }
-  }
-
-  /** The result is the SQLSTATE, or empty after a success. */
-  private static CompletableFuture<String> startStatement(Connection connection, String sql) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            execute(connection, sql);
-            return "";
-          } catch (SQLException exception) {
-            return exception.getSQLState();
-          }
-        },
-        task -> new Thread(task).start());
   }
 
   private void assertOnBothReplicas(String sql, String... expectedValues) throws SQLException {

@@ -4,6 +4,7 @@ import static io.lazyrep.system.Sql.assertFails;
 import static io.lazyrep.system.Sql.execute;
 import static io.lazyrep.system.Sql.queryColumn;
 import static io.lazyrep.system.Sql.queryValue;
+import static io.lazyrep.system.Sql.startStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
@@ -121,7 +122,7 @@ class SessionActivityTest {
                       + " WHERE state = 'idle in transaction' AND pid <> pg_backend_pid()"))
           .containsExactly("t");
       execute(operator, "COMMIT");
-      assertThat(update).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("ok");
+      assertThat(update).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("");
     }
     assertFails(client, "COMMIT", "57P01");
     assertThat(queryValue(operator, "SELECT holder FROM seats")).isEqualTo("2");
@@ -261,20 +262,6 @@ class SessionActivityTest {
             throw new IllegalStateException(exception);
           }
         });
-  }
-
-  /** The result is the SQLSTATE, or "ok". */
-  private static CompletableFuture<String> startStatement(Connection connection, String sql) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            execute(connection, sql);
-            return "ok";
-          } catch (SQLException exception) {
-            return exception.getSQLState();
-          }
-        },
-        task -> new Thread(task).start());
   }
 
   private static byte[] readCancelSecret(Connection connection) throws Exception {

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One-line JDBC calls. */
 public final class Sql {
@@ -18,6 +19,20 @@ public final class Sql {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  /** Executes {@code sql} on a new thread. The result is the SQLSTATE, or empty after a success. */
+  public static CompletableFuture<String> startStatement(Connection connection, String sql) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            execute(connection, sql);
+            return "";
+          } catch (SQLException exception) {
+            return exception.getSQLState();
+          }
+        },
+        task -> new Thread(task).start());
   }
 
   /** Returns the text of the first column of every row. */

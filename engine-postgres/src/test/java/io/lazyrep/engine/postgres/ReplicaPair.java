@@ -108,7 +108,8 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
       } finally {
         server.await(() -> client.executeScript("ROLLBACK").thenRun(capture::close));
       }
-      return server.await(() -> changes.buildWriteset(version));
+      return server.await(
+          () -> changes.buildWriteset(version, CapturedChanges.VersionAssigner.NONE));
     }
 
     Map<String, String> computeChecksums() {

@@ -170,13 +170,9 @@ public final class CapturedChanges {
   /**
    * Returns the writeset, or null if the transaction has no replicated effect. The transaction must
    * end without waiting for the result, because a schema change is first applied as a trial. The
-   * future fails with {@link SqlErrorException} if the transaction cannot commit.
+   * future fails with {@link SqlErrorException} if the transaction cannot commit. All keys pass
+   * through {@code assigner}.
    */
-  public CompletableFuture<@Nullable Writeset> buildWriteset(long snapshotVersion) {
-    return buildWriteset(snapshotVersion, VersionAssigner.NONE);
-  }
-
-  /** Like {@link #buildWriteset(long)}, and passes all keys through {@code assigner}. */
   public CompletableFuture<@Nullable Writeset> buildWriteset(
       long snapshotVersion, VersionAssigner assigner) {
     if (largeRows == null) {
