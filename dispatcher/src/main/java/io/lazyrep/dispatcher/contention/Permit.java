@@ -101,10 +101,8 @@ public final class Permit implements Watchdog.Watched, Cancellable {
 
   private void onReply(ReplicaResponse reply) {
     if (reply instanceof ReplicaResponse.PermitGranted granted) {
-
       recordVersion(granted.version());
     } else {
-
       replica = null;
     }
     endWait();

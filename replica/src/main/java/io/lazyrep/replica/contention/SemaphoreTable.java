@@ -11,8 +11,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * First-come, first-served semaphores that all dispatchers share, with which they limit how many
- * conflicting transactions run at once. Correctness never depends on a permit.
+ * First-come, first-served semaphores with one permit each, which all dispatchers share so that
+ * conflicting transactions run one at a time. Correctness never depends on a permit.
  */
 public final class SemaphoreTable {
   /** A permit is revoked after this time, so that a paused client or dispatcher blocks nobody. */
@@ -26,14 +26,13 @@ public final class SemaphoreTable {
   }
 
   /**
-   * Runs {@code listener}, possibly inside this call, once fewer than {@code capacity} permits of
-   * {@code key} are held. It gets the highest version of a release since the semaphore was last
-   * free.
+   * Runs {@code listener}, possibly inside this call, once the permit of {@code key} is free. It
+   * gets the highest version of a release since the semaphore was last free.
    */
-  public Request acquire(long key, int capacity, LongConsumer listener) {
+  public Request acquire(long key, LongConsumer listener) {
     Semaphore semaphore = semaphores.computeIfAbsent(key, Semaphore::new);
 
-    Request request = new Request(semaphore, capacity, listener);
+    Request request = new Request(semaphore, listener);
     semaphore.waiters.add(request);
     semaphore.grantPermits();
 
@@ -43,7 +42,7 @@ public final class SemaphoreTable {
   private final class Semaphore {
     final long key;
     final Set<Request> waiters = new LinkedHashSet<>();
-    int heldCount;
+    boolean isHeld;
     long version;
 
     Semaphore(long key) {
@@ -51,17 +50,14 @@ public final class SemaphoreTable {
     }
 
     void grantPermits() {
-      while (!waiters.isEmpty()) {
+      while (!isHeld && !waiters.isEmpty()) {
         Request next = waiters.iterator().next();
-        if (heldCount > 0 && heldCount >= next.capacity) {
-          return;
-        }
         waiters.remove(next);
-        heldCount++;
+        isHeld = true;
         next.lease = scheduler.schedule(LEASE, () -> next.release(0));
         next.listener.accept(version);
       }
-      if (heldCount == 0) {
+      if (!isHeld) {
         semaphores.remove(key, this);
       }
     }
@@ -69,15 +65,13 @@ public final class SemaphoreTable {
 
   public static final class Request {
     private final Semaphore semaphore;
-    private final int capacity;
     private final LongConsumer listener;
 
     /** Present while the permit is held. */
     private @Nullable Cancellable lease;
 
-    private Request(Semaphore semaphore, int capacity, LongConsumer listener) {
+    private Request(Semaphore semaphore, LongConsumer listener) {
       this.semaphore = semaphore;
-      this.capacity = capacity;
       this.listener = listener;
     }
 
@@ -87,7 +81,7 @@ public final class SemaphoreTable {
       if (lease != null) {
         lease.cancel();
         lease = null;
-        semaphore.heldCount--;
+        semaphore.isHeld = false;
       }
       semaphore.waiters.remove(this);
       semaphore.grantPermits();

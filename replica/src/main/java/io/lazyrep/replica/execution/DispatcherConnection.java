@@ -175,7 +175,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
             ? null
             : agent
                 .getSemaphores()
-                .acquire(request.key(), 1, version -> grantPermit(requestId, version));
+                .acquire(request.key(), version -> grantPermit(requestId, version));
     if (permit == null) {
       send(new ReplicaResponse.Unavailable(requestId));
     } else {

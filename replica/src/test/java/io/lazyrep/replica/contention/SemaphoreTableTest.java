@@ -13,26 +13,25 @@ class SemaphoreTableTest {
   private final List<String> grants = new ArrayList<>();
 
   @Test
-  void grantsUpToTheCapacityInArrivalOrder() {
-    SemaphoreTable.Request first = acquire("a", 1, 2);
-    acquire("b", 1, 2);
-    SemaphoreTable.Request withdrawn = acquire("c", 1, 2);
-    acquire("d", 1, 2);
-    acquire("e", 1, 2);
-    acquire("other", 2, 1);
-    assertThat(grants).containsExactly("a", "b", "other");
+  void grantsOnePermitPerKeyInArrivalOrder() {
+    SemaphoreTable.Request first = acquire("a", 1);
+    SemaphoreTable.Request withdrawn = acquire("c", 1);
+    acquire("d", 1);
+    acquire("e", 1);
+    acquire("other", 2);
+    assertThat(grants).containsExactly("a", "other");
 
     withdrawn.release(0);
     first.release(0);
     first.release(0);
-    assertThat(grants).containsExactly("a", "b", "other", "d");
+    assertThat(grants).containsExactly("a", "other", "d");
   }
 
   @Test
   void revokesAPermitAfterItsLease() {
-    SemaphoreTable.Request expired = acquire("a", 1, 1);
-    acquire("b", 1, 1);
-    acquire("c", 1, 1);
+    SemaphoreTable.Request expired = acquire("a", 1);
+    acquire("b", 1);
+    acquire("c", 1);
     network.runFor(SemaphoreTable.LEASE.plusMillis(1));
     expired.release(0);
     assertThat(grants).containsExactly("a", "b");
@@ -41,15 +40,15 @@ class SemaphoreTableTest {
   @Test
   void passesTheHighestVersionOn() {
     List<Long> versions = new ArrayList<>();
-    SemaphoreTable.Request first = semaphores.acquire(1, 1, versions::add);
-    SemaphoreTable.Request second = semaphores.acquire(1, 1, versions::add);
-    semaphores.acquire(1, 1, versions::add);
+    SemaphoreTable.Request first = semaphores.acquire(1, versions::add);
+    SemaphoreTable.Request second = semaphores.acquire(1, versions::add);
+    semaphores.acquire(1, versions::add);
     first.release(7);
     second.release(0);
     assertThat(versions).containsExactly(0L, 7L, 7L);
   }
 
-  private SemaphoreTable.Request acquire(String name, long key, int capacity) {
-    return semaphores.acquire(key, capacity, version -> grants.add(name));
+  private SemaphoreTable.Request acquire(String name, long key) {
+    return semaphores.acquire(key, version -> grants.add(name));
   }
 }
