@@ -173,7 +173,7 @@ public final class BatchExecution
     if (state.phase() == Phase.ENDED) {
       return;
     }
-    if (session.getLocks().hasFences()) {
+    if (session.getLocks().hasFences() || preconditions.hasDeferredFences()) {
       limitFenceHolderWait(nowNanos);
     }
     SqlError timeout =
@@ -221,7 +221,10 @@ public final class BatchExecution
     }
   }
 
-  /** The writers of its fenced tables must not wait for a transaction that blocks it. */
+  /**
+   * The writers of its fenced tables must not wait for a transaction that blocks it. With deferred
+   * fences, those on its replica wait behind its lock request.
+   */
   private void limitFenceHolderWait(long nowNanos) {
     if (nowNanos - arrivalNanos < cluster.timeouts().fenceIdle().toNanos()
         || nowNanos - lastBlockerRequestNanos < BLOCKER_REQUEST_INTERVAL_NANOS) {

@@ -214,8 +214,13 @@ final class Preconditions {
     fences = FenceRequest.NONE;
   }
 
+  boolean hasDeferredFences() {
+    return !deferredFences.tables().isEmpty();
+  }
+
   void restoreFences() {
     fences = fences.merge(deferredFences);
+    deferredFences = FenceRequest.NONE;
   }
 
   /** Makes later waits fence {@code tables}, which are named {@code schema.name}. */
