@@ -52,10 +52,24 @@ were still rolled back. In place it committed twice, and no writer failed.
   superuser can set now marks the client's.
 - `age(xmin) <= 0` no longer means "my row", and a `COPY` into an empty table can see others' rows.
 - A row that is held `FOR KEY SHARE` can be updated by others, so the WAL names an old version of it. The extraction
-  follows the chain. If pruning has cut it, the transaction gets 40001, unless it has deleted rows of that table or
-  written rows that reference it. Those usually carry the same key. If they concern other rows, the lock has no key,
-  and only the homing of its table protects it from a deletion on another replica. Holding a snapshot would be exact,
-  but a portal does not survive `ROLLBACK TO`, and it breaks `COPY FREEZE`.
+  follows the chain, unless pruning has cut it. That takes an updater with a lower transaction id than the locker's.
+
+## A pruned key-share lock
+
+| option | result |
+|---|---|
+| 40001, unless the transaction has deleted rows of that table or written rows that reference it | The first version. If those were other rows, the lock had no key. If another row had reused the tuple id, it had that row's key. |
+| Always 40001 | Not built. Every foreign key to a hot row could fail, and a transaction that deletes its locked row would never commit. |
+| The table's exclusive key | Not built. It aborts the table's other writers, which do not retry at this level. |
+| Holding a snapshot | Exact, but a portal does not survive `ROLLBACK TO`, and it breaks `COPY FREEZE`. |
+| **Scan the table for rows whose `xmax` includes the locker** | Chosen. Later versions inherit the lock. It runs if the lock records lead to fewer distinct locked rows than there are records. Its cost was not measured. |
+
+With the first version, 6 of the 8 cases of `PrunedKeyShareTest` lacked the key, and one got an error.
+
+One case is open. The tuple id can be reused by a new version of another row that the transaction holds without a
+key-share record of the same subtransaction, such as a parent that plain DML referenced before the WAL was tracked.
+The count is then right, and the lock has no key. Scanning whenever the row is recent would close it, at the cost of
+a scan in most commits that reference a hot row.
 
 ## Locks in subqueries and routines
 

@@ -78,6 +78,9 @@ checked no row, it may commit after any other writes, and needs no fence. The or
 for it, for up to 500 ms, since the statement took up to 183 ms here. After a failure it
 takes the fence. It never takes the path of large transactions, which would lock the table on all replicas.
 
+At first it also lost the limit on its lock wait, which only fence holders had, and waited forever for an idle
+writer on its replica. A deferred fence now counts for that limit.
+
 Twelve alternating rounds on three replicas, with four writers and two readers of the table. Median and
 range, in ms:
 

@@ -161,25 +161,34 @@ BEGIN
     RETURN lazyrep_internal.get_image_expression(table_id);
 END $$;
 
--- At READ COMMITTED, others can update a row that this transaction holds FOR KEY SHARE, and pruning can
--- then remove the version that the WAL names. The transaction needs no key for such a lock if it has
--- deleted the row, or if its new rows reference it with values that give the same key.
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_lost_key_share(table_id oid) RETURNS void
-LANGUAGE plpgsql AS $$
+-- Whether one of lockers is row_xmax, or a member of that multixact. SQL cannot tell which of the two
+-- row_xmax is, so it is read as both. min_multixact is the relminmxid of the row's table.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_locked_by(row_xmax xid, lockers xid[], min_multixact xid)
+RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    IF pg_stat_get_xact_tuples_deleted(table_id) = 0 AND (
-        SELECT bool_and(conpfeqop = conppeqop OR NOT EXISTS (
-            SELECT FROM pg_operator WHERE oid = ANY (conpfeqop) AND oprleft <> oprright
-                AND oprleft <> ALL ('{int2,int4,int8}'::regtype[])))
-        FROM pg_constraint WHERE confrelid = table_id AND (
-            pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) > 0
-            OR EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = conrelid))) IS NOT TRUE
+    IF row_xmax = ANY (lockers) THEN
+        RETURN true;
+    ELSIF row_xmax = '0' OR mxid_age(row_xmax) <= 0
+        OR (row_xmax::text::bigint - min_multixact::text::bigint) & 4294967295 > 2147483647
     THEN
-        RAISE serialization_failure USING MESSAGE = format(
-            'could not serialize access: a row of %s was updated while it was locked FOR KEY SHARE',
-            table_id::regclass);
+        RETURN false;
     END IF;
+    RETURN EXISTS (SELECT FROM pg_get_multixact_members(row_xmax) WHERE xid = ANY (lockers));
 END $$;
+
+-- At READ COMMITTED, others can update a row that this transaction holds FOR KEY SHARE. Pruning can then
+-- remove the version that the WAL names, and another row can reuse its tuple id. Each later version
+-- inherits the lock in its xmax, so this scans the table and returns the images of the rows of lockers.
+CREATE OR REPLACE FUNCTION lazyrep_internal.scan_locked_rows(table_id oid, lockers xid[], min_multixact xid)
+RETURNS SETOF bytea LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY EXECUTE format(
+        'SELECT %s FROM ONLY %s t WHERE t.xmax <> ''0''::xid AND lazyrep_internal.is_locked_by(t.xmax, $1, $2)',
+        lazyrep_internal.get_lock_image_expression(table_id), table_id::regclass)
+    USING lockers, min_multixact;
+END $$;
+
+DROP FUNCTION IF EXISTS lazyrep_internal.check_lost_key_share;
 
 -- Returns the row locks as events. It must directly follow extract_all or begin_row_lock_search.
 -- range_bounds lacks the end of the last range, and start_parameter is the argument of mark_wal_start.
@@ -198,6 +207,11 @@ DECLARE
     row_lock record;
     latest_id tid;
     moved_ids tid[];
+    moved_subtransactions xid8[];
+    own_id xid := pg_current_xact_id_if_assigned()::xid;
+    min_multixact xid;
+    -- The locker and the current tuple id of each FOR KEY SHARE lock whose row was found.
+    found_key_shares text[];
 BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can extract row locks';
@@ -214,49 +228,73 @@ BEGIN
     FOR locked IN
         SELECT table_id, array_agg(row_id) AS row_ids, array_agg(lock_kind) AS kinds,
             array_agg(subtransaction) AS subtransactions,
+            array_agg(DISTINCT subtransaction) FILTER (WHERE subtransaction IS NOT NULL) AS subtransaction_ids,
+            sum(record_count) FILTER (WHERE lock_kind = 'k' AND is_read_committed) AS key_share_count,
             count(subtransaction) > 0 AND NOT current_setting('transaction_read_only')::boolean AS needs_probe
         FROM (
             -- If the transaction has updated a locked row, the write covers every mode but FOR UPDATE.
-            SELECT DISTINCT r.table_id, r.kind AS lock_kind, r.subtransaction,
+            SELECT r.table_id, r.kind AS lock_kind, r.subtransaction, count(*) AS record_count,
                 CASE WHEN r.kind = 'U' THEN currtid2(r.table_id::regclass::text, r.row_id) ELSE r.row_id END AS row_id
-            FROM lazyrep_internal.list_lock_records(table_ids, range_bounds || wal_end) r) row_locks
+            FROM lazyrep_internal.list_lock_records(table_ids, range_bounds || wal_end) r
+            GROUP BY r.table_id, r.kind, r.subtransaction, r.row_id) row_locks
         GROUP BY table_id
     LOOP
         relation_id := locked.table_id;
         -- An exclusive lock is this transaction's own if it does not block a share lock. A shared lock
         -- of an unknown subtransaction counts as its own.
         image_query := format(
-            'SELECT l.*, (SELECT %s FROM ONLY %s t WHERE t.ctid = l.row_id) AS image '
-                'FROM unnest($1, $2, $3) l (row_id, kind, subtransaction) %s',
+            'SELECT l.*, v.* FROM unnest($1, $2, $3) l (row_id, kind, subtransaction) LEFT JOIN LATERAL '
+                '(SELECT %s, t.xmax FROM ONLY %s t WHERE t.ctid = l.row_id OFFSET 0) v (image, row_xmax) ON true %s',
             lazyrep_internal.get_lock_image_expression(relation_id), relation_id::regclass,
             CASE WHEN locked.needs_probe THEN format(
                 'WHERE CASE WHEN l.subtransaction IS NULL OR l.kind IN (''k'', ''s'') THEN true '
                     'WHEN EXISTS (SELECT FROM ONLY %s t WHERE t.ctid = l.row_id FOR SHARE SKIP LOCKED) '
                     'THEN pg_xact_status(l.subtransaction) = ''in progress'' END',
                 relation_id::regclass) END);
+        IF locked.key_share_count > 0 THEN
+            found_key_shares := '{}';
+            min_multixact := (SELECT relminmxid FROM pg_class WHERE oid = locked.table_id);
+        END IF;
         -- Each round follows the rows that others have updated since the previous one.
         LOOP
             moved_ids := '{}';
+            moved_subtransactions := '{}';
             FOR row_lock IN EXECUTE image_query USING locked.row_ids, locked.kinds, locked.subtransactions
             LOOP
+                IF row_lock.kind = 'k' AND is_read_committed THEN
+                    IF row_lock.image IS NULL THEN
+                        latest_id := currtid2(relation_id::regclass::text, row_lock.row_id);
+                        IF latest_id <> row_lock.row_id THEN
+                            moved_ids := moved_ids || latest_id;
+                            moved_subtransactions := moved_subtransactions || row_lock.subtransaction;
+                        END IF;
+                        CONTINUE;
+                    END IF;
+                    CONTINUE WHEN NOT lazyrep_internal.is_locked_by(row_lock.row_xmax,
+                        ARRAY[coalesce(row_lock.subtransaction::xid, own_id)], min_multixact);
+                    found_key_shares := found_key_shares || concat(row_lock.subtransaction, row_lock.row_id);
+                END IF;
                 IF row_lock.image IS NOT NULL THEN
                     kind := row_lock.kind;
                     first_value := row_lock.image;
                     RETURN NEXT;
-                ELSIF row_lock.kind = 'k' AND is_read_committed THEN
-                    latest_id := currtid2(relation_id::regclass::text, row_lock.row_id);
-                    IF latest_id = row_lock.row_id THEN
-                        PERFORM lazyrep_internal.check_lost_key_share(relation_id);
-                    ELSE
-                        moved_ids := moved_ids || latest_id;
-                    END IF;
                 END IF;
             END LOOP;
             EXIT WHEN moved_ids = '{}';
             locked.row_ids := moved_ids;
             locked.kinds := array_fill('k'::"char", ARRAY[cardinality(moved_ids)]);
-            locked.subtransactions := NULL;
+            locked.subtransactions := moved_subtransactions;
         END LOOP;
+        CONTINUE WHEN locked.key_share_count IS NULL;
+        -- A locker logs one such record for each row, so a lower count means that a row is missing.
+        IF (SELECT count(DISTINCT entry) FROM unnest(found_key_shares) entry) < locked.key_share_count THEN
+            kind := 'k';
+            FOR first_value IN SELECT lazyrep_internal.scan_locked_rows(locked.table_id,
+                own_id || ARRAY(SELECT id::xid FROM unnest(locked.subtransaction_ids) id), min_multixact)
+            LOOP
+                RETURN NEXT;
+            END LOOP;
+        END IF;
     END LOOP;
 END $$;
 
