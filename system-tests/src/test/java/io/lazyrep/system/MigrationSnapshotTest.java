@@ -272,6 +272,21 @@ class MigrationSnapshotTest {
     }
   }
 
+  @Test
+  void dropIndexDoesNotWaitForeverForAnIdleWriter() throws Exception {
+    createTables(EngineKind.POSTGRES);
+    execute(writer, "CREATE INDEX prices_euros ON prices (euros)");
+    try (Connection idleWriter = connectThrough(1)) {
+      execute(idleWriter, "BEGIN; INSERT INTO prices VALUES (2, 2)");
+      FutureTask<Boolean> ddl =
+          new FutureTask<>(() -> migration.createStatement().execute("DROP INDEX prices_euros"));
+      new Thread(ddl).start();
+      ddl.get(1, TimeUnit.MINUTES);
+      insertPrice(3);
+      assertFails(idleWriter, "COMMIT", "40001");
+    }
+  }
+
   private void createTables(EngineKind engine) throws SQLException {
     if (cluster == null) {
       cluster = CLUSTERS.get(engine);

@@ -8,7 +8,9 @@ import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
 import io.lazyrep.sql.ColumnAddition;
 import io.lazyrep.sql.RelativeTime;
+import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.TokenCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,6 +185,18 @@ public final class Batch {
     return !fences.tables().isEmpty()
         && statements.size() == 1
         && ColumnAddition.matches(statements.get(0).statement().text());
+  }
+
+  /** Whether it has DDL that can lock a table which its text does not name, and so cannot fence. */
+  boolean dropsOrAltersObject() {
+    return statements.stream()
+        .filter(statement -> statement.kind() == StatementKind.DDL)
+        .map(statement -> new TokenCursor(SqlLexer.tokenize(statement.statement().text(), 4)))
+        .anyMatch(
+            cursor ->
+                cursor.acceptAny("drop", "alter")
+                    && !cursor.accept("table")
+                    && !cursor.accept("index", "concurrently"));
   }
 
   /** Whether it has fences, and all are those of {@code LOCK TABLE}. */

@@ -173,9 +173,7 @@ public final class BatchExecution
     if (state.phase() == Phase.ENDED) {
       return;
     }
-    if (session.getLocks().hasFences() || preconditions.hasDeferredFences()) {
-      limitFenceHolderWait(nowNanos);
-    }
+    limitLockWait(nowNanos);
     SqlError timeout =
         transaction.contention.awaitsPermit()
             ? retryPolicy.findExpiredTimeout(session)
@@ -222,15 +220,20 @@ public final class BatchExecution
   }
 
   /**
-   * The writers of its fenced tables must not wait for a transaction that blocks it. With deferred
-   * fences, those on its replica wait behind its lock request.
+   * The writers of its fenced tables must not wait for a transaction that blocks it. A schema
+   * change without a fence must not either: those on its replica wait behind its lock request.
    */
-  private void limitFenceHolderWait(long nowNanos) {
+  private void limitLockWait(long nowNanos) {
     if (nowNanos - arrivalNanos < cluster.timeouts().fenceIdle().toNanos()
         || nowNanos - lastBlockerRequestNanos < BLOCKER_REQUEST_INTERVAL_NANOS) {
       return;
     }
     lastBlockerRequestNanos = nowNanos;
+    if (!session.getLocks().hasFences()
+        && !preconditions.hasDeferredFences()
+        && !batch.dropsOrAltersObject()) {
+      return;
+    }
     ExecutionState state = machine.getState();
     Attempt attempt = state.findAttempt();
     if (state instanceof Starting starting) {
