@@ -21,8 +21,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatTest {
   private static final long LAST_VERSION = 11;
 
+  /** The log records that precede the commit of work that is applied early. */
+  private static final long EXTRA_VERSIONS = 3;
+
   @ParameterizedTest
-  @CsvSource({"1, EMBEDDED", "1, POSTGRES", "2, EMBEDDED", "2, POSTGRES"})
+  @CsvSource({
+    "1, EMBEDDED",
+    "1, POSTGRES",
+    "2, EMBEDDED",
+    "2, POSTGRES",
+    "3, EMBEDDED",
+    "3, POSTGRES"
+  })
   void opensTheDataDirectories(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
       ClusterConfig config = cluster.getConfig();
@@ -41,19 +51,26 @@ class StoredFormatTest {
             .as("the checkpoint was read")
             .contains("the engine holds version " + LAST_VERSION);
       }
-      assertSampleContent(cluster);
+      assertSampleContent(cluster, formatVersion, engine);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"1, EMBEDDED", "1, POSTGRES", "2, EMBEDDED", "2, POSTGRES"})
+  @CsvSource({
+    "1, EMBEDDED",
+    "1, POSTGRES",
+    "2, EMBEDDED",
+    "2, POSTGRES",
+    "3, EMBEDDED",
+    "3, POSTGRES"
+  })
   void restoresABackup(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
       extractSample(cluster, formatVersion, engine, "backup");
       cluster
           .runOnDirectory("restore", "--from=" + cluster.getDirectory().resolve("backup"))
           .requireSuccess();
-      assertSampleContent(cluster);
+      assertSampleContent(cluster, formatVersion, engine);
     }
   }
 
@@ -77,8 +94,12 @@ class StoredFormatTest {
         .requireSuccess();
   }
 
-  private static void assertSampleContent(TestCluster cluster) throws SQLException {
-    assertThat(cluster.getStatus().committedVersion()).isEqualTo(LAST_VERSION);
+  private static void assertSampleContent(TestCluster cluster, int formatVersion, EngineKind engine)
+      throws SQLException {
+    assertThat(cluster.getStatus().committedVersion())
+        .isEqualTo(
+            LAST_VERSION
+                + (formatVersion >= 3 && engine == EngineKind.POSTGRES ? EXTRA_VERSIONS : 0));
     try (Connection connection = cluster.connect()) {
       assertThat(
               Sql.queryColumn(
