@@ -33,7 +33,7 @@ so the leader sends no further packet, and the dispatcher still validates. Two r
 The second row differs from the first as little as the cached read does, which it cannot affect. Under load, apply takes longer than
 the half round trip that this saves, and at light load speculation already succeeds. It was removed.
 
-## The stream comes from followers: no gain
+## The stream comes from followers: a gain only at high rates
 
 I expected the leader's 16 copies of each entry to delay barriers in its network queue. `1dc2285` switches the
 source every 10 s within one run. Medians of 18 seconds each, at 70,000:
@@ -44,7 +44,9 @@ source every 10 s within one run. Medians of 18 seconds each, at 70,000:
 | One follower | 10.4/33 | 28.2/71 |
 | Both followers | 10.6/34 | 29.2/76 |
 
-It was removed.
+I removed it, too early. On eight-core replicas at 120,000 the same three sources gave updates 219/535, 91/215 and
+82/200, in a run that began cold. Replicas now spread over the followers while the leader would send over 80 MB per
+second, before compression. A follower that trails by 100 ms is not used.
 
 ## Huge pages: 2 to 4%
 

@@ -4,7 +4,7 @@ The method is in [performance](../docs/performance.md#separate-machines). Every 
 with p50/p99 in ms. The hosts were busy and varied from minute to minute, the data grew from run to run
 unless a row says "fresh", and a restart left cold JVMs. So only differences of a factor of two count, and
 the single gains of speculation, early snapshots, the commit preview and shared barriers are **not
-established** here. Their settings remain so that they can be measured. No run had an anomaly.
+established** here. They were [measured later](designs-measured-alone.md). No run had an anomaly.
 
 ## Four-core replicas
 
