@@ -210,6 +210,8 @@ public final class OperationWriter {
       StatementRefusals.writeError(refusal, connection, createHiddenHandler(index));
     } else if (profile.preparedName() != null) {
       unnamedStatement = null;
+      // Discarding plans after the definition would make the server read its literals again.
+      effects.beforeParse(profile, findFacts(profile), context.getParsingKey());
       getSqlStatements()
           .writeDefinition(
               index,
