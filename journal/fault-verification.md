@@ -215,3 +215,71 @@ and the second round served the full rate while the run queue was short, but the
 
 The full rate returned after every fault, so the lasting slowdown of the first local run did not recur. No power
 loss fell inside an epoch, so only the system tests cover that recovery.
+
+## The home replica, READ COMMITTED, large transactions and migrations
+
+A model that wrote none of these checked them on a local cluster of 3 certifiers, 3 replicas and 2 dispatchers, with
+PostgreSQL 15. The machine was shared, at load averages of 20 to 117. Two `check` processes ran beside `bench on-sale
+--scale 4` at 400 or 800 per second: one with the default models, and one with `migrations` and `bulk`. `verify` followed.
+
+A seeded script killed and paused nodes and servers, and started nodes with empty and old disks. It preferred the leader
+and the home. Faults overlapped, on at most one certifier, one dispatcher and two replicas. A throwaway probe added what
+`check` lacks, at both levels, and recorded each write's id in a table, to compare it with the client's outcome.
+
+| new promise | what would show a violation |
+|---|---|
+| A lock excludes others, also across a change of the home | `shared_lock`, `lost_update`, `wrong_counter`; the probe's job that is claimed twice, and its totals of upserts and triggers |
+| Each statement at READ COMMITTED is fresh and sees whole transactions | `stale_statement`, `fractured_statement`; the probe's counts of acknowledged commits |
+| A commit in place equals the apply of its writeset | `verify`; the probe's invariants on each replica, after rollbacks to savepoints |
+| A large transaction is atomic and durable, and keeps constraints | `partial_transaction`, `lost_write`; the probe's `COPY` against a cascading deletion, and its races for 3,000 unique values |
+| A concurrent index is complete, and the same everywhere | `incomplete_index`, `duplicate_unique_value`, `wrong_schema`; the probe's comparison of the catalogs |
+| A confined schema change is fresh and loses no row | The probe's insertions beside rewrites, `TRUNCATE` and swaps of their table, and its reads of new tables |
+| `transaction_status` is final | `wrong_status`, `G1a`; the probe's table of ids |
+| A paused node stalls nobody | Single pauses of 8 s, below |
+
+| commit | level | also | faults | commits of `check` | of the probe | anomalies |
+|---|---|---|---|---|---|---|
+| `fcf7070` | Snapshot | | 13 | 45,050 | | 0 |
+| `fcf7070` | READ COMMITTED | Lanes | 26 | 38,271 | 11,511 | Only of checks that assume one snapshot |
+| `fcf7070` | Snapshot | Lanes | 30 | 31,951 | 7,446 | 0 |
+| `af9fd98` | Snapshot | Lanes, backups | 29 | 16,986 | 5,956 | 0 |
+| `a9d463d` | Snapshot | Backups | 27 | 16,344 | 5,071 | 0 |
+| `a9d463d` | READ COMMITTED | Lanes; only the models that hold at that level | 31 | 10,043 | 5,206 | 8 `wrong_receipt` |
+| `a9d463d` | Snapshot | The embedded engine, default models | 27 | 85,482 | | 0 |
+| `973d9c1` | Snapshot | Lanes, backups, 5 rebuilds | 45 | 55,701 | 9,266 | 0 |
+
+The replicas were identical after every round, and no node exited by itself. Each PostgreSQL round had over 14,000
+commits in place, and over 300 early applies of large transactions.
+
+**The anomalies at READ COMMITTED are those of the level.** `list-append`, `bank`, `seats` and `bulk` read and then
+write without a lock, and a receipt compares two statements. One plain PostgreSQL server at that level gave all of
+the same kinds in 15 s, including 11 `wrong_receipt` with the same message. No check was changed. Those checks could
+hide a real defect at that level, so its evidence is the other models and the probe.
+
+**A paused dispatcher stalled the clients of the others.** Its transactions kept their row locks at home for the whole
+pause, because its kernel answered the TCP keepalives. The rounds could not show that: their clients use both
+dispatchers, and so all wait anyway. A single pause with a client of the healthy dispatcher did.
+
+| option | result |
+|---|---|
+| Close a silent link | Not built: it ends sessions with temporary tables, and dumps, which block no writer of a row. |
+| Abort only the transactions at home | Not built: one that began on that replica before its table was homed blocks them too. |
+| After 3 s of silence, abort all but `READ ONLY` transactions | Chosen. It costs one message per second on a link with open attempts. |
+
+| paused for 8 s | another client's statement | its duration |
+|---|---|---|
+| The dispatcher of a lock holder | A write of that row | The whole pause before, and 3.2 s after the change |
+| The dispatcher of a large commit | A write of one of its rows | 8.0 s before, and 5.1 and 5.8 s after |
+| The home's agent or server | A write of a locked row | 1.0 to 1.1 s |
+| The origin of a large commit | A write of one of its rows | 1.1 to 3.1 s |
+| Another replica | A large update or rewrite; an index command with `CONCURRENTLY` | 0.4 to 0.9 s; 2.1 to 2.2 s |
+
+**Still weak.** None of these gives a wrong result.
+
+- Without a fault, writers at READ COMMITTED get 40001 beside a large update at snapshot isolation: 6 of 69 in one run.
+- A `DROP TABLE` or a rewrite during a backup fails that backup. Later ones succeeded.
+- With the probe, whose trigger homes all tables and which changes the schema several times per second, the median update
+  of `on-sale` took 0.1 to 9 s, and up to 3.5% of its transactions failed, nearly all by timeout. One such round was
+  invalid as a speed measurement. I did not separate the probe's share from the machine's.
+
+There was no partition, power loss or PostgreSQL 18 in these rounds.
