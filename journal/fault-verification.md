@@ -283,3 +283,11 @@ dispatchers, and so all wait anyway. A single pause with a client of the healthy
   invalid as a speed measurement. I did not separate the probe's share from the machine's.
 
 There was no partition, power loss or PostgreSQL 18 in these rounds.
+
+## On separate machines, with the home replica and large transactions
+
+`fb68d73` ran on 15 four-core replicas (a sixteenth VM was lost before the start), with `on-sale` at 54,000 per second
+and `check` with all eight models beside it, for 290 s. The faults were power losses of each certifier and of a replica,
+three partitions, a killed and a paused home replica, and a paused replica, dispatcher and certifier. The on-sale had no
+failed transaction and no anomaly. The check found none in 29,542 commits, with a longest commit gap of 1.7 s, and
+the replicas were identical at version 3,418,471. The schedule was written by one of the code's authors.
