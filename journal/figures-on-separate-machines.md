@@ -25,8 +25,8 @@
   tried, because each snapshot writes the whole conflict window.
 - **Larger than memory.** The first 90 s had almost no page cache by mistake, and one driver of ten reported nothing.
   After the correction nine committed about 41,000 of their 54,000. The replicas spent 37 to 43% of their time in the
-  kernel and 1 to 2% waiting for the disk, so CPU was the limit. Readahead could not be changed there. Routing by key was on
-  `auto`, and was not compared with `off`. The replica's whole memory, with its JVM, was about 2.4 GB.
+  kernel and 1 to 2% waiting for the disk, so CPU was the limit. Readahead could not be changed there. Routing by key
+  [made no difference](routing-by-key.md) at 30,000. The replica's whole memory, with its JVM, was about 2.4 GB.
 - **Bulk jobs on four cores.** An insert of 5 million rows took 155 s and an update 153 s, on replicas that were
   already 90% busy. `ADD COLUMN` there sent the whole on-sale to the home replica for 3 s, which has been fixed.
 

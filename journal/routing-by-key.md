@@ -34,3 +34,15 @@ update, so that was removed. For the same reason only the pages that are read an
 A read-only load never raises that signal, and needs `on`.
 
 The simulation tests the placement. These choices were made by reasoning, without timing alternatives.
+
+## Measured: no gain on `on-sale`
+
+15 four-core replicas with 4.5 GB of data and about 1.5 GB of cache, `fb68d73`, 30,000 per second, four consecutive runs:
+
+| `key_routing` | disk reads per replica and second | reads, p50/p99 in ms | updates |
+|---|---|---|---|
+| `off` | 2,134; 2,262 | 9.1/32; 9.2/26 | 26/71; 27/58 |
+| `on` | 2,141; 2,095 | 8.7/28; 7.9/36 | 27/67; 23/86 |
+
+Every replica applies every update, and this workload reads the pages that it writes, so the caches cannot add up.
+It showed no cost either. It stays for data that is mostly read, where its gain is still unmeasured.
