@@ -11,6 +11,7 @@
 | Migrations on eight cores | `512df2a` |
 | 16 and 32 replicas, and the passing steps of 1, 2 and 8 | `d2b6d66` |
 | The comparison with the release, eight cores, light load, contention, and the last two tables | `8f3dc3f` |
+| Ten minutes with a forgotten transaction; 30,000 with little cache | `fb68d73` |
 | The peer and one server on VMs | [An earlier day's runs](shorter-path-on-vms.md) |
 
 ## What the profiles show
@@ -30,4 +31,4 @@
 - **Bulk jobs on four cores.** An insert of 5 million rows took 155 s and an update 153 s, on replicas that were
   already 90% busy. `ADD COLUMN` there sent the whole on-sale to the home replica for 3 s, which has been fixed.
 
-Not measured: `baseline` again, a forgotten transaction for ten minutes, and the peer alternating with the product on VMs.
+Not measured: `baseline` again, and the peer alternating with the product on VMs.
