@@ -59,6 +59,12 @@ public final class ReplicatedDatabase {
     this.applier = captureContext.applier();
     this.captureContext = captureContext;
     this.connections = connections;
+  }
+
+  /**
+   * Lets large transactions take their locks. Only a {@code BlockerResolver} ends a wait for them.
+   */
+  public void startEarlyApplies() {
     if (captureContext.large() != null) {
       applier.getEarlyApplier().joinCluster(captureContext.large().membership());
     }
@@ -104,7 +110,10 @@ public final class ReplicatedDatabase {
     new SecureRandom().nextBytes(secret);
     Executor eventLoop = connector.getEventLoop();
     return SchemaInstaller.installObjects(applierConnection, secret)
-        .thenCompose(installed -> Applier.open(applierConnection, connector, cluster, metrics))
+        .thenCompose(
+            installed ->
+                applierConnection.executeScript("CALL lazyrep_internal.drop_temporary_objects()"))
+        .thenCompose(dropped -> Applier.open(applierConnection, connector, cluster, metrics))
         .thenCompose(
             applier ->
                 WalTracker.open(connector)

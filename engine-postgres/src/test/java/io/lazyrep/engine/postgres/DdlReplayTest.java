@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema change that has passed its trial applies, whatever its functions do afterwards. */
@@ -64,6 +65,89 @@ class DdlReplayTest {
     PAIR.commit("UPDATE t SET note = 'y' WHERE id = 7");
     assertThat(PAIR.queryRows("SELECT count(*), sum(invert(n)), max(note) FROM t"))
         .containsExactly("300|45150|y");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "int NOT NULL DEFAULT nullif(count_expired() - 1, 0)|-1",
+        "int DEFAULT nullif(count_expired(), 0)|null",
+        "int UNIQUE CHECK (w IS NULL) DEFAULT nullif(count_expired(), 0)|null"
+      })
+  void givesExistingRowsDefaultOfOrigin(String definition, String expectedValue) {
+    createSchema();
+    PAIR.commit(
+        "CREATE FUNCTION count_expired() RETURNS bigint STABLE RETURN (SELECT count(*) FROM expired)");
+    applyAfterExpiry("ALTER TABLE t ADD w " + definition);
+    assertThat(PAIR.queryRows("SELECT DISTINCT w FROM t")).containsExactly(expectedValue);
+    assertThat(PAIR.queryRows("SELECT bool_and(indisvalid) FROM pg_index")).containsExactly("t");
+  }
+
+  @Test
+  void keepsOlderDefaultThatOriginHasMovedIntoRows() {
+    PAIR.commit("CREATE TABLE t AS SELECT 1 AS id", "ALTER TABLE t ADD v int DEFAULT 7");
+    PAIR.first.execute("VACUUM FULL t");
+    PAIR.commit("ALTER TABLE t ALTER v SET NOT NULL, ADD w int");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1|7|null");
+  }
+
+  @Test
+  void createsTableAfterRenameOfDefaultTextSearchConfiguration() {
+    PAIR.commit("CREATE TEXT SEARCH CONFIGURATION titles (COPY = english)");
+    PAIR.first.execute("SET default_text_search_config = 'public.titles'");
+    try {
+      PAIR.commit("ALTER TEXT SEARCH CONFIGURATION titles RENAME TO event_titles");
+      PAIR.commit("CREATE TABLE t (id int)");
+    } finally {
+      PAIR.first.execute("RESET default_text_search_config");
+    }
+    assertThat(PAIR.queryRows("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void buildsIndexThatRejectsRowOfOlderSnapshot() {
+    PAIR.commit("CREATE TABLE t (label text)", "INSERT INTO t VALUES ('unknown'), ('17')");
+    PAIR.second.execute("BEGIN; SELECT 1");
+    try {
+      PAIR.commit("DELETE FROM t WHERE label = 'unknown'");
+      PAIR.first.execute("VACUUM t");
+      PAIR.commit("CREATE INDEX ON t ((label::int))");
+    } finally {
+      PAIR.second.execute("ROLLBACK");
+    }
+    assertThat(PAIR.queryRows("SELECT label, (SELECT bool_and(indisvalid) FROM pg_index) FROM t"))
+        .containsExactly("17|t");
+  }
+
+  @Test
+  void buildsIndexThatRejectsRowBeforeOwnUpdate() {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, label text)", "INSERT INTO t VALUES (1, 'unknown')");
+    PAIR.commit("UPDATE t SET label = '0'", "CREATE INDEX ON t ((label::int))");
+    assertThat(PAIR.queryRows("SELECT label, (SELECT bool_and(indisvalid) FROM pg_index) FROM t"))
+        .containsExactly("0|t");
+  }
+
+  @Test
+  void copiesRowsThatViolateUnvalidatedCheck() {
+    PAIR.commit(
+        "CREATE TABLE t AS SELECT 0 AS cents", "ALTER TABLE t ADD CHECK (cents > 0) NOT VALID");
+    PAIR.commit("ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
+    assertThat(PAIR.queryRows("SELECT cents, token IS NULL FROM t")).containsExactly("0|f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TO bookings", "CONSTRAINT tickets_event_id_fkey TO event"})
+  void tableCopyConflictsWithRenameInReferencingTable(String rename) {
+    PAIR.commit(
+        "CREATE TABLE events (id int PRIMARY KEY)",
+        "CREATE TABLE tickets (event_id int REFERENCES events)");
+    assertThat(
+            PAIR.haveConflict(
+                "ALTER TABLE events ADD token uuid DEFAULT gen_random_uuid()",
+                "ALTER TABLE tickets RENAME " + rename))
+        .isTrue();
   }
 
   @Test

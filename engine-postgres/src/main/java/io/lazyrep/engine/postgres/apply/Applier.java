@@ -284,13 +284,14 @@ public final class Applier {
     Supplier<CompletableFuture<Void>> serialApply =
         () ->
             new PendingIndexRecovery(connection, pendingIndexes)
-                .applyBatch(batch, tried -> applySerially(tried, target));
+                .applyBatch(batch, (tried, mode) -> applySerially(tried, target, mode));
     return pendingIndexes.hasUniqueIndex(batch)
         ? serialApply.get()
         : parallelApplier.apply(planner, position, batch, serialApply);
   }
 
-  private CompletableFuture<Void> applySerially(List<CommittedWriteset> batch, LogPosition target) {
+  private CompletableFuture<Void> applySerially(
+      List<CommittedWriteset> batch, LogPosition target, ApplyMode mode) {
     long batchBytes = countBytes(batch);
     boolean changesSchema = batch.get(0).changesSchema();
     return Changes.computeInlineIfSmall(batchBytes, eventLoop, () -> decodeSteps(batch))
@@ -299,8 +300,8 @@ public final class Applier {
                 changesSchema
                         || batchBytes > Changes.MAX_INLINE_BYTES
                         || steps.stream().anyMatch(Step.Truncate.class::isInstance)
-                    ? applyStepwise(steps, batchBytes, changesSchema, target)
-                    : applyPipelined(steps, target));
+                    ? applyStepwise(steps, batchBytes, changesSchema, target, mode)
+                    : applyPipelined(steps, target, mode));
   }
 
   /** Applies the lanes that a crash has lost, in one transaction. */
@@ -360,7 +361,10 @@ public final class Applier {
             steps -> {
               recordRewrites(steps, getCatalog(), writeset.version());
               List<Step> bounds = steps.stream().filter(SequencePositions::isPosition).toList();
-              return commit.get().thenCompose(committed -> createRunner(false).runSteps(bounds, 0));
+              return commit
+                  .get()
+                  .thenCompose(
+                      committed -> createRunner(false, ApplyMode.DIRECT).runSteps(bounds, 0));
             })
         .thenRun(() -> position = writeset.getPosition());
   }
@@ -377,7 +381,7 @@ public final class Applier {
         () ->
             (sequenceBounds.isEmpty()
                     ? commits.get()
-                    : createRunner(false)
+                    : createRunner(false, ApplyMode.DIRECT)
                         .runSteps(sequenceBounds, 0)
                         .thenCompose(stored -> commits.get()))
                 .thenCompose(
@@ -416,13 +420,14 @@ public final class Applier {
               if (snapshotVersion < (changes.isConfined() ? globalSchemaVersion : schemaVersion)) {
                 return CompletableFuture.failedFuture(CaptureErrors.createSchemaConflict());
               }
-              StepRunner runner = createRunner(true);
-              return connection
-                  .query("BEGIN")
-                  .thenCompose(begun -> runner.runSteps(steps, byteCount))
-                  .thenCompose(done -> runner.listInvalidatedTables())
-                  .thenAccept(invalidatedTables::addAll)
-                  .thenCompose(done -> runner.computeSchemaHash())
+              return runTrialSteps(steps, byteCount)
+                  .thenCompose(
+                      runner ->
+                          runner
+                              .listInvalidatedTables()
+                              .thenAccept(invalidatedTables::addAll)
+                              .thenCompose(done -> runner.verifyRowStatements())
+                              .thenCompose(done -> runner.computeSchemaHash()))
                   .handle(
                       (hash, failure) ->
                           failure == null
@@ -444,6 +449,25 @@ public final class Applier {
     return trial.thenApply(passed -> invalidatedTables);
   }
 
+  /** Opens a transaction, and runs {@code steps} in the first mode that accepts their rows. */
+  private CompletableFuture<StepRunner> runTrialSteps(List<Step> steps, long byteCount) {
+    StepRunner direct = createRunner(true, ApplyMode.DIRECT);
+    StepRunner fallback = createRunner(true, ApplyMode.FALLBACK);
+    return beginSteps(direct, steps, byteCount)
+        .thenApply(done -> direct)
+        .exceptionallyCompose(
+            failure ->
+                steps.stream().anyMatch(Step.Rows.class::isInstance)
+                    ? new PendingIndexRecovery(connection, pendingIndexes)
+                        .retry(failure, () -> beginSteps(fallback, steps, byteCount))
+                        .thenApply(done -> fallback)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> beginSteps(StepRunner runner, List<Step> steps, long byteCount) {
+    return connection.query("BEGIN").thenCompose(begun -> runner.runSteps(steps, byteCount));
+  }
+
   /**
    * As {@link #runTrial}, for a large transaction of this replica. Its early apply is the trial.
    */
@@ -454,7 +478,8 @@ public final class Applier {
         .thenCompose(
             runner ->
                 runner
-                    .computeSchemaHash()
+                    .verifyRowStatements()
+                    .thenCompose(verified -> runner.computeSchemaHash())
                     .thenCompose(
                         hash -> {
                           Optional<SqlError> error = compareSchemas(hash, expectedHash);
@@ -527,8 +552,9 @@ public final class Applier {
   }
 
   /** The hot path: one round trip, whose statements form one implicit transaction. */
-  private CompletableFuture<Void> applyPipelined(List<Step> steps, LogPosition target) {
-    for (Supplier<Call> supplier : planner.planSteps(steps)) {
+  private CompletableFuture<Void> applyPipelined(
+      List<Step> steps, LogPosition target, ApplyMode mode) {
+    for (Supplier<Call> supplier : planner.planSteps(steps, mode)) {
       Call call = supplier.get();
       connection.enqueue(call.sql(), call.parameters());
     }
@@ -537,11 +563,9 @@ public final class Applier {
   }
 
   private CompletableFuture<Void> applyStepwise(
-      List<Step> steps, long byteCount, boolean changesSchema, LogPosition target) {
-    StepRunner runner = createRunner(false);
-    return connection
-        .query("BEGIN")
-        .thenCompose(begun -> runner.runSteps(steps, byteCount))
+      List<Step> steps, long byteCount, boolean changesSchema, LogPosition target, ApplyMode mode) {
+    StepRunner runner = createRunner(false, mode);
+    return beginSteps(runner, steps, byteCount)
         .thenCompose(done -> commitSteps(connection, runner, steps, changesSchema, target));
   }
 
@@ -572,8 +596,8 @@ public final class Applier {
             });
   }
 
-  private StepRunner createRunner(boolean isTrial) {
-    return new StepRunner(connection, eventLoop, planner, isTrial);
+  private StepRunner createRunner(boolean isTrial, ApplyMode mode) {
+    return new StepRunner(connection, eventLoop, planner, isTrial, mode);
   }
 
   private void discardRowStatements() {

@@ -41,6 +41,7 @@ final class BulkInserter {
 
   static boolean supportsTable(Table table) {
     return !table.needsOwnerRights()
+        && !table.hasComputedColumns()
         && RowStatements.streamStoredFields(table).findAny().isPresent();
   }
 

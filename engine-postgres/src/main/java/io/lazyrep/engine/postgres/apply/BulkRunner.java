@@ -26,7 +26,7 @@ final class BulkRunner {
   /** One call may be in flight at a time. */
   CompletableFuture<?> runStep(Step step) {
     inserter.recordStep(step);
-    if (!(step instanceof Step.Rows rows)) {
+    if (!(step instanceof Step.Rows rows) || runner.getMode() == ApplyMode.FALLBACK) {
       return runAfterPending(step);
     }
     return runner

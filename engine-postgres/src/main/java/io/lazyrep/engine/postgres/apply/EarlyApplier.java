@@ -233,7 +233,7 @@ public final class EarlyApplier {
     Origin origin = origins.get(largeId);
     EarlyApply apply = new EarlyApply(largeId, open.partCount, connector.getEventLoop());
     open.apply = apply;
-    apply.start(connect(true), plannerSupplier.get(), origin != null);
+    apply.start(() -> connect(true), plannerSupplier.get(), origin != null);
     apply
         .getApplied()
         .whenComplete(
@@ -300,7 +300,7 @@ public final class EarlyApplier {
     lateCommits.increment();
     EarlyApply late = new EarlyApply(largeId, Integer.MAX_VALUE, connector.getEventLoop());
     committing = late;
-    late.start(connect(false), plannerSupplier.get(), false);
+    late.start(() -> connect(false), plannerSupplier.get(), false);
     return late.getApplied().thenApply(applied -> late);
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,12 @@ final class EarlyApply {
 
   private final long largeId;
   private final Executor eventLoop;
-  private final Deque<CompletableFuture<LargeRecord.Part>> requestedParts = new ArrayDeque<>();
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
   private @Nullable BackendConnection connection;
   private @Nullable StepRunner runner;
   private CompletableFuture<Void> nextPartArrival = CompletableFuture.completedFuture(null);
   private int storedPartCount;
-  private int readPartCount;
+  private boolean hasRows;
   private boolean isClosed;
 
   EarlyApply(long largeId, int storedPartCount, Executor eventLoop) {
@@ -46,20 +46,46 @@ final class EarlyApply {
     this.eventLoop = eventLoop;
   }
 
-  void start(CompletableFuture<BackendConnection> connecting, RowPlanner planner, boolean isTrial) {
-    connecting
+  /** After an error, it starts again on a new connection in {@link ApplyMode#FALLBACK}. */
+  void start(
+      Supplier<CompletableFuture<BackendConnection>> connector,
+      RowPlanner planner,
+      boolean isTrial) {
+    runAttempt(connector.get(), planner, isTrial, ApplyMode.DIRECT)
+        .exceptionallyCompose(
+            failure -> {
+              if (isClosed
+                  || !hasRows
+                  || !(Futures.unwrap(failure) instanceof PostgresException error)
+                  || error.isConnectionFailure()) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              BackendConnection failed = getConnection();
+              connection = null;
+              failed.close();
+              return runAttempt(connector.get(), planner, isTrial, ApplyMode.FALLBACK);
+            })
+        .thenAccept(applied::complete)
+        .exceptionally(this::fail);
+  }
+
+  private CompletableFuture<Void> runAttempt(
+      CompletableFuture<BackendConnection> connecting,
+      RowPlanner planner,
+      boolean isTrial,
+      ApplyMode mode) {
+    return connecting
         .thenCompose(
             opened -> {
               connection = opened;
-              runner = new StepRunner(opened, eventLoop, planner, isTrial);
+              runner = new StepRunner(opened, eventLoop, planner, isTrial, mode);
               if (isClosed) {
                 opened.close();
               }
               // It needs the latest rows and parts, and holds no snapshot between its statements.
               return opened.query("BEGIN ISOLATION LEVEL READ COMMITTED");
             })
-        .thenAccept(begun -> applyChunks(readChunk(), new BulkRunner(getConnection(), getRunner())))
-        .exceptionally(this::fail);
+        .thenCompose(begun -> new Attempt(getConnection()).applyParts(getRunner()));
   }
 
   /** Completes when every part is applied. After a failure the transaction is rolled back. */
@@ -109,49 +135,72 @@ final class EarlyApply {
     return null;
   }
 
-  private void applyChunks(CompletableFuture<Chunk> reading, BulkRunner bulk) {
-    reading
-        .thenCompose(
-            chunk -> {
-              CompletableFuture<Chunk> next = chunk.isLast() ? null : readChunk();
-              CompletableFuture<Void> running =
-                  Futures.forEachInOrder(chunk.steps(), bulk::runStep);
-              return next == null
-                  ? running.thenCompose(done -> bulk.finishSteps()).thenAccept(applied::complete)
-                  : running.thenRun(() -> applyChunks(next, bulk));
-            })
-        .exceptionally(this::fail);
-  }
+  /** Applies the parts from the first one, in one transaction. */
+  private final class Attempt {
+    private final BackendConnection transaction;
+    private final Deque<CompletableFuture<LargeRecord.Part>> requestedParts = new ArrayDeque<>();
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private int readPartCount;
 
-  private CompletableFuture<Chunk> readChunk() {
-    CompletableFuture<Chunk> chunk = new CompletableFuture<>();
-    readSlices(new ArrayList<>(), chunk);
-    return chunk;
-  }
+    Attempt(BackendConnection transaction) {
+      this.transaction = transaction;
+    }
 
-  private void readSlices(List<byte[]> slices, CompletableFuture<Chunk> chunk) {
-    while (requestedParts.size() < MAX_REQUESTED_PARTS && readPartCount < storedPartCount) {
-      requestedParts.add(PartStore.readPart(getConnection(), largeId, readPartCount++));
+    CompletableFuture<Void> applyParts(StepRunner steps) {
+      applyChunks(readChunk(), new BulkRunner(transaction, steps));
+      return finished;
     }
-    if (requestedParts.isEmpty()) {
-      nextPartArrival = new CompletableFuture<>();
-      nextPartArrival.thenRun(() -> readSlices(slices, chunk));
-      return;
+
+    private @Nullable Void onFailure(Throwable cause) {
+      finished.completeExceptionally(cause);
+      return null;
     }
-    requestedParts
-        .remove()
-        .thenCompose(
-            part -> {
-              slices.add(part.bytes());
-              if (part.end() == LargeRecord.End.NOTHING) {
-                readSlices(slices, chunk);
-                return CompletableFuture.completedFuture(null);
-              }
-              boolean isLast = part.end() == LargeRecord.End.TRANSACTION;
-              return CompletableFuture.supplyAsync(() -> Chunks.decodeChunk(slices))
-                  .whenCompleteAsync((steps, failure) -> {}, eventLoop)
-                  .thenAccept(steps -> chunk.complete(new Chunk(steps, isLast)));
-            })
-        .exceptionally(this::fail);
+
+    private void applyChunks(CompletableFuture<Chunk> reading, BulkRunner bulk) {
+      reading
+          .thenCompose(
+              chunk -> {
+                hasRows |= chunk.steps().stream().anyMatch(Step.Rows.class::isInstance);
+                CompletableFuture<Chunk> next = chunk.isLast() ? null : readChunk();
+                CompletableFuture<Void> running =
+                    Futures.forEachInOrder(chunk.steps(), bulk::runStep);
+                return next == null
+                    ? running.thenCompose(done -> bulk.finishSteps()).thenAccept(finished::complete)
+                    : running.thenRun(() -> applyChunks(next, bulk));
+              })
+          .exceptionally(this::onFailure);
+    }
+
+    private CompletableFuture<Chunk> readChunk() {
+      CompletableFuture<Chunk> chunk = new CompletableFuture<>();
+      readSlices(new ArrayList<>(), chunk);
+      return chunk;
+    }
+
+    private void readSlices(List<byte[]> slices, CompletableFuture<Chunk> chunk) {
+      while (requestedParts.size() < MAX_REQUESTED_PARTS && readPartCount < storedPartCount) {
+        requestedParts.add(PartStore.readPart(transaction, largeId, readPartCount++));
+      }
+      if (requestedParts.isEmpty()) {
+        nextPartArrival = new CompletableFuture<>();
+        nextPartArrival.thenRun(() -> readSlices(slices, chunk));
+        return;
+      }
+      requestedParts
+          .remove()
+          .thenCompose(
+              part -> {
+                slices.add(part.bytes());
+                if (part.end() == LargeRecord.End.NOTHING) {
+                  readSlices(slices, chunk);
+                  return CompletableFuture.completedFuture(null);
+                }
+                boolean isLast = part.end() == LargeRecord.End.TRANSACTION;
+                return CompletableFuture.supplyAsync(() -> Chunks.decodeChunk(slices))
+                    .whenCompleteAsync((steps, failure) -> {}, eventLoop)
+                    .thenAccept(steps -> chunk.complete(new Chunk(steps, isLast)));
+              })
+          .exceptionally(this::onFailure);
+    }
   }
 }

@@ -10,10 +10,13 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
-/** Repeats a batch that a pending index may have rejected. A committed row always wins. */
+/**
+ * Repeats a batch that has failed: in {@link ApplyMode#FALLBACK}, and then without the pending
+ * indexes. A committed row always wins.
+ */
 final class PendingIndexRecovery {
   private static final String UNIQUE_VIOLATION = "23505";
 
@@ -29,9 +32,10 @@ final class PendingIndexRecovery {
   /** A unique value may only have moved between two rows that were updated in place. */
   CompletableFuture<Void> applyBatch(
       List<CommittedWriteset> batch,
-      Function<List<CommittedWriteset>, CompletableFuture<Void>> applier) {
+      BiFunction<List<CommittedWriteset>, ApplyMode, CompletableFuture<Void>> applier) {
+    Supplier<CompletableFuture<Void>> fallback = () -> applier.apply(batch, ApplyMode.FALLBACK);
     return applier
-        .apply(batch)
+        .apply(batch, ApplyMode.DIRECT)
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof PostgresException error
@@ -40,9 +44,11 @@ final class PendingIndexRecovery {
                         failure,
                         () ->
                             applier.apply(
-                                batch.stream().map(PendingIndexRecovery::splitUpdates).toList()))
+                                batch.stream().map(PendingIndexRecovery::splitUpdates).toList(),
+                                ApplyMode.DIRECT))
                     : CompletableFuture.failedFuture(failure))
-        .exceptionallyCompose(failure -> retryWithoutIndexes(failure, () -> applier.apply(batch)));
+        .exceptionallyCompose(failure -> retry(failure, fallback))
+        .exceptionallyCompose(failure -> retryWithoutIndexes(failure, fallback));
   }
 
   CompletableFuture<Void> runWork(Supplier<CompletableFuture<Void>> work) {
@@ -66,7 +72,8 @@ final class PendingIndexRecovery {
                 .thenCompose(disabled -> work.get()));
   }
 
-  private CompletableFuture<Void> retry(Throwable failure, Supplier<CompletableFuture<Void>> work) {
+  /** Rolls back and runs {@code work}, unless {@code failure} is no error of a statement. */
+  CompletableFuture<Void> retry(Throwable failure, Supplier<CompletableFuture<Void>> work) {
     if (!(Futures.unwrap(failure) instanceof PostgresException error)
         || error.isConnectionFailure()) {
       return CompletableFuture.failedFuture(failure);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -38,7 +39,7 @@ final class RowPlanner {
    * Returns the calls in order. Each is built on demand, which bounds the memory of a large batch.
    * The applier's session fires no foreign keys, so the order of tables does not matter.
    */
-  List<Supplier<Call>> planSteps(List<Step> steps) {
+  List<Supplier<Call>> planSteps(List<Step> steps, ApplyMode mode) {
     List<Supplier<Call>> calls = new ArrayList<>();
     Map<TableName, RowCoalescer> coalescers = new LinkedHashMap<>();
     SequencePositions positions = new SequencePositions();
@@ -60,8 +61,10 @@ final class RowPlanner {
     }
     for (RowCoalescer coalescer : coalescers.values()) {
       Step.Rows rows = coalescer.merge();
-      addRowCalls(calls, rows);
-      addAnalysisCall(calls, rows);
+      addRowCalls(calls, rows, mode);
+      if (mode == ApplyMode.DIRECT) {
+        addAnalysisCall(calls, rows);
+      }
     }
     addPositionCalls(calls, positions);
     return calls;
@@ -100,7 +103,7 @@ final class RowPlanner {
               getTable(rows.table()), rows, coalescer.hasInsertionOf(MIN_ANALYZED_ROWS));
       int largestLane = 0;
       for (int lane = 0; lane < laneCount; lane++) {
-        addRowCalls(lanes.get(lane), parts.get(lane));
+        addRowCalls(lanes.get(lane), parts.get(lane), ApplyMode.DIRECT);
         if (parts.get(lane).inserted().size() > parts.get(largestLane).inserted().size()) {
           largestLane = lane;
         }
@@ -116,10 +119,32 @@ final class RowPlanner {
             function.getPlanHash()));
   }
 
-  private void addRowCalls(List<Supplier<Call>> calls, Step.Rows rows) {
-    Table table = getTable(rows.table());
-    RowStatements tableStatements =
-        statements.computeIfAbsent(table.oid(), oid -> RowStatements.create(table));
+  /**
+   * Returns calls that change no row, and fail if the server rejects a row statement that differs
+   * from those of {@code previous}.
+   */
+  List<Call> planEmptyCalls(RowPlanner previous) {
+    List<Call> calls = new ArrayList<>();
+    for (Table table : catalog.listChangedTables(previous.catalog)) {
+      RowStatements current = getStatements(table);
+      Table oldTable = previous.catalog.findTable(table.oid());
+      if (oldTable == null || !current.equals(previous.getStatements(oldTable))) {
+        Stream.of(current.delete(), current.update(), current.insert())
+            .filter(Objects::nonNull)
+            .forEach(sql -> calls.add(ImageArrays.bindImages(table, sql, List.of(), false)));
+      }
+    }
+    return calls;
+  }
+
+  private RowStatements getStatements(Table table) {
+    return statements.computeIfAbsent(table.oid(), oid -> RowStatements.create(table));
+  }
+
+  private void addRowCalls(List<Supplier<Call>> calls, Step.Rows rows, ApplyMode mode) {
+    boolean isDirect = mode == ApplyMode.DIRECT;
+    Table table = isDirect ? getTable(rows.table()) : getTable(rows.table()).toFallback();
+    RowStatements tableStatements = isDirect ? getStatements(table) : RowStatements.create(table);
     addCalls(calls, table, tableStatements.delete(), rows.deleted());
     addCalls(calls, table, tableStatements.update(), rows.updated());
     addCalls(calls, table, tableStatements.insert(), rows.inserted());

@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * second round trip. An update uses MERGE if the table supports it. Other statements look each row
  * up in a subquery and then go to its ctid.
  *
+ * <p>A generated column that this replica computes must equal the origin's value, or the statement
+ * fails: even a built-in immutable function, such as {@code age}, can depend on settings.
+ *
  * @param update null if no column can be updated in place
  */
 record RowStatements(String delete, @Nullable String update, String insert) {
+  private static final String DIFFERENCE_CALL = "lazyrep_internal.raise_generated_difference()";
+
   static RowStatements create(Table table) {
     String update = buildUpdate(table);
     return new RowStatements(
@@ -37,12 +42,25 @@ record RowStatements(String delete, @Nullable String update, String insert) {
         fields.length == 0
             ? ""
             : "(" + joinFields(fields, field -> quoteColumn(table, field)) + ")";
-    return "INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s"
+    String insert =
+        "INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM "
+            .formatted(
+                table.name().toSql() + " AS t",
+                columnList,
+                joinFields(fields, field -> "c" + field));
+    if (!table.hasComputedColumns()) {
+      return insert + buildSource(table);
+    }
+    return """
+        WITH s AS MATERIALIZED (SELECT * FROM %s), stored AS (%s s RETURNING %s AS image)
+        SELECT %s WHERE ARRAY(SELECT image FROM stored) <> ARRAY(SELECT %s FROM s)
+        """
         .formatted(
-            table.name().toSql(),
-            columnList,
-            joinFields(fields, field -> "c" + field),
-            buildSource(table));
+            buildSource(table),
+            insert,
+            encodeComputedValues(table),
+            DIFFERENCE_CALL,
+            encodeOriginValues(table));
   }
 
   private static @Nullable String buildUpdate(Table table) {
@@ -50,19 +68,57 @@ record RowStatements(String delete, @Nullable String update, String insert) {
         streamStoredFields(table)
             .filter(field -> Arrays.binarySearch(table.fixedFields(), field) < 0)
             .toArray();
-    if (fields.length == 0 || table.identity().isEmpty()) {
+    if ((fields.length == 0 && !table.hasComputedColumns()) || table.identity().isEmpty()) {
       return null;
     }
-    if (table.supportsMerge()) {
+    if (table.supportsMerge() && !table.hasComputedColumns()) {
       return buildMerge(table, fields);
     }
-    return "UPDATE ONLY %s t SET %s FROM (SELECT %s, %s AS row_id FROM %s OFFSET 0) s WHERE t.ctid = s.row_id"
-        .formatted(
-            table.name().toSql(),
-            joinFields(fields, field -> quoteColumn(table, field) + " = s.c" + field),
-            joinFields(fields, field -> "c" + field),
-            buildLookup(table),
-            buildSource(table));
+    int[] computedFields = listComputedFields(table);
+    String update =
+        "UPDATE ONLY %s t SET %s FROM (SELECT %s, %s AS row_id FROM %s OFFSET 0) s WHERE t.ctid = s.row_id"
+            .formatted(
+                table.name().toSql(),
+                fields.length == 0
+                    ? joinFields(computedFields, field -> quoteColumn(table, field) + " = DEFAULT")
+                    : joinFields(fields, field -> quoteColumn(table, field) + " = s.c" + field),
+                joinFields(
+                    IntStream.concat(IntStream.of(fields), IntStream.of(computedFields)).toArray(),
+                    field -> "c" + field),
+                buildLookup(table),
+                buildSource(table));
+    return computedFields.length == 0
+        ? update
+        : "WITH stored AS (%s RETURNING %s <> %s AS differs) SELECT %s FROM stored WHERE differs"
+            .formatted(
+                update, encodeComputedValues(table), encodeOriginValues(table), DIFFERENCE_CALL);
+  }
+
+  private static int[] listComputedFields(Table table) {
+    return IntStream.range(0, table.columns().size())
+        .filter(field -> table.columns().get(field).isComputed())
+        .toArray();
+  }
+
+  private static String encodeComputedValues(Table table) {
+    return encodeRow(
+        table,
+        "ROW("
+            + joinFields(listComputedFields(table), field -> "t." + quoteColumn(table, field))
+            + ")");
+  }
+
+  private static String encodeOriginValues(Table table) {
+    return encodeRow(
+        table, "ROW(" + joinFields(listComputedFields(table), field -> "s.c" + field) + ")");
+  }
+
+  /** Returns SQL that is equal for two values of {@code row} exactly if they are identical. */
+  private static String encodeRow(Table table, String row) {
+    return (table.hasTextImages() || table.hasArrays()
+            ? "textin(record_out(%s))"
+            : "record_send(%s)")
+        .formatted(row);
   }
 
   /**
@@ -106,9 +162,7 @@ record RowStatements(String delete, @Nullable String update, String insert) {
   }
 
   private static String buildDeleteByImage(Table table, String source, String test) {
-    String image =
-        (table.hasTextImages() || table.hasArrays() ? "textin(record_out(%s))" : "record_send(%s)")
-            .formatted(table.selectStoredRow("t"));
+    String image = encodeRow(table, table.selectStoredRow("t"));
     return """
         WITH expected AS MATERIALIZED (
           SELECT %4$s AS image FROM %2$s t),
@@ -135,12 +189,12 @@ record RowStatements(String delete, @Nullable String update, String insert) {
   private static String buildKeyCondition(Table table, String alias, boolean startsWithAny) {
     List<String> terms = new ArrayList<>();
     for (Table.IdentityColumn column : table.identity()) {
-      String value = "u.c" + column.field();
+      String value = "u.c" + column.field() + column.cast();
       terms.add(
           "%s.%s %s %s"
               .formatted(
                   alias,
-                  quoteColumn(table, column.field()),
+                  quoteColumn(table, column.field()) + column.cast(),
                   column.comparison(),
                   startsWithAny && terms.isEmpty() ? "ANY (ARRAY[" + value + "])" : value));
     }

@@ -19,6 +19,7 @@ final class StepRunner {
   private final Executor eventLoop;
   private RowPlanner basePlanner;
   private final boolean isTrial;
+  private final ApplyMode mode;
   private RowPlanner planner;
   private boolean isPlannerStale;
   private boolean isConfined;
@@ -26,12 +27,21 @@ final class StepRunner {
 
   /** {@code basePlanner} has the schema before the transaction. */
   StepRunner(
-      BackendConnection connection, Executor eventLoop, RowPlanner basePlanner, boolean isTrial) {
+      BackendConnection connection,
+      Executor eventLoop,
+      RowPlanner basePlanner,
+      boolean isTrial,
+      ApplyMode mode) {
     this.connection = connection;
     this.eventLoop = eventLoop;
     this.basePlanner = basePlanner;
     this.isTrial = isTrial;
+    this.mode = mode;
     planner = basePlanner;
+  }
+
+  ApplyMode getMode() {
+    return mode;
   }
 
   /** One call may be in flight at a time. {@code byteCount} is the encoded size of the steps. */
@@ -103,6 +113,18 @@ final class StepRunner {
                     basePlanner.getCatalog().listInvalidatedTables(changed.getCatalog())));
   }
 
+  /** Fails unless the rows of the tables that the steps have changed can be applied. */
+  CompletableFuture<Void> verifyRowStatements() {
+    return getPlanner()
+        .thenCompose(
+            changed -> {
+              for (Call call : changed.planEmptyCalls(basePlanner)) {
+                connection.enqueueUncached(call.sql(), call.parameters());
+              }
+              return connection.sync();
+            });
+  }
+
   /** Must follow the last step of a schema change. Returns the planner for the new schema. */
   CompletableFuture<RowPlanner> finishSchemaChange() {
     return connection
@@ -153,7 +175,7 @@ final class StepRunner {
 
   private CompletableFuture<Void> runRowSteps(
       RowPlanner current, List<Step> steps, long byteCount) {
-    return Changes.computeInlineIfSmall(byteCount, eventLoop, () -> current.planSteps(steps))
+    return Changes.computeInlineIfSmall(byteCount, eventLoop, () -> current.planSteps(steps, mode))
         .thenCompose(
             calls ->
                 Futures.forEachInOrder(

@@ -100,9 +100,6 @@ record CaptureEvent(
   /** A change that would be confined, but for the types, routines or schemas that it creates. */
   static final char NEW_OBJECTS = 'a';
 
-  /** A confined change that has only created ordinary tables. */
-  static final char PLAIN_CREATION = 'V';
-
   /** A relation that a confined change has locked in any mode. */
   static final char USED_RELATION = 'p';
 

@@ -330,8 +330,7 @@ public final class CapturedChanges {
         Changes.computeInlineIfSmall(
             byteCount, context.eventLoop(), () -> encodeWriteset(draft, snapshotVersion));
     SchemaFootprint footprint = draft.footprint();
-    if (!draft.changesSchema()
-        || (largeRows == null && footprint != null && !footprint.needsTrial())) {
+    if (!draft.changesSchema()) {
       return writeset;
     }
     CaptureEvent hashes = Objects.requireNonNull(schemaHash);

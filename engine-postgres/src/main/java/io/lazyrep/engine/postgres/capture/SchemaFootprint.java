@@ -40,7 +40,6 @@ final class SchemaFootprint {
   private final Set<Long> changedNames = new HashSet<>();
   private final Set<Long> usedNames = new HashSet<>();
   private boolean dependsOnAllNames;
-  private boolean isPlainCreation;
   private long namesHashDifference;
 
   private SchemaFootprint(Catalog catalog, List<String> searchPath) {
@@ -60,8 +59,6 @@ final class SchemaFootprint {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.CHANGED_RELATION) {
         footprint.addChangedRelation(event);
-      } else if (event.kind() == CaptureEvent.PLAIN_CREATION) {
-        footprint.isPlainCreation = true;
       } else if (event.kind() == CaptureEvent.USED_RELATION) {
         Optional.ofNullable(catalog.findName(event.relationOid()))
             .ifPresent(name -> footprint.usedNames.add(Definitions.hashName(name.toString())));
@@ -70,6 +67,12 @@ final class SchemaFootprint {
     for (Step step : steps) {
       if (step instanceof Step.Ddl ddl) {
         footprint.addStatement(SqlLexer.tokenize(ddl.sql()));
+      } else if (step instanceof Step.AgentStatement statement) {
+        // It can name relations that the transaction has not locked, but only in literals.
+        footprint.addStatement(
+            SqlLexer.tokenize(statement.sql()).stream()
+                .filter(token -> token.type() == Token.Type.STRING)
+                .toList());
       }
     }
     return footprint;
@@ -159,11 +162,6 @@ final class SchemaFootprint {
 
   private void addUnqualifiedName(String name) {
     lookupSchemas.forEach(schema -> usedNames.add(Definitions.hashName(schema + name)));
-  }
-
-  /** False if every replica is known to get the origin's result, which invalidates no writeset. */
-  boolean needsTrial() {
-    return !isPlainCreation || dependsOnAllNames;
   }
 
   /** The XOR of {@code lazyrep_internal.hash_schema_names()} before and after the change. */

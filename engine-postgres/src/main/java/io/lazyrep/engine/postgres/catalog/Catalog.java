@@ -97,6 +97,19 @@ public final class Catalog {
         : null;
   }
 
+  /**
+   * Returns the tables, without materialized views, that were created or built again since {@code
+   * older}.
+   */
+  public List<Table> listChangedTables(Catalog older) {
+    Set<Long> oids = new HashSet<>();
+    addChangedKeys(tablesByOid, older.tablesByOid, oids);
+    return oids.stream()
+        .filter(oid -> relations.get(oid.longValue()).relation().kind().equals("r"))
+        .map(oid -> tablesByOid.get(oid.longValue()))
+        .toList();
+  }
+
   /** Returns the relations that were created, dropped or read again for {@code newer}. */
   Set<Long> listChangedRelations(Catalog newer) {
     Set<Long> oids = new HashSet<>();

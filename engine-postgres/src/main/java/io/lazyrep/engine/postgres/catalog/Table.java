@@ -42,6 +42,32 @@ public record Table(
     return !needsOwnerRights;
   }
 
+  /** Whether replicas compute one of its stored generated columns. */
+  public boolean hasComputedColumns() {
+    return columns.stream().anyMatch(Column::isComputed);
+  }
+
+  /**
+   * Returns the definition for a batch that has failed: its statements store the origin's values of
+   * all columns, through {@code lazyrep_internal.run_as_owner}.
+   */
+  public Table toFallback() {
+    return new Table(
+        oid,
+        name,
+        rootName,
+        fileNode,
+        hasTextImages,
+        true,
+        enumLabelHashes,
+        false,
+        columns.stream().map(Column::toCopied).toList(),
+        identity,
+        identityFields,
+        fixedFields,
+        keys);
+  }
+
   boolean hasObjectReferences() {
     return columns.stream().anyMatch(Column::hasObjectReferences);
   }
@@ -107,12 +133,22 @@ public record Table(
       boolean isVirtual,
       boolean isArray,
       boolean hasObjectReferences,
-      String imageCast) {}
+      String imageCast) {
+    /** Whether each replica computes and stores it. */
+    public boolean isComputed() {
+      return isGenerated && !isVirtual;
+    }
+
+    private Column toCopied() {
+      return new Column(name, isVirtual, isVirtual, isArray, hasObjectReferences, imageCast);
+    }
+  }
 
   /**
    * A column of the identifying index.
    *
    * @param comparison the SQL between the column and a value, with the index's equality operator
+   * @param cast the SQL that follows both operands, or empty
    */
-  public record IdentityColumn(int field, String comparison) {}
+  public record IdentityColumn(int field, String comparison, String cast) {}
 }

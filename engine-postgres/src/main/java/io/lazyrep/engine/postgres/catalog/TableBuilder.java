@@ -82,8 +82,14 @@ final class TableBuilder {
     List<Table.IdentityColumn> identity = new ArrayList<>();
     for (IndexColumn column : identityIndex) {
       String collation = column.collation() == null ? "" : "COLLATE " + column.collation() + " ";
+      // The parser does not match a domain with the operand type anyenum.
+      CatalogRows.DataType baseType = keyTypes.getBaseType(column.typeOid());
+      boolean isEnumDomain = baseType.kind().equals("e") && baseType.oid() != column.typeOid();
       identity.add(
-          new Table.IdentityColumn(getField(column.number()), collation + column.operator()));
+          new Table.IdentityColumn(
+              getField(column.number()),
+              collation + column.operator(),
+              isEnumDomain ? "::" + baseType.name() : ""));
     }
     boolean needsOwnerRights = relation.hasTextImages() || relation.hasUserExpressions();
     return new Table(

@@ -57,7 +57,10 @@ public final class ImageArrays {
       return new Call(
           statement, new Object[] {encodeBinaryArray(RowImage.FOREIGN_TYPE_OID, images)});
     }
-    String call = "SELECT lazyrep_internal.run_as_owner($1::oid, $2::text, %s, $3::boolean)";
+    String call =
+        "SELECT lazyrep_internal.run_as_owner($1::oid, $2::text, %s, $3::boolean, "
+            + !table.hasComputedColumns()
+            + ")";
     if (table.hasTextImages()) {
       // As a literal it is read with the owner's rights, and domain constraints run as the owner.
       String sql = statement.replace(PLACEHOLDER, SqlText.quoteLiteral(encodeTextArray(images)));

@@ -159,6 +159,7 @@ public final class TransactionExecutor {
                     .thenApply(
                         ignored -> {
                           executor.pool.updateLogins(executor.roleDefaults);
+                          database.startEarlyApplies();
                           return executor;
                         }));
   }
@@ -243,7 +244,9 @@ public final class TransactionExecutor {
         .thenCompose(
             ignored -> {
               RelationChanges changes = new RelationChanges(oldCatalog, database.getCatalog());
-              return change.isConfined() ? updateFacts(changes) : reloadFacts(changes);
+              return blockerResolver.watchQueries(
+                  catalogConnection.getProcessId(),
+                  change.isConfined() ? updateFacts(changes) : reloadFacts(changes));
             })
         .thenAccept(
             facts -> {

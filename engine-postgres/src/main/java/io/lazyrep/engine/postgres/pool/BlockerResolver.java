@@ -6,10 +6,12 @@ import io.lazyrep.engine.postgres.execution.ExecutionErrors;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /** Aborts the local transactions whose locks the applier or a large transaction waits for. */
@@ -40,6 +42,7 @@ public final class BlockerResolver {
   /** When each current blocker was first seen, by process id. */
   private final Map<Integer, Long> blockerNanos = new HashMap<>();
 
+  private final List<Integer> watchedProcessIds = new ArrayList<>();
   private IntConsumer otherBlockerListener = processId -> {};
   private long busySinceNanos;
   private boolean isWatching;
@@ -67,6 +70,13 @@ public final class BlockerResolver {
     otherBlockerListener = listener;
   }
 
+  /** Treats the backend {@code processId} as the applier until {@code queries} completes. */
+  public <T> CompletableFuture<T> watchQueries(Integer processId, CompletableFuture<T> queries) {
+    watchedProcessIds.add(processId);
+    onApplierBusy();
+    return queries.whenComplete((result, failure) -> watchedProcessIds.remove(processId));
+  }
+
   public void close() {
     isClosed = true;
   }
@@ -81,7 +91,11 @@ public final class BlockerResolver {
   }
 
   private void poll() {
-    if (isClosed || !database.isApplierBusy()) {
+    List<Integer> processIds = new ArrayList<>(watchedProcessIds);
+    if (database.isApplierBusy()) {
+      processIds.addAll(database.listBusyApplierProcessIds());
+    }
+    if (isClosed || processIds.isEmpty()) {
       isWatching = false;
       return;
     }
@@ -96,7 +110,7 @@ public final class BlockerResolver {
       return;
     }
     monitor
-        .findBlockers(database.listBusyApplierProcessIds())
+        .findBlockers(processIds)
         .thenAccept(
             blockers -> {
               blockerNanos.keySet().retainAll(blockers);

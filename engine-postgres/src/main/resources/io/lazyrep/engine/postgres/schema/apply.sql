@@ -1,10 +1,31 @@
 -- The functions of the applier's session. It is a superuser's, so whatever can reach a client's
 -- code runs through run_as.
 
+-- Earlier releases have installed these functions.
+DO $$
+DECLARE
+    function_id regprocedure;
+BEGIN
+    FOR function_id IN
+        SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
+            'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
+            'run_as_owner(oid, text, anyelement, boolean)']) signature
+    LOOP
+        CONTINUE WHEN function_id IS NULL;
+        EXECUTE format('ALTER EXTENSION plpgsql DROP FUNCTION %1$s; DROP FUNCTION %1$s', function_id);
+    END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.raise_missing_row(table_name text) RETURNS tid
 LANGUAGE plpgsql AS $$
 BEGIN
     RAISE no_data_found USING MESSAGE = format('table %s lacks a row that the log changes', table_name);
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.raise_generated_difference() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE data_exception USING MESSAGE = 'a generated column has another value than on the origin';
 END $$;
 
 -- Returns the name of a SECURITY DEFINER function that runs a statement as role_id. Unlike after
@@ -58,7 +79,8 @@ BEGIN
     RETURN result;
 END $$;
 
--- The stored generated columns for which replicas store the origin's values.
+-- The stored generated columns for which replicas always store the origin's values. They compute the
+-- others, compare them with the origin's, and store those after a difference.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_copied_columns(table_id oid) RETURNS smallint[]
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -67,13 +89,47 @@ BEGIN
         WHERE attrelid = table_id AND attgenerated = 's' AND NOT lazyrep_internal.is_repeatable(adbin));
 END $$;
 
--- Whether an error comes from the state of the server, and not from an expression.
-CREATE OR REPLACE FUNCTION lazyrep_internal.is_server_error(sql_state text) RETURNS boolean
-LANGUAGE sql AS $$ SELECT sql_state ~ '^(08|40|5[378]|55P03|XX)' $$;
+-- Whether an error comes from the state of the server, and not from an expression. A function can
+-- raise any SQLSTATE, which the first line of the error's context then shows.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_server_error(sql_state text, context text) RETURNS boolean
+LANGUAGE sql AS $$
+    SELECT sql_state ~ '^(08|40|5[378]|55P03|XX00[12])' AND split_part(context, E'\n', 1) !~ ' at RAISE$'
+$$;
 
--- Applies rows that the origin has accepted, after a function that is wrongly declared immutable has
--- rejected them here. The checks of the table, its partition and all domains are off meanwhile. If
--- that is not enough, the table's indexes that can reject a row become invalid until REINDEX.
+-- Whether the statement fails if index_id is the only index of its table that gets entries. It has no
+-- effect.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_rejected_by_index(
+    table_id oid, index_id oid, owner_id oid, settings jsonb, statement text, argument anyelement)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    has_succeeded boolean := false;
+    context text;
+BEGIN
+    UPDATE pg_index SET indisready = false WHERE indrelid = table_id AND indexrelid <> index_id;
+    PERFORM lazyrep_internal.invalidate_table(table_id);
+    PERFORM lazyrep_internal.run_as(owner_id, settings, statement, argument, false);
+    has_succeeded := true;
+    RAISE 'rolling back';
+EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+    GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+    IF lazyrep_internal.is_server_error(SQLSTATE, context) THEN
+        RAISE;
+    END IF;
+    -- Equal column values in a constraint's index mean that this replica has other rows than the origin.
+    IF SQLSTATE IN ('23505', '23P01')
+        AND (SELECT coalesce(indexprs, indpred) IS NULL FROM pg_index WHERE indexrelid = index_id)
+    THEN
+        RAISE;
+    END IF;
+    IF NOT has_succeeded THEN
+        RAISE WARNING 'invalidating index %, which rejects a row: %', index_id::regclass, SQLERRM;
+    END IF;
+    RETURN NOT has_succeeded;
+END $$;
+
+-- Applies rows that the origin has accepted, after an expression has rejected them here. The checks of
+-- the table, its partition, its virtual columns and all domains are off meanwhile. If that is not
+-- enough, the indexes that reject a row become invalid until REINDEX.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_unchecked(
     table_id oid, owner_id oid, settings jsonb, statement text, argument anyelement)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -81,46 +137,95 @@ DECLARE
     saved record;
     domain_checks oid[] := ARRAY(
         SELECT oid FROM pg_constraint WHERE oid >= 16384 AND contypid <> 0 AND contype = 'c');
+    virtual_columns smallint[] := ARRAY(
+        SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 'v' AND attnotnull);
+    statistics_ids oid[] := ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = table_id);
+    index_ids oid[];
+    context text;
 BEGIN
-    IF EXISTS (SELECT FROM lazyrep_internal.list_pending_indexes() WHERE indrelid = table_id AND indisready) THEN
-        RAISE 'a pending index of % may have rejected a row', table_id::regclass;
-    END IF;
     SELECT relchecks, relispartition INTO STRICT saved FROM pg_class WHERE oid = table_id;
-    UPDATE pg_class SET relchecks = 0, relispartition = false WHERE oid = table_id;
+    -- The planner evaluates the constant parts of their expressions.
+    UPDATE pg_statistic_ext SET stxrelid = 0 WHERE oid = ANY (statistics_ids);
     UPDATE pg_constraint SET contype = 't' WHERE oid = ANY (domain_checks);
-    BEGIN
-        PERFORM lazyrep_internal.run_as(owner_id, settings, statement, argument, false);
-    EXCEPTION WHEN OTHERS THEN
-        IF lazyrep_internal.is_server_error(SQLSTATE) THEN
-            RAISE;
-        END IF;
-        RAISE WARNING 'invalidating the indexes of % that can reject a row: %',
-            table_id::regclass, SQLERRM;
-        UPDATE pg_index SET indisvalid = false, indisready = false
-        WHERE indrelid = table_id AND (lazyrep_internal.has_fallible_keys(indexrelid)
-            OR concat(indexprs, indpred) ~ '\{COERCE|:(op)?funcid \d{5}'
-            OR NOT lazyrep_internal.is_repeatable(indexprs) OR NOT lazyrep_internal.is_repeatable(indpred));
-        -- The update also invalidates the cached plans that use those indexes.
-        UPDATE pg_class SET relchecks = 0 WHERE oid = table_id;
-        PERFORM lazyrep_internal.run_as(owner_id, settings, statement, argument, false);
-    END;
+    UPDATE pg_attribute SET attnotnull = false WHERE attrelid = table_id AND attnum = ANY (virtual_columns);
+    UPDATE pg_class SET relchecks = 0, relispartition = false WHERE oid = table_id;
+    LOOP
+        BEGIN
+            PERFORM lazyrep_internal.run_as(owner_id, settings, statement, argument, false);
+            EXIT;
+        EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+            GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+            -- The agent disables the pending indexes, and then repeats the batch.
+            IF lazyrep_internal.is_server_error(SQLSTATE, context) OR EXISTS (
+                SELECT FROM lazyrep_internal.list_pending_indexes() WHERE indrelid = table_id AND indisready)
+            THEN
+                RAISE;
+            END IF;
+            index_ids := ARRAY(
+                SELECT index_id
+                FROM unnest(ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_id AND indisready)) index_id
+                WHERE lazyrep_internal.is_rejected_by_index(
+                    table_id, index_id, owner_id, settings, statement, argument));
+            IF index_ids = '{}' THEN
+                RAISE;
+            END IF;
+            UPDATE pg_index SET indisvalid = false, indisready = false WHERE indexrelid = ANY (index_ids);
+            PERFORM lazyrep_internal.invalidate_table(table_id);
+        END;
+    END LOOP;
+    UPDATE pg_attribute SET attnotnull = true WHERE attrelid = table_id AND attnum = ANY (virtual_columns);
+    UPDATE pg_statistic_ext SET stxrelid = table_id WHERE oid = ANY (statistics_ids);
     UPDATE pg_constraint SET contype = 'c' WHERE oid = ANY (domain_checks);
     UPDATE pg_class SET relchecks = saved.relchecks, relispartition = saved.relispartition
     WHERE oid = table_id;
 END $$;
 
+-- The schemas of the types, collations and operators that the agent's statements on a table can name.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_named_schemas(table_id oid) RETURNS oid[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        WITH indexes AS (
+            SELECT * FROM pg_index WHERE indrelid = table_id
+                OR indexrelid = ANY (ARRAY(SELECT conindid FROM pg_constraint WHERE conrelid = table_id)))
+        SELECT typnamespace FROM pg_attribute, lazyrep_internal.expand_type(atttypid)
+            WHERE attrelid = table_id AND attnum > 0
+        UNION SELECT collnamespace FROM indexes JOIN pg_collation c ON c.oid = ANY (indcollation)
+        UNION SELECT opcnamespace FROM indexes JOIN pg_opclass c ON c.oid = ANY (indclass));
+END $$;
+
+-- Gives the role USAGE on the schemas, and returns the previous rows of those that it has changed.
+CREATE OR REPLACE FUNCTION lazyrep_internal.grant_schema_usage(role_id oid, schema_ids oid[])
+RETURNS pg_namespace[] LANGUAGE plpgsql AS $$
+DECLARE
+    saved_schemas pg_namespace[] := ARRAY(
+        SELECT n FROM pg_namespace n
+        WHERE oid = ANY (schema_ids) AND NOT has_schema_privilege(role_id, oid, 'USAGE'));
+BEGIN
+    IF cardinality(saved_schemas) > 0 THEN
+        UPDATE pg_namespace n SET nspacl = ARRAY[makeaclitem(role_id, n.nspowner, 'USAGE', false)]
+        FROM unnest(saved_schemas) saved WHERE n.oid = saved.oid;
+    END IF;
+    RETURN saved_schemas;
+END $$;
+
 -- Runs a statement on a table as its owner. The rows are already authorized, so for its duration
--- the owner has the default privileges and is exempt from policies.
+-- the owner has the default privileges and is exempt from policies. With stores_all_values, the
+-- statement assigns every stored generated column, and no expression can make it fail.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_as_owner(
-    table_id oid, statement text, argument anyelement, is_query boolean)
+    table_id oid, statement text, argument anyelement, is_query boolean, stores_all_values boolean)
 RETURNS bytea LANGUAGE plpgsql AS $$
 DECLARE
     saved record;
+    saved_schemas pg_namespace[];
     is_table_restricted boolean;
-    is_schema_restricted boolean;
-    copied_columns smallint[] :=
-        CASE WHEN is_query THEN '{}' ELSE lazyrep_internal.list_copied_columns(table_id) END;
+    copied_columns smallint[] := CASE WHEN is_query THEN '{}'
+        WHEN stores_all_values
+            THEN ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 's')
+        ELSE lazyrep_internal.list_copied_columns(table_id) END;
     settings jsonb := '{}';
+    has_named_schemas boolean := false;
+    has_result boolean := false;
     result bytea;
 BEGIN
     -- Only the derivation of conflict keys is a query, so this refuses a write before its commit.
@@ -131,47 +236,48 @@ BEGIN
         FROM pg_index WHERE indrelid = table_id AND NOT indisready AND (indisunique OR indisexclusion)
             AND NOT lazyrep_internal.is_pending_index(indexrelid);
     END IF;
-    SELECT relowner, relacl, relforcerowsecurity, relnamespace, nspacl INTO STRICT saved
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = table_id;
+    SELECT relowner, relacl, relforcerowsecurity, relnamespace INTO STRICT saved
+    FROM pg_class WHERE oid = table_id;
     is_table_restricted := saved.relforcerowsecurity
         OR NOT (has_table_privilege(saved.relowner, table_id, 'SELECT')
             AND has_table_privilege(saved.relowner, table_id, 'INSERT')
             AND has_table_privilege(saved.relowner, table_id, 'UPDATE')
             AND has_table_privilege(saved.relowner, table_id, 'DELETE'));
     is_table_restricted := is_table_restricted AND NOT is_query;
-    is_schema_restricted := NOT has_schema_privilege(saved.relowner, saved.relnamespace, 'USAGE');
     IF is_table_restricted THEN
         UPDATE pg_class SET relacl = NULL, relforcerowsecurity = false WHERE oid = table_id;
     END IF;
-    IF is_schema_restricted THEN
-        UPDATE pg_namespace SET nspacl = ARRAY[makeaclitem(saved.relowner, nspowner, 'USAGE', false)]
-        WHERE oid = saved.relnamespace;
-    END IF;
+    saved_schemas := lazyrep_internal.grant_schema_usage(saved.relowner, ARRAY[saved.relnamespace]);
     IF copied_columns <> '{}' THEN
         UPDATE pg_attribute SET attgenerated = ''
         WHERE attrelid = table_id AND attnum = ANY (copied_columns);
     END IF;
-    BEGIN
-        result := lazyrep_internal.run_as(saved.relowner, settings, statement, argument, is_query);
-    EXCEPTION WHEN OTHERS THEN
-        IF lazyrep_internal.is_server_error(SQLSTATE) THEN
-            RAISE;
-        END IF;
-        -- A function can rely on the search_path of the client.
-        IF SQLSTATE IN ('42883', '42P01', '42704') THEN
-            settings := jsonb_build_object('search_path',
-                format('pg_catalog, %s, public, pg_temp', saved.relnamespace::regnamespace));
-        END IF;
+    LOOP
         BEGIN
             result := lazyrep_internal.run_as(saved.relowner, settings, statement, argument, is_query);
-        EXCEPTION WHEN OTHERS THEN
-            IF is_query OR lazyrep_internal.is_server_error(SQLSTATE) THEN
+            EXIT;
+        EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+            IF SQLSTATE IN ('42883', '42P01', '42704') AND NOT settings ? 'search_path' THEN
+                -- A function can rely on the search_path of the client.
+                settings := settings || jsonb_build_object('search_path',
+                    format('pg_catalog, %s, public, pg_temp', saved.relnamespace::regnamespace));
+            ELSIF SQLSTATE = '54000' AND NOT settings ? 'default_toast_compression'
+                AND (SELECT 'lz4' = ANY (enumvals) FROM pg_settings WHERE name = 'default_toast_compression')
+            THEN
+                -- An index entry can fit only with the compression of the client.
+                settings := settings || '{"default_toast_compression": "lz4"}';
+            ELSIF SQLSTATE = '42501' AND NOT has_named_schemas THEN
+                has_named_schemas := true;
+                saved_schemas := saved_schemas || lazyrep_internal.grant_schema_usage(
+                    saved.relowner, lazyrep_internal.list_named_schemas(table_id));
+            ELSIF is_query OR NOT stores_all_values THEN
                 RAISE;
+            ELSE
+                PERFORM lazyrep_internal.run_unchecked(table_id, saved.relowner, settings, statement, argument);
+                EXIT;
             END IF;
-            PERFORM lazyrep_internal.run_unchecked(
-                table_id, saved.relowner, settings, statement, argument);
         END;
-    END;
+    END LOOP;
     IF copied_columns <> '{}' THEN
         UPDATE pg_attribute SET attgenerated = 's'
         WHERE attrelid = table_id AND attnum = ANY (copied_columns);
@@ -180,8 +286,19 @@ BEGIN
         UPDATE pg_class SET relacl = saved.relacl, relforcerowsecurity = saved.relforcerowsecurity
         WHERE oid = table_id;
     END IF;
-    IF is_schema_restricted THEN
-        UPDATE pg_namespace SET nspacl = saved.nspacl WHERE oid = saved.relnamespace;
+    IF cardinality(saved_schemas) > 0 THEN
+        IF is_query THEN
+            -- A query runs beside the applier, whose update of the same rows would fail after a commit.
+            has_result := true;
+            RAISE transaction_rollback;
+        END IF;
+        UPDATE pg_namespace n SET nspacl = previous.nspacl
+        FROM unnest(saved_schemas) previous WHERE n.oid = previous.oid;
+    END IF;
+    RETURN result;
+EXCEPTION WHEN transaction_rollback THEN
+    IF NOT has_result THEN
+        RAISE;
     END IF;
     RETURN result;
 END $$;
@@ -193,7 +310,8 @@ DECLARE
     context text;
 BEGIN
     GET DIAGNOSTICS context = PG_CONTEXT;
-    IF context ~ 'run_as_owner\([^\n]*$' THEN
+    -- A client's code runs only inside the runner, which run_as_owner may first have to create.
+    IF context ~ 'run_as_\d+\([^\n]*EXECUTE.*run_as_owner\([^\n]*$' THEN
         PERFORM lazyrep_internal.refuse('a constraint or index expression ran DDL',
             'Use only immutable functions there.');
     END IF;
@@ -247,6 +365,12 @@ DECLARE
     fillfactor integer := current_setting('lazyrep_internal.fillfactor');
     table_id regclass;
 BEGIN
+    BEGIN
+        PERFORM (settings ->> 'default_text_search_config')::regconfig;
+    EXCEPTION WHEN undefined_object OR invalid_schema_name THEN
+        -- A session keeps this setting after its configuration was renamed or dropped.
+        settings := settings - 'default_text_search_config';
+    END;
     PERFORM lazyrep_internal.run_ddl_beside_pending_indexes(
         settings || '{"enable_seqscan": "on"}', statement, is_trial, first_id);
     last_id := lazyrep_internal.take_oid();
@@ -293,7 +417,8 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.set_missing_value(
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     UPDATE pg_attribute
-    SET attmissingval = array_in(textout(missing_value), atttypid, atttypmod), atthasmissing = true
+    SET attmissingval = array_in(textout(missing_value), atttypid, atttypmod),
+        atthasmissing = missing_value IS NOT NULL
     WHERE attrelid = table_id AND attname = column_name
         AND attmissingval::text IS DISTINCT FROM missing_value;
     IF FOUND AND EXISTS (

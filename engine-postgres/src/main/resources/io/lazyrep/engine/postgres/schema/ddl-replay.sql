@@ -1,23 +1,11 @@
--- DDL that has passed its trial can fail later on a replica, if a function is wrongly declared
--- immutable or an index depends on the order of its entries. The origin has validated the rows, so
--- such a replica repeats the DDL without evaluating anything for them.
+-- DDL that has passed its trial can fail later on a replica, or give another result, because it depends
+-- on state outside the log: the time, dead rows, the order of an index's entries or temporary objects.
+-- The origin has validated the rows, so such a replica repeats the DDL without evaluating anything for
+-- them.
 
--- Whether DDL on the table can evaluate something that gives another result on a replica.
-CREATE OR REPLACE FUNCTION lazyrep_internal.has_fallible_expressions(relation_id oid) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN EXISTS (SELECT FROM lazyrep_internal.row_expressions
-            WHERE table_id = relation_id AND NOT lazyrep_internal.is_repeatable(expression))
-        OR EXISTS (SELECT FROM pg_index
-            WHERE indrelid = relation_id AND lazyrep_internal.has_fallible_keys(indexrelid))
-        OR EXISTS (
-            SELECT FROM pg_attribute, lazyrep_internal.expand_type(atttypid) part
-            JOIN pg_constraint ON contypid = part.oid
-            WHERE attrelid = relation_id AND atttypid >= 16384 AND NOT lazyrep_internal.is_repeatable(conbin));
-END $$;
-
--- Tells replicas which tables the current command has scanned with such expressions. A rewrite needs
--- its rows, so its table is omitted.
+-- Tells replicas, for the current command: the tables whose rows it can have scanned, those for which it
+-- has built an index, and the columns that it can have added with NULL for the existing rows. A
+-- rewrite needs the rows and omits the dead ones, so its table is not among them.
 CREATE OR REPLACE FUNCTION lazyrep_internal.record_fallible_ddl(
     command_tag text, start_id bigint, source text, relation_ids oid[])
 RETURNS void LANGUAGE plpgsql AS $$
@@ -28,25 +16,40 @@ BEGIN
         RETURN;
     END IF;
     table_ids := ARRAY(
-        SELECT oid FROM (
-            SELECT oid FROM lazyrep_internal.own_tables
-            WHERE relkind IN ('r', 'm') AND (blocks_writers OR oid = ANY (relation_ids))
-                AND CASE WHEN command_tag = 'CREATE INDEX' THEN oid IN (
-                        SELECT indrelid FROM pg_index WHERE indexrelid = ANY (relation_ids))
-                    WHEN command_tag = 'ALTER DOMAIN' OR source ~* '\mpartition\M' THEN true
-                    ELSE oid = ANY (relation_ids) END
-            OFFSET 0) tables
-        WHERE lazyrep_internal.has_fallible_expressions(oid));
-    IF table_ids <> '{}' OR (source ~* '\madd\M' AND EXISTS (
-        SELECT FROM unnest(relation_ids) table_id, lazyrep_internal.list_changed_columns(table_id, start_id),
-            lazyrep_internal.list_called_functions(expression) function_id WHERE function_id >= 16384))
-    THEN
-        PERFORM lazyrep_internal.record_agent_statement(format(
-            'SET LOCAL lazyrep_internal.fallible_tables = %L', ARRAY(
-                SELECT table_id::regclass::text FROM unnest(table_ids) table_id
-                WHERE table_id NOT IN (SELECT relation_id FROM lazyrep_internal.own_events
-                    WHERE kind = 'W' AND command_id > start_id))));
+        SELECT oid FROM lazyrep_internal.own_tables
+        WHERE relkind IN ('r', 'm') AND (blocks_writers OR oid = ANY (relation_ids))
+            AND CASE WHEN command_tag = 'CREATE INDEX' THEN oid IN (
+                    SELECT indrelid FROM pg_index WHERE indexrelid = ANY (relation_ids))
+                WHEN command_tag = 'ALTER DOMAIN' OR source ~* '\mpartition\M' THEN true
+                ELSE command_tag = 'ALTER TABLE' AND oid = ANY (relation_ids) END
+        EXCEPT SELECT relation_id FROM lazyrep_internal.own_events WHERE kind = 'W' AND command_id > start_id);
+    IF table_ids = '{}' THEN
+        RETURN;
     END IF;
+    PERFORM lazyrep_internal.record_agent_statement(format(
+        'SET LOCAL lazyrep_internal.fallible_tables = %L; SET LOCAL lazyrep_internal.indexed_tables = %L;'
+            ' SET LOCAL lazyrep_internal.null_columns = %L',
+        table_ids::regclass[],
+        ARRAY(SELECT DISTINCT indrelid::regclass
+            FROM pg_index, LATERAL (SELECT xmin, cmin FROM pg_class WHERE oid = indexrelid OFFSET 0) c
+            WHERE indrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(c.xmin)
+                AND c.cmin::text::bigint > start_id),
+        ARRAY(SELECT ARRAY[table_id::regclass::text, column_name::text]
+            FROM unnest(table_ids) table_id, lazyrep_internal.list_changed_columns(table_id, start_id)
+            WHERE missing_value IS NULL)));
+END $$;
+
+-- Rewrites a table with its live rows. An index build also evaluates the rows that an older snapshot
+-- can see, and those that its own transaction has deleted. Unlike CLUSTER, a change of the access
+-- method omits them. As after any rewrite, an older transaction that reads the table is aborted.
+CREATE OR REPLACE FUNCTION lazyrep_internal.remove_dead_rows(table_id regclass) RETURNS void
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    EXECUTE format(
+        'CREATE ACCESS METHOD %1$I TYPE TABLE HANDLER heap_tableam_handler;'
+            'ALTER TABLE ONLY %2$s SET ACCESS METHOD %1$I; ALTER TABLE ONLY %2$s SET ACCESS METHOD heap;'
+            'DROP ACCESS METHOD %1$I',
+        'lazyrep_heap_' || table_id::oid, table_id);
 END $$;
 
 -- Exchanges the files of two relations, as CLUSTER does.
@@ -66,6 +69,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.rebuild_own_indexes(table_id oid) RE
 LANGUAGE plpgsql AS $$
 DECLARE
     index_id regclass;
+    context text;
 BEGIN
     FOR index_id IN
         SELECT indexrelid FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
@@ -74,8 +78,9 @@ BEGIN
     LOOP
         BEGIN
             EXECUTE format('REINDEX INDEX %s', index_id);
-        EXCEPTION WHEN OTHERS THEN
-            IF lazyrep_internal.is_server_error(SQLSTATE) THEN
+        EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+            GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+            IF lazyrep_internal.is_server_error(SQLSTATE, context) THEN
                 RAISE;
             END IF;
             RAISE WARNING 'invalidating index %, which rejects a row: %', index_id, SQLERRM;
@@ -122,24 +127,78 @@ BEGIN
     FROM unnest(ARRAY(SELECT oid FROM lazyrep_internal.own_tables WHERE blocks_writers)) oid;
 END $$;
 
--- A trial must fail instead, because nothing is committed yet.
+-- Runs DDL, and after an error runs it again without the dead rows of the tables that it indexes.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_checked_ddl(settings jsonb, statement text)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    table_names text[] := nullif(current_setting('lazyrep_internal.indexed_tables', true), '');
+    role_id oid := quote_ident(settings ->> 'role')::regrole;
+    context text;
+BEGIN
+    PERFORM lazyrep_internal.run_as(role_id, settings, statement, 0, false);
+EXCEPTION WHEN OTHERS OR assert_failure THEN
+    GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+    -- A dead row violates no constraint.
+    IF coalesce(table_names, '{}') = '{}' OR SQLSTATE IN ('23505', '23P01')
+        OR lazyrep_internal.is_server_error(SQLSTATE, context)
+    THEN
+        RAISE;
+    END IF;
+    PERFORM lazyrep_internal.remove_dead_rows(to_regclass(table_name)) FROM unnest(table_names) table_name;
+    PERFORM lazyrep_internal.run_as(role_id, settings, statement, 0, false);
+END $$;
+
+-- Runs DDL with what record_fallible_ddl has recorded for it. A trial keeps its checks, because nothing
+-- is committed yet.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_ddl(settings jsonb, statement text, is_trial boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     table_names text[] := nullif(current_setting('lazyrep_internal.fallible_tables', true), '');
-    role_id oid := quote_ident(settings ->> 'role')::regrole;
+    null_columns text[] := nullif(current_setting('lazyrep_internal.null_columns', true), '');
+    column_counts smallint[] := ARRAY(
+        SELECT (SELECT relnatts FROM pg_class WHERE oid = to_regclass(null_columns[entry][1]))
+        FROM generate_subscripts(null_columns, 1) entry);
+    context text;
 BEGIN
-    IF is_trial OR table_names IS NULL THEN
-        PERFORM lazyrep_internal.run_as(role_id, settings, statement, 0, false);
-        RETURN;
-    END IF;
     BEGIN
-        PERFORM lazyrep_internal.run_as(role_id, settings, statement, 0, false);
-    EXCEPTION WHEN OTHERS OR assert_failure THEN
-        IF lazyrep_internal.is_server_error(SQLSTATE) THEN
+        PERFORM lazyrep_internal.run_checked_ddl(settings, statement);
+    EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+        GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+        IF is_trial OR lazyrep_internal.is_server_error(SQLSTATE, context) THEN
             RAISE;
         END IF;
         RAISE WARNING 'repeating a schema change without its checks: %', SQLERRM;
         PERFORM lazyrep_internal.run_unchecked_ddl(settings, statement, table_names);
     END;
+    -- An older column keeps its value, which a VACUUM FULL of the origin can have moved into the rows.
+    FOR entry IN 1 .. cardinality(column_counts) LOOP
+        IF (SELECT attnum > column_counts[entry] FROM pg_attribute
+            WHERE attrelid = to_regclass(null_columns[entry][1]) AND attname = null_columns[entry][2]::name)
+        THEN
+            PERFORM lazyrep_internal.set_missing_value(null_columns[entry][1]::regclass, null_columns[entry][2], NULL);
+        END IF;
+    END LOOP;
+END $$;
+
+-- Follows a start of the engine. A crash and a base backup keep the temporary objects of sessions that no
+-- longer exist, and those would prevent DDL on what they use. The commits bound the number of locks.
+CREATE OR REPLACE PROCEDURE lazyrep_internal.drop_temporary_objects() LANGUAGE plpgsql AS $$
+DECLARE
+    object record;
+    statement text;
+BEGIN
+    FOR object IN
+        SELECT classid, objid FROM pg_depend
+        WHERE refclassid = 'pg_namespace'::regclass AND deptype = 'n'
+            AND refobjid = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_temp_\d+$'))
+    LOOP
+        -- The identity is null if an earlier drop has cascaded to the object.
+        SELECT format('DROP %s ', replace(type, 'statistics object', 'statistics')) || identity || ' CASCADE'
+        INTO statement FROM pg_identify_object(object.classid, object.objid, 0)
+        WHERE NOT EXISTS (SELECT FROM pg_depend
+            WHERE classid = object.classid AND objid = object.objid AND objsubid = 0 AND deptype IN ('i', 'e'));
+        CONTINUE WHEN statement IS NULL;
+        EXECUTE statement;
+        COMMIT;
+    END LOOP;
 END $$;

@@ -129,37 +129,6 @@ BEGIN
                     SELECT FROM pg_type WHERE typname = t.typname AND typrelid = 0 OFFSET 0)))));
 END $$;
 
--- Whether a confined transaction has only created ordinary tables, with statements that give the same
--- result whenever they run. It then needs no trial.
-CREATE OR REPLACE FUNCTION lazyrep_internal.is_plain_creation(relation_ids oid[]) RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-    is_plain boolean;
-    command_count bigint;
-BEGIN
-    SELECT count(*) FILTER (WHERE kind = ']'), bool_and(CASE kind
-        WHEN ']' THEN first_value = lazyrep_internal.encode_fields('repeat', '', 'CREATE TABLE')
-        -- The context of a nested command does not match, nor does a literal that can hold the time.
-        WHEN '[' THEN convert_from(second_value, 'UTF8')
-            !~* $re$^SQL statement|'.*(now|today|tomorrow|yesterday).*'|\\|\$|u&|'\s*(--|[\n\r]\s*')$re$
-        ELSE kind IN ('(', ')', 'L', 'Q', 'S') END)
-    INTO command_count, is_plain FROM lazyrep_internal.own_events;
-    IF NOT is_plain OR pg_my_temp_schema() <> 0 OR pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass) > 0 THEN
-        RETURN false;
-    END IF;
-    -- A command that fires no event trigger would have added a table.
-    RETURN (
-        SELECT count(*) = command_count AND command_count > 0 AND bool_and(
-            relkind = 'r' AND lazyrep_internal.has_binary_images(c.oid)
-            AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid OFFSET 0)
-            AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisexclusion OFFSET 0)
-            AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' OFFSET 0)
-            AND NOT EXISTS (SELECT FROM pg_constraint
-                WHERE conrelid = c.oid AND conbin::text ~ ':(op)?funcid \d{5}' OFFSET 0))
-        FROM pg_class c WHERE c.oid = ANY (relation_ids)
-            AND (SELECT lazyrep_internal.is_own_row(xmin) FROM pg_type WHERE oid = reltype));
-END $$;
-
 -- The events that SchemaFootprint.java reads, or none if the change is not confined.
 CREATE OR REPLACE FUNCTION lazyrep_internal.describe_footprint()
 RETURNS TABLE (kind "char", relation_id oid, first_value bytea) LANGUAGE plpgsql AS $$
@@ -183,8 +152,7 @@ BEGIN
                 || lazyrep_internal.list_part_names(id))
         FROM lazyrep_internal.user_relations WHERE oid = id)
     FROM unnest(changed_ids) id
-    UNION ALL SELECT 'p', id, NULL FROM unnest(locked_ids) id
-    UNION ALL SELECT 'V', 0, NULL WHERE lazyrep_internal.is_plain_creation(changed_ids);
+    UNION ALL SELECT 'p', id, NULL FROM unnest(locked_ids) id;
     RETURN QUERY
     SELECT 'H'::"char", 0::oid, lazyrep_internal.encode_fields(VARIADIC 'pg_catalog'::text || ARRAY(
         SELECT DISTINCT CASE WHEN match[1] IN ('$user', '"$user"') THEN settings ->> 'role' ELSE match[1] END

@@ -162,6 +162,7 @@ DECLARE
     settings jsonb := jsonb_build_object('role', current_user);
     statement text := format('CREATE %sINDEX %I ON %s %s',
         CASE WHEN is_unique THEN 'UNIQUE ' END, index_name, table_id, definition);
+    context text;
 BEGIN
     IF EXISTS (SELECT FROM pg_index WHERE indexrelid = index_id AND indrelid = table_id AND indisunique = is_unique)
         AND lazyrep_internal.describe_index(index_id) = definition
@@ -175,10 +176,13 @@ BEGIN
     BEGIN
         PERFORM lazyrep_internal.apply_ddl(settings, statement, true);
     EXCEPTION WHEN OTHERS OR assert_failure THEN
-        IF lazyrep_internal.is_server_error(SQLSTATE) THEN
+        GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+        IF lazyrep_internal.is_server_error(SQLSTATE, context) THEN
             RAISE;
         END IF;
-        -- Others have built it, so a function relies on the client's search_path or is not immutable.
+        -- Others have built it, so a function relies on the client's search_path, is not immutable or
+        -- rejects a dead row.
+        PERFORM set_config('lazyrep_internal.indexed_tables', ARRAY[table_id::text]::text, true);
         PERFORM set_config('lazyrep_internal.fallible_tables', ARRAY[table_id::text]::text, true);
         PERFORM lazyrep_internal.apply_ddl(settings || jsonb_build_object('search_path', format(
             'pg_catalog, %s, public, pg_temp', (SELECT relnamespace::regnamespace FROM pg_class WHERE oid = table_id))),

@@ -95,6 +95,7 @@ RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     pending pg_index[] := ARRAY(SELECT p FROM lazyrep_internal.list_pending_indexes() p);
     index_ids oid[] := '{}';
+    context text;
 BEGIN
     -- Such a build could find another table under its name, whose rows a superuser applies.
     PERFORM lazyrep_pg_terminate_backend(pid, 10000)
@@ -116,7 +117,8 @@ BEGIN
             END IF;
             RAISE dependent_objects_still_exist;
         EXCEPTION WHEN OTHERS OR assert_failure THEN
-            IF lazyrep_internal.is_server_error(SQLSTATE) THEN
+            GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+            IF lazyrep_internal.is_server_error(SQLSTATE, context) THEN
                 RAISE;
             END IF;
         END;
@@ -180,4 +182,16 @@ BEGIN
     WHERE (indexrelid = ANY (relation_ids) OR indrelid = ANY (relation_ids)) AND lazyrep_internal.is_own_row(c.xmin)
         AND indisvalid AND relname NOT IN (
             SELECT lazyrep_internal.get_pending_name(change_id) FROM lazyrep_internal.index_changes);
+END $$;
+
+-- A pending index is valid between the end of its build and complete_index_build, and a new foreign key
+-- can then choose it. One server would not have that index yet.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_referenced_indexes(relation_ids oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_constraint
+        WHERE conrelid = ANY (relation_ids) AND contype = 'f' AND lazyrep_internal.is_pending_index(conindid))
+    THEN
+        RAISE serialization_failure USING MESSAGE = 'the unique index that the foreign key needs has not committed';
+    END IF;
 END $$;

@@ -1,0 +1,147 @@
+package io.lazyrep.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every replica stores the rows that the origin has accepted, with the origin's values. */
+class RowFallbackTest {
+  @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
+
+  /** February lasts "1 mon" in this time zone, and "28 days" in the applier's. */
+  private static final String BERLIN = "SET LOCAL TimeZone = 'Europe/Berlin'";
+
+  private static final String PERIOD =
+      "starts_at timestamptz DEFAULT '2027-01-31 23:00+00', ends_at timestamptz DEFAULT '2027-02-28 23:00+00'";
+  private static final String INVALID_INDEXES =
+      "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT", "CREATE TABLE other ()"})
+  void storesRowWhoseCheckDependsOnTimeZone(String otherStatement) {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, "
+            + PERIOD
+            + ", CHECK (age(ends_at, starts_at) >= '1 month'))");
+    PAIR.commit(BERLIN, otherStatement, "INSERT INTO t VALUES (1)");
+    assertThat(PAIR.queryRows("SELECT id FROM t")).containsExactly("1");
+    assertThat(PAIR.getSqlState("SET LOCAL TimeZone = 'UTC'", "INSERT INTO t VALUES (2)"))
+        .isEqualTo("23514");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PRIMARY KEY (id)",
+        "PRIMARY KEY (id, starts_at, ends_at)",
+        "note xml, PRIMARY KEY (id)",
+        "CHECK (true)"
+      })
+  void storesGeneratedValuesOfOrigin(String definition) {
+    PAIR.commit(
+        "CREATE TABLE t (id int, "
+            + PERIOD
+            + ", duration interval GENERATED ALWAYS AS (age(ends_at, starts_at)) STORED, "
+            + definition
+            + ")");
+    PAIR.commit(BERLIN, "INSERT INTO t VALUES (1)");
+    PAIR.commit("SET LOCAL TimeZone = 'UTC'", "INSERT INTO t VALUES (2), (3)");
+    PAIR.commit(BERLIN, "UPDATE t SET ends_at = ends_at WHERE id = 3");
+    assertThat(PAIR.queryRows("SELECT id, duration FROM t ORDER BY id"))
+        .containsExactly("1|1 mon", "2|28 days", "3|1 mon");
+  }
+
+  @Test
+  void storesGeneratedValueThatDependsOnAbbreviations() {
+    PAIR.commit(
+        "CREATE TABLE t (at timestamptz, local timestamp GENERATED ALWAYS AS (at AT TIME ZONE 'IST') STORED)");
+    PAIR.commit(
+        "SET LOCAL timezone_abbreviations = 'India'",
+        "INSERT INTO t VALUES ('2027-02-01 12:00+00')");
+    assertThat(PAIR.queryRows("SELECT local FROM t")).containsExactly("2027-02-01 17:30:00");
+  }
+
+  @Test
+  void changesRowsWhoseKeyIsEnumDomain() {
+    PAIR.commit(
+        "CREATE TYPE tier AS ENUM ('guest', 'standard', 'premium')",
+        "CREATE DOMAIN paid_tier AS tier CHECK (VALUE <> 'guest')",
+        "CREATE TABLE t (tier paid_tier PRIMARY KEY, cents int)");
+    PAIR.commit("INSERT INTO t VALUES ('standard', 1), ('premium', 2)");
+    PAIR.commit("UPDATE t SET cents = 3 WHERE cents = 1", "DELETE FROM t WHERE cents = 2");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("standard|3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ASSERT false",
+        "RAISE serialization_failure",
+        "RAISE disk_full",
+        "RAISE query_canceled"
+      })
+  void storesRowThatFunctionRejects(String failure) {
+    PAIR.commit(
+        "CREATE TABLE expired ()",
+        "CREATE FUNCTION is_valid(id int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS"
+            + " 'BEGIN IF EXISTS (TABLE public.expired) THEN "
+            + failure
+            + "; END IF; RETURN true; END'",
+        "CREATE TABLE t (id int PRIMARY KEY CHECK (is_valid(id)))",
+        "CREATE INDEX rejecting ON t (is_valid(id))",
+        "CREATE UNIQUE INDEX accepting ON t (abs(id))");
+    PAIR.commit(
+        "INSERT INTO expired DEFAULT VALUES",
+        "DELETE FROM expired",
+        "INSERT INTO t VALUES (1)",
+        "INSERT INTO expired DEFAULT VALUES");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1");
+    assertThat(PAIR.queryRows(INVALID_INDEXES)).containsExactly("rejecting");
+  }
+
+  @Test
+  void storesRowsThatAreEqualOnlyInTimeZoneOfApplier() {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, " + PERIOD + ")",
+        "CREATE UNIQUE INDEX ON t (age(ends_at, starts_at))");
+    PAIR.commit(
+        BERLIN,
+        "INSERT INTO t VALUES (1, DEFAULT, DEFAULT), (2, '2027-01-02 12:00', '2027-01-30 12:00')");
+    assertThat(PAIR.queryRows("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void storesGinKeyThatFitsOnlyWithCompressionOfSession() {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, tags text[])", "CREATE INDEX ON t USING gin (tags)");
+    PAIR.commit(
+        "SET LOCAL default_toast_compression = lz4",
+        "INSERT INTO t SELECT 1, ARRAY[repeat(string_agg(encode(sha256(i::text::bytea), 'base64'), ''), 4)]"
+            + " FROM generate_series(1, 45) i");
+    assertThat(PAIR.queryRows("SELECT id FROM t")).containsExactly("1");
+    assertThat(PAIR.queryRows(INVALID_INDEXES)).isEmpty();
+  }
+
+  @Test
+  void changesRowsWhoseOwnerCannotNameCollationOrType() {
+    PAIR.commit(
+        "CREATE ROLE shop_owner",
+        "GRANT shop_owner TO lazyrep",
+        "GRANT ALL ON SCHEMA public TO shop_owner",
+        "CREATE SCHEMA common",
+        "CREATE COLLATION common.codes (locale = 'C')",
+        "CREATE TYPE common.tier AS ENUM ('guest')",
+        "CREATE DOMAIN tier AS common.tier",
+        "CREATE TABLE t (code text COLLATE common.codes, tier tier, cents int, PRIMARY KEY (code, tier))",
+        "ALTER TABLE t OWNER TO shop_owner");
+    PAIR.commit("INSERT INTO t VALUES ('a', 'guest', 100)");
+    PAIR.commit("UPDATE t SET cents = 50");
+    assertThat(
+            PAIR.queryRows(
+                "SELECT cents, has_schema_privilege('shop_owner', 'common', 'USAGE') FROM t"))
+        .containsExactly("50|f");
+  }
+}
