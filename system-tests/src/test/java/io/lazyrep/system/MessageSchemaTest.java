@@ -42,6 +42,13 @@ class MessageSchemaTest {
   }
 
   @Test
+  void storedRecordsOfFormat3AreUnchanged() throws IOException {
+    assertThat(listMissingLines(Path.of("src/test/resources/formats/stored-records-3.txt")))
+        .as("stored types that have changed. Add a new type instead")
+        .isEmpty();
+  }
+
+  @Test
   void coversMessagesInsideOtherMessages() {
     assertThat(SCHEMA)
         .contains("LogEntry = (List<LogEntry.Request> requests)", "Verdict.Cause has 0: CONFLICT")
