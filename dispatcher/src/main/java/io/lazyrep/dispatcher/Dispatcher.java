@@ -98,8 +98,13 @@ public final class Dispatcher implements RunningNode {
 
   @Override
   public NodeStatus getStatus() {
-    boolean isUp = loops.stream().allMatch(loop -> loop.state().hasServingReplica());
-    return new NodeStatus(isUp, isUp ? "" : "no replica is serving", false, null, null);
+    String problem = "";
+    if (!loops.stream().allMatch(loop -> loop.state().hasLeaderContact())) {
+      problem = "no certifier leader answers";
+    } else if (!loops.stream().allMatch(loop -> loop.state().hasServingReplica())) {
+      problem = "no replica is serving";
+    }
+    return new NodeStatus(problem.isEmpty(), problem, false, null, null);
   }
 
   /** Follows the replicas of {@code config}. */

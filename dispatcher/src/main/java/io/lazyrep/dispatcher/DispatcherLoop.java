@@ -91,6 +91,11 @@ final class DispatcherLoop {
     return incarnation.cluster().replicas().hasServingReplica();
   }
 
+  /** May be called from any thread. */
+  boolean hasLeaderContact() {
+    return incarnation.cluster().certifier().hasLeaderContact();
+  }
+
   void updateReplicas(ClusterConfig config) {
     latestConfig = config;
     incarnation.cluster().updateReplicas(config);

@@ -75,12 +75,15 @@ public record ClusterHealth(List<String> outages, List<String> warnings) {
   private void assessRole(List<Node> nodes, Role role) {
     String name = NodeIds.formatRole(role);
     long downCount = nodes.stream().filter(node -> node.state() != State.UP).count();
-    // A dispatcher is "recovering" only for the lack of a replica, which is reported as such.
+    // A dispatcher is "recovering" without a replica or a leader, which an earlier outage can
+    // explain.
     boolean isOutage =
         switch (role) {
           case CERTIFIER -> false;
           case REPLICA -> downCount == nodes.size();
-          case DISPATCHER -> nodes.stream().allMatch(node -> node.state() == State.UNREACHABLE);
+          case DISPATCHER ->
+              (downCount == nodes.size() && outages.isEmpty())
+                  || nodes.stream().allMatch(node -> node.state() == State.UNREACHABLE);
         };
     if (isOutage) {
       outages.add("No " + name + " is up: reads and writes fail.");

@@ -71,6 +71,11 @@ public interface CertifierClient extends AutoCloseable {
    */
   void setHistoryListener(Runnable listener);
 
+  /** False once no leader has answered for about 3 s. May be called from any thread. */
+  default boolean hasLeaderContact() {
+    return true;
+  }
+
   /** Answers with a state that includes every commit that preceded this call. */
   Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback);
 

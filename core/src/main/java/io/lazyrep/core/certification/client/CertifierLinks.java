@@ -220,6 +220,8 @@ final class CertifierLinks implements AutoCloseable {
   private final Listener listener;
   private @Nullable Peer leader;
   private long leaderTerm;
+  private int heartbeatsWithoutLeader;
+  private volatile boolean hasLeaderContact = true;
   private boolean isClosed;
 
   CertifierLinks(
@@ -240,9 +242,20 @@ final class CertifierLinks implements AutoCloseable {
         reactor.scheduleRepeating(
             HEARTBEAT_INTERVAL,
             () -> {
+              updateLeaderContact();
               peers.forEach(Peer::sendHeartbeat);
               peers.forEach(Peer::updateRelay);
             }));
+  }
+
+  /** Implements {@link CertifierClient#hasLeaderContact}. */
+  boolean hasLeaderContact() {
+    return hasLeaderContact;
+  }
+
+  private void updateLeaderContact() {
+    heartbeatsWithoutLeader = leader == null || leader.isSilent() ? heartbeatsWithoutLeader + 1 : 0;
+    hasLeaderContact = heartbeatsWithoutLeader <= MAX_UNANSWERED_HEARTBEATS;
   }
 
   List<Peer> getPeers() {
@@ -276,6 +289,9 @@ final class CertifierLinks implements AutoCloseable {
 
   private void setLeader(@Nullable Peer peer) {
     leader = peer;
+    if (peer != null) {
+      updateLeaderContact();
+    }
     listener.onLeaderChange();
   }
 

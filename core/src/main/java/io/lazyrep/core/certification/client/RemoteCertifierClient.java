@@ -76,6 +76,11 @@ public final class RemoteCertifierClient implements CertifierClient {
   }
 
   @Override
+  public boolean hasLeaderContact() {
+    return links.hasLeaderContact();
+  }
+
+  @Override
   public void setHistoryListener(Runnable listener) {
     historyListener = listener;
   }
