@@ -48,7 +48,10 @@ public sealed interface ReplicaRequest {
    */
   record RollBack(long attemptId) implements ReplicaRequest {}
 
-  /** Cancels the Run in flight, which then ends with 57014 unless it was about to complete. */
+  /**
+   * Cancels the Run in flight, which then ends with 57014 unless it was about to complete. A COPY
+   * that continues fails in its next Run.
+   */
   record Cancel(long attemptId) implements ReplicaRequest {}
 
   /**
@@ -57,7 +60,10 @@ public sealed interface ReplicaRequest {
    */
   record AbortBlockers(long attemptId) implements ReplicaRequest {}
 
-  /** An attempt that awaits its verdict committed as {@code version}. The reply is a Done. */
+  /**
+   * Commits an attempt that awaits its verdict, as {@code version} if it has a writeset. A replica
+   * commits no temporary table or held cursor without it. The reply is a Done.
+   */
   record Resolve(long attemptId, long version) implements ReplicaRequest {}
 
   /**

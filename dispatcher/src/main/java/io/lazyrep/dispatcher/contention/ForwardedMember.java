@@ -5,6 +5,7 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.ResultListener;
 import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.SessionGuard;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +39,10 @@ final class ForwardedMember implements GroupMembership {
         .scheduler()
         .execute(
             () -> {
-              SessionContext session = new SessionContext(cluster, owner, state, Map.of(), 0);
+              SessionContext session =
+                  new SessionContext(
+                      cluster, owner, state, Map.of(), 0, new SessionGuard(this::failMember));
+              session.getCommits().addMember(member.session().getCommits());
               enqueue.accept(
                   new QueuedBatch(
                       session,
@@ -62,6 +66,10 @@ final class ForwardedMember implements GroupMembership {
     owner.getCluster().scheduler().execute(() -> proxy.contention.abandonQueue(proxy));
   }
 
+  private void failMember(RuntimeException cause) {
+    origin.execute(() -> member.session().getGuard().failSession(cause));
+  }
+
   private void runAlone() {
     Objects.requireNonNull(member.transaction().contention.history)
         .suspendGrouping(origin.getNanoTime());
@@ -73,7 +81,7 @@ final class ForwardedMember implements GroupMembership {
     origin.execute(
         () -> {
           if (member.transaction().contention.leaveQueue()) {
-            action.run();
+            member.session().getGuard().execute(action);
           }
         });
   }

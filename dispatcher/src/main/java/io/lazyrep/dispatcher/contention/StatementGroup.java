@@ -12,6 +12,7 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.ClusterErrors;
 import io.lazyrep.dispatcher.transaction.ResultListener;
 import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.SessionGuard;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
@@ -44,6 +45,9 @@ public final class StatementGroup implements ResultListener {
 
     /** {@code members} must run again, each in its own transaction. */
     void onUngroupable(List<QueuedBatch> members);
+
+    /** An exception has ended {@code group}. This can also follow one of the other calls. */
+    void onInternalError(StatementGroup group);
   }
 
   private final ClusterAccess cluster;
@@ -61,7 +65,14 @@ public final class StatementGroup implements ResultListener {
       ClusterAccess cluster, ContentionControl control, QueuedBatch first, Listener listener) {
     this.cluster = cluster;
     this.listener = listener;
-    session = new SessionContext(cluster, control, first.session().getState(), Map.of(), 0);
+    session =
+        new SessionContext(
+            cluster,
+            control,
+            first.session().getState(),
+            Map.of(),
+            0,
+            new SessionGuard(this::failMembers));
     transaction.contention.mode = TransactionStart.Mode.GROUP;
     transaction.isAdmitted = true;
     transaction.contention.analyzedSchemaVersion =
@@ -125,6 +136,7 @@ public final class StatementGroup implements ResultListener {
       batch.add(operation, statement);
     }
     members.add(member);
+    session.getCommits().addMember(member.session().getCommits());
   }
 
   int getSize() {
@@ -180,11 +192,14 @@ public final class StatementGroup implements ResultListener {
     listener.onCommitted(members.size(), transaction.runNanos);
     for (int index = 0; index < members.size(); index++) {
       QueuedBatch member = members.get(index);
-      if (endMember(member, results.get(index))) {
-        member.transaction().markExternalResult();
-        member.session().setLastReplicaId(session.getLastReplicaId());
-        member.listener().onCommitted(isUpdate);
-      }
+      endMember(
+          member,
+          results.get(index),
+          () -> {
+            member.transaction().markExternalResult();
+            member.session().setLastReplicaId(session.getLastReplicaId());
+            member.listener().onCommitted(isUpdate);
+          });
     }
   }
 
@@ -201,11 +216,9 @@ public final class StatementGroup implements ResultListener {
       // The waiters must not sit through the timeouts of several groups.
       listener.onUngroupable(List.of());
       members.forEach(member -> reportFailure(member, new byte[0], sqlState, errorResponse));
-    } else if (!cancelled.isEmpty()) {
+    } else if (members.stream().anyMatch(this::isCancelled)) {
       Map<Boolean, List<QueuedBatch>> byCancellation =
-          members.stream()
-              .collect(
-                  Collectors.partitioningBy(member -> cancelled.contains(member.transaction())));
+          members.stream().collect(Collectors.partitioningBy(this::isCancelled));
       listener.onRolledBack(byCancellation.getOrDefault(false, List.of()), members.size());
       byCancellation.getOrDefault(true, List.of()).forEach(StatementGroup::reportCancellation);
     } else if (isCommitFailure || sqlState.equals(SqlError.SERIALIZATION_FAILURE)) {
@@ -221,19 +234,34 @@ public final class StatementGroup implements ResultListener {
 
   private static void reportFailure(
       QueuedBatch member, byte[] messages, String sqlState, byte[] errorResponse) {
-    if (endMember(member, messages)) {
-      member.listener().onFailure(sqlState, errorResponse, false);
+    endMember(member, messages, () -> member.listener().onFailure(sqlState, errorResponse, false));
+  }
+
+  /** Does nothing if the member's client has gone. */
+  private static void endMember(QueuedBatch member, byte[] messages, Runnable reportOutcome) {
+    if (member.transaction().contention.leaveQueue()) {
+      member
+          .session()
+          .getGuard()
+          .execute(
+              () -> {
+                member.endExecution().run();
+                member.listener().onOutput(messages);
+                reportOutcome.run();
+              });
     }
   }
 
-  /** Returns false if the member's client has gone. */
-  private static boolean endMember(QueuedBatch member, byte[] messages) {
-    boolean isAwaited = member.transaction().contention.leaveQueue();
-    if (isAwaited) {
-      member.endExecution().run();
-      member.listener().onOutput(messages);
+  private boolean isCancelled(QueuedBatch member) {
+    return cancelled.contains(member.transaction()) || member.session().getCommits().isClosed();
+  }
+
+  private void failMembers(RuntimeException cause) {
+    if (execution != null) {
+      execution.abandon();
     }
-    return isAwaited;
+    members.forEach(member -> member.session().getGuard().failSession(cause));
+    endSession(() -> listener.onInternalError(this));
   }
 
   /** Cuts the output after each CommandComplete and PortalSuspended. The rest is the last part. */

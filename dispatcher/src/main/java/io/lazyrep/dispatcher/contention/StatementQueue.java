@@ -140,4 +140,11 @@ public final class StatementQueue implements StatementGroup.Listener, GroupMembe
       }
     }
   }
+
+  @Override
+  public void onInternalError(StatementGroup failedGroup) {
+    if (group == failedGroup) {
+      onUngroupable(List.of());
+    }
+  }
 }

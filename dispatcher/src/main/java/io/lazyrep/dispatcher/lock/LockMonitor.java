@@ -26,7 +26,7 @@ public final class LockMonitor {
   private Consumer<String> lossListener = reason -> {};
   private @Nullable Cancellable probe;
   private long releaseCount;
-  private long commitCount;
+
   private boolean isLost;
 
   LockMonitor(ClusterAccess cluster, SessionId session) {
@@ -66,15 +66,6 @@ public final class LockMonitor {
   /** Ends the session, because the certifier has revoked its locks. */
   public void reportRevocation() {
     reportLoss("its advisory locks were revoked while its dispatcher was unreachable");
-  }
-
-  /** The number of the session's writesets that have committed, or may still commit. */
-  public long getCommitCount() {
-    return commitCount;
-  }
-
-  public void addToCommitCount(int delta) {
-    commitCount += delta;
   }
 
   void onGranted(LockMode lock) {

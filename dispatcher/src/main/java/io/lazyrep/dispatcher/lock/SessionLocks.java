@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -38,6 +39,7 @@ public final class SessionLocks {
 
   private final ClusterAccess cluster;
   private final SessionId session;
+  private final Executor guard;
   private final Map<LockMode, Integer> sessionCounts = new HashMap<>();
   private final Set<LockMode> transactionLocks = new LinkedHashSet<>();
   private final Set<LockMode> fences = new LinkedHashSet<>();
@@ -48,7 +50,9 @@ public final class SessionLocks {
   /** Whether a commit since the last grant has confirmed the transaction's locks. */
   private boolean isConfirmedByCommit;
 
-  public SessionLocks(ClusterAccess cluster, SessionId session) {
+  /** {@code guard} runs the callbacks. */
+  public SessionLocks(ClusterAccess cluster, SessionId session, Executor guard) {
+    this.guard = guard;
     this.cluster = cluster;
     this.session = session;
     monitor = new LockMonitor(cluster, session);
@@ -243,7 +247,14 @@ public final class SessionLocks {
               "a session can hold at most " + MAX_LOCKS + " locks"));
     } else {
       LockWait wait =
-          new LockWait(cluster, session, monitor, lock, limit, grantCallback, errorCallback);
+          new LockWait(
+              cluster,
+              session,
+              monitor,
+              lock,
+              limit,
+              version -> guard.execute(() -> grantCallback.accept(version)),
+              error -> guard.execute(() -> errorCallback.accept(error)));
       lastWait = wait;
       wait.sendRequest();
       return wait;
@@ -272,7 +283,7 @@ public final class SessionLocks {
     Runnable complete =
         () -> {
           if (isPending.getAndSet(false)) {
-            callback.run();
+            guard.execute(callback);
           }
         };
     cluster.scheduler().schedule(RELEASE_TIMEOUT, complete);

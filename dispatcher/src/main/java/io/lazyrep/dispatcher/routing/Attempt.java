@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.routing;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
@@ -9,6 +10,7 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,8 @@ public final class Attempt {
 
   private final ReplicaConnection replica;
   private final long id;
+  private final Executor guard;
+  private @Nullable SqlError cancelCause;
   private @Nullable Listener listener;
   private @Nullable OfferedResponse offer;
   private @Nullable Completion preview;
@@ -47,7 +51,8 @@ public final class Attempt {
   private boolean isSubmitted;
   private boolean hasEnded;
 
-  Attempt(ReplicaConnection replica, long id) {
+  Attempt(ReplicaConnection replica, long id, Executor guard) {
+    this.guard = guard;
     this.replica = replica;
     this.id = id;
   }
@@ -165,6 +170,19 @@ public final class Attempt {
     sendIfOpen(new ReplicaRequest.Cancel(id));
   }
 
+  /** Cancels the statement, whose 57014 then stands for {@code cause}. */
+  public void cancelWith(SqlError cause) {
+    cancelCause = cause;
+    cancel();
+  }
+
+  /** Returns and clears the argument of {@link #cancelWith}. A COPY can fail in a later Run. */
+  public @Nullable SqlError takeCancelCause() {
+    SqlError cause = cancelCause;
+    cancelCause = null;
+    return cause;
+  }
+
   public void abortBlockers() {
     sendIfOpen(new ReplicaRequest.AbortBlockers(id));
   }
@@ -278,15 +296,17 @@ public final class Attempt {
   }
 
   void deliverOutput(byte[] messages) {
-    if (listener != null) {
-      listener.onOutput(this, messages);
+    Listener receiver = listener;
+    if (receiver != null) {
+      guard.execute(() -> receiver.onOutput(this, messages));
     }
     takeOfferedMemory().cancel();
   }
 
   void deliverLockCall(LockCall call) {
-    if (listener != null) {
-      listener.onLockCall(this, call);
+    Listener receiver = listener;
+    if (receiver != null) {
+      guard.execute(() -> receiver.onLockCall(this, call));
     }
   }
 
@@ -298,8 +318,12 @@ public final class Attempt {
       preview = Completion.of(open.preview(), completion.snapshotVersion());
       previewNanos = replica.getLastMessageNanos();
     }
+    if (completion.outcome() instanceof Outcome.Open) {
+      // A routine has caught the cancellation.
+      cancelCause = null;
+    }
     if (receiver != null) {
-      receiver.onDone(this, messages, completion);
+      guard.execute(() -> receiver.onDone(this, messages, completion));
     }
     takeOfferedMemory().cancel();
   }

@@ -377,7 +377,7 @@ public final class HedgedExecution implements Attempt.Listener {
       cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
     }
     transaction.firstStart = start;
-    newer = replica.createAttempt();
+    newer = replica.createAttempt(session.getGuard());
     newer.run(start, 0, batch.getOperations(), finish, this);
   }
 

@@ -14,6 +14,7 @@ import io.lazyrep.dispatcher.freshness.CommitHistory;
 import io.lazyrep.dispatcher.transaction.ClusterErrors;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -193,9 +194,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     penaltyNanos = Math.min(MAX_PENALTY_NANOS, penaltyNanos + delayNanos / 8);
   }
 
-  /** The replica must be serving. */
-  public Attempt createAttempt() {
-    Attempt attempt = new Attempt(this, nextId);
+  /** The replica must be serving. {@code guard} runs each call of the attempt's listener. */
+  public Attempt createAttempt(Executor guard) {
+    Attempt attempt = new Attempt(this, nextId, guard);
     attempts.put(nextId++, attempt);
     return attempt;
   }

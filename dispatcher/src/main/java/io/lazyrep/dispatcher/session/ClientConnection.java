@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.activity.SessionActivity;
+import io.lazyrep.dispatcher.transaction.SessionGuard;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +18,7 @@ public final class ClientConnection {
   private final ClientInput input;
   private final LockCheckingSocket checkingSocket;
   private final ClientOutput output;
+  private final SessionGuard guard = new SessionGuard(this::closeAfterException);
   private @Nullable Handshake handshake;
   private @Nullable Session session;
   private boolean isProcessing;
@@ -64,11 +66,8 @@ public final class ClientConnection {
         session.processInput();
       }
       input.compact();
-    } catch (SqlErrorException exception) {
-      close(exception.getError());
     } catch (RuntimeException exception) {
-      LOG.error("closing a client connection after an internal error", exception);
-      close(SqlError.of("XX000", "internal error in the dispatcher"));
+      closeAfterException(exception);
     } finally {
       isProcessing = false;
       if (isClosed) {
@@ -77,11 +76,24 @@ public final class ClientConnection {
     }
   }
 
+  private void closeAfterException(RuntimeException exception) {
+    if (exception instanceof SqlErrorException refusal) {
+      close(refusal.getError());
+    } else {
+      LOG.error("closing a client connection after an internal error", exception);
+      close(SqlError.of("XX000", "internal error in the dispatcher"));
+    }
+  }
+
+  SessionGuard getGuard() {
+    return guard;
+  }
+
   void startSession(StartupParameters parameters) {
     handshake = null;
     server.onAuthenticated(this);
     session = new Session(server, this, input, output, parameters);
-    checkingSocket.watchLocks(session.getLockMonitor());
+    checkingSocket.watchSession(session.getLockMonitor(), session.getCommits());
     session.start();
   }
 
@@ -98,7 +110,7 @@ public final class ClientConnection {
     return isClosed;
   }
 
-  /** Idempotent. Sends {@code error} as FATAL. */
+  /** Idempotent. Sends {@code error} as FATAL, or 08007 if a commit is unreported. */
   void close(@Nullable SqlError error) {
     if (isClosed) {
       return;
@@ -109,9 +121,15 @@ public final class ClientConnection {
       handshake.cancel();
     }
     if (session != null) {
-      session.release();
+      try {
+        session.release();
+      } catch (RuntimeException exception) {
+        // No guard may catch this: only the end of the process frees the session's locks.
+        throw new AssertionError("cannot release a client session", exception);
+      }
     }
-    output.close(error);
+    output.flush();
+    checkingSocket.close(error);
     if (!isProcessing) {
       input.release();
     }

@@ -1,28 +1,19 @@
 package io.lazyrep.dispatcher.session;
 
-import io.lazyrep.core.SqlError;
-import io.lazyrep.core.memory.MemoryBudget;
-import io.lazyrep.pgwire.BackendMessages;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the messages for a client, so that one reply takes one system call. */
 final class ClientOutput {
   private static final int MAX_BUFFERED_BYTES = 64 << 10;
 
-  /** The errors that can interrupt a large message. */
-  private static final Set<String> INPUT_REFUSALS =
-      Set.of(
-          SqlError.PROGRAM_LIMIT_EXCEEDED, SqlError.CANNOT_CONNECT_NOW, MemoryBudget.OUT_OF_MEMORY);
-
-  private final ClientSocket socket;
+  private final LockCheckingSocket socket;
   private final List<Runnable> writabilityCallbacks = new ArrayList<>();
   private @Nullable ByteBuf buffer;
 
-  ClientOutput(ClientSocket socket) {
+  ClientOutput(LockCheckingSocket socket) {
     this.socket = socket;
   }
 
@@ -63,18 +54,5 @@ final class ClientOutput {
     List<Runnable> callbacks = List.copyOf(writabilityCallbacks);
     writabilityCallbacks.clear();
     callbacks.forEach(Runnable::run);
-  }
-
-  /** Closes the connection, after a FATAL message if there is an {@code error}. */
-  void close(@Nullable SqlError error) {
-    if (error != null) {
-      BackendMessages.writeFatal(getBuffer(), error);
-    }
-    flush();
-    if (error != null && INPUT_REFUSALS.contains(error.sqlState())) {
-      socket.closeAfterInput();
-    } else {
-      socket.close();
-    }
   }
 }

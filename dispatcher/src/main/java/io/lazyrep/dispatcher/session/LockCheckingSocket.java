@@ -1,50 +1,56 @@
 package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.dispatcher.lock.LockMonitor;
+import io.lazyrep.dispatcher.transaction.UnreportedCommits;
 import io.lazyrep.pgwire.BackendMessages;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delays each answer to a holder of advisory locks until the certifiers have confirmed them. A
- * session that has lost a lock gets a FATAL error in place of its answers.
+ * session that has lost a lock gets a FATAL error in place of its answers. Every FATAL error is
+ * sent here, because it depends on the answers that have reached the socket.
  */
-final class LockCheckingSocket implements ClientSocket {
-  private static final int READY_FOR_QUERY_BYTES = 6;
+final class LockCheckingSocket {
+  /** The errors that can interrupt a large message. */
+  private static final Set<String> INPUT_REFUSALS =
+      Set.of(
+          SqlError.PROGRAM_LIMIT_EXCEEDED, SqlError.CANNOT_CONNECT_NOW, MemoryBudget.OUT_OF_MEMORY);
 
-  private record Answer(ByteBuf bytes, long commitCount) {}
+  private record Answer(ByteBuf bytes, long submissionNumber) {}
 
   private final ClientSocket socket;
   private final ClientConnection connection;
   private final Deque<Answer> delayedAnswers = new ArrayDeque<>(0);
   private @Nullable LockMonitor monitor;
+  private @Nullable UnreportedCommits commits;
   private @Nullable Runnable delayedClose;
-  private long reportedCommitCount;
-  private boolean hasLostLocks;
+  private boolean isClosed;
 
   LockCheckingSocket(ClientSocket socket, ClientConnection connection) {
     this.socket = socket;
     this.connection = connection;
   }
 
-  void watchLocks(LockMonitor sessionMonitor) {
+  void watchSession(LockMonitor sessionMonitor, UnreportedCommits sessionCommits) {
     monitor = sessionMonitor;
-    sessionMonitor.setLossListener(reason -> endSession(sessionMonitor, reason));
+    commits = sessionCommits;
+    sessionMonitor.setLossListener(this::endSession);
   }
 
-  @Override
-  public void send(ByteBuf bytes) {
-    if (hasLostLocks) {
+  void send(ByteBuf bytes) {
+    Answer answer = new Answer(bytes, commits == null ? 0 : commits.getLastAnsweredNumber());
+    if (isClosed) {
       bytes.release();
-    } else if (monitor == null) {
-      socket.send(bytes);
-    } else if (delayedAnswers.isEmpty() && !monitor.hasLocks()) {
-      sendAnswer(bytes, monitor.getCommitCount());
+    } else if (monitor == null || (delayedAnswers.isEmpty() && !monitor.hasLocks())) {
+      sendAnswer(answer);
     } else {
-      delayedAnswers.add(new Answer(bytes, monitor.getCommitCount()));
+      delayedAnswers.add(answer);
       if (delayedAnswers.size() == 1) {
         confirmAnswers(monitor);
       }
@@ -55,12 +61,11 @@ final class LockCheckingSocket implements ClientSocket {
     int answerCount = delayedAnswers.size();
     locks.confirm(
         () -> {
-          if (hasLostLocks) {
+          if (isClosed) {
             return;
           }
           for (int index = 0; index < answerCount; index++) {
-            Answer answer = delayedAnswers.remove();
-            sendAnswer(answer.bytes(), answer.commitCount());
+            sendAnswer(delayedAnswers.remove());
           }
           if (!delayedAnswers.isEmpty()) {
             confirmAnswers(locks);
@@ -72,67 +77,51 @@ final class LockCheckingSocket implements ClientSocket {
         });
   }
 
-  private void sendAnswer(ByteBuf bytes, long commitCount) {
-    int start = bytes.writerIndex() - READY_FOR_QUERY_BYTES;
-    if (start >= bytes.readerIndex()
-        && bytes.getByte(start) == 'Z'
-        && bytes.getInt(start + 1) == READY_FOR_QUERY_BYTES - 1) {
-      reportedCommitCount = commitCount;
+  private void sendAnswer(Answer answer) {
+    socket.send(answer.bytes());
+    if (commits != null) {
+      commits.markReported(answer.submissionNumber());
     }
-    socket.send(bytes);
   }
 
-  private void endSession(LockMonitor locks, String reason) {
-    hasLostLocks = true;
+  private void endSession(String reason) {
     delayedAnswers.forEach(answer -> answer.bytes().release());
     delayedAnswers.clear();
-    // 57P02 promises that nothing has committed which the client does not know of.
-    String sqlState =
-        locks.getCommitCount() > reportedCommitCount
-            ? SqlError.TRANSACTION_RESOLUTION_UNKNOWN
-            : "57P02";
-    if (delayedClose != null || !connection.isClosed()) {
-      ByteBuf fatal = socket.allocateBuffer();
-      BackendMessages.writeFatal(
-          fatal, SqlError.of(sqlState, "terminating the session: " + reason));
-      socket.send(fatal);
-    }
-    if (delayedClose != null) {
-      delayedClose.run();
-    }
+    closeSocket(SqlError.of("57P02", "terminating the session: " + reason));
     connection.close(null);
   }
 
-  @Override
-  public ByteBuf allocateBuffer() {
+  ByteBuf allocateBuffer() {
     return socket.allocateBuffer();
   }
 
-  @Override
-  public boolean isWritable() {
+  boolean isWritable() {
     return delayedAnswers.isEmpty() && socket.isWritable();
   }
 
-  @Override
-  public void setReading(boolean isReading) {
-    socket.setReading(isReading);
-  }
-
-  @Override
-  public void close() {
-    closeAfterAnswers(socket::close);
-  }
-
-  @Override
-  public void closeAfterInput() {
-    closeAfterAnswers(socket::closeAfterInput);
-  }
-
-  private void closeAfterAnswers(Runnable close) {
+  /** Closes the socket after the delayed answers, and a FATAL error if there is a {@code cause}. */
+  void close(@Nullable SqlError cause) {
     if (delayedAnswers.isEmpty()) {
-      close.run();
+      closeSocket(cause);
     } else {
-      delayedClose = close;
+      delayedClose = () -> closeSocket(cause);
+    }
+  }
+
+  private void closeSocket(@Nullable SqlError cause) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (cause != null) {
+      ByteBuf fatal = socket.allocateBuffer();
+      BackendMessages.writeFatal(fatal, commits == null ? cause : commits.selectFatalError(cause));
+      socket.send(fatal);
+    }
+    if (cause != null && INPUT_REFUSALS.contains(cause.sqlState())) {
+      socket.closeAfterInput();
+    } else {
+      socket.close();
     }
   }
 }

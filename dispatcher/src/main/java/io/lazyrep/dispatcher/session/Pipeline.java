@@ -219,6 +219,7 @@ final class Pipeline implements ResultListener {
    * CommandComplete follows the commit, and an error of the commit replaces it.
    */
   void commitCopy() {
+    heldCompletion = new byte[0];
     execute(
         Purpose.END_COPY,
         () -> {
@@ -260,10 +261,13 @@ final class Pipeline implements ResultListener {
             .scheduler()
             .schedule(
                 Duration.ofNanos(cluster.timeouts().startNanos()),
-                () -> {
-                  cancelRequest();
-                  raise(ClusterErrors.NO_QUORUM);
-                });
+                context
+                    .getGuard()
+                    .wrapCallback(
+                        () -> {
+                          cancelRequest();
+                          raise(ClusterErrors.NO_QUORUM);
+                        }));
     Cancellable sent =
         sender.apply(
             result -> {
@@ -312,6 +316,8 @@ final class Pipeline implements ResultListener {
       awaiting.cancelHandler().run();
     } else if (state instanceof ChangingIndex changing) {
       changing.coordinator().interrupt(ClusterErrors.CANCELED);
+    } else if (state == Simple.COPYING) {
+      Objects.requireNonNull(transaction.attempt).cancel();
     }
   }
 
@@ -335,9 +341,9 @@ final class Pipeline implements ResultListener {
   @Override
   public void onOutput(byte[] messages) {
     Purpose purpose = state instanceof Executing executing ? executing.purpose() : null;
-    if (purpose == Purpose.END_COPY) {
+    if (purpose == Purpose.END_COPY && messages.length > 0) {
       int length = WireFormat.getLengthBeforeCommandComplete(messages);
-      output.getBuffer().writeBytes(messages, 0, length);
+      output.getBuffer().writeBytes(heldCompletion).writeBytes(messages, 0, length);
       heldCompletion = Arrays.copyOfRange(messages, length, messages.length);
     } else if (purpose != Purpose.RUN_HIDDEN) {
       undoLog.confirmAndCopy(messages, output.getBuffer());
@@ -426,7 +432,7 @@ final class Pipeline implements ResultListener {
     if (transaction.canRecover()) {
       proceed(Pipeline::doNothing);
     } else {
-      transaction.abortAttempt();
+      transaction.forbidRecovery();
       awaitRelease(context.getLocks()::endTransaction, Pipeline::doNothing);
     }
   }
@@ -522,8 +528,13 @@ final class Pipeline implements ResultListener {
   }
 
   private void endWait(Runnable next) {
-    transitionTo(Simple.READY);
-    proceed(next);
+    context
+        .getGuard()
+        .execute(
+            () -> {
+              transitionTo(Simple.READY);
+              proceed(next);
+            });
   }
 
   private void proceed(Runnable next) {

@@ -12,6 +12,7 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.SyntaxCheck;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.dispatcher.transaction.UnreportedCommits;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
@@ -86,7 +87,8 @@ final class Session implements Pipeline.Owner {
             server.contention,
             state,
             parameters.dispatcherSettings(),
-            cancelKey.processId());
+            cancelKey.processId(),
+            connection.getGuard());
     startupSettings = parameters.dispatcherSettings();
     pipeline = new Pipeline(cluster, context, output, this);
     monitor = new SessionMonitor(cluster.scheduler(), context, pipeline, connection);
@@ -117,6 +119,9 @@ final class Session implements Pipeline.Owner {
   /** Throws a SqlErrorException if the connection must end. */
   void processInput() {
     if (monitor.isTerminating() && !pipeline.isBusy()) {
+      if (awaitsOnlyReadyForQuery()) {
+        writeReadyForQuery();
+      }
       throw new SqlErrorException(SqlServer.SHUTDOWN);
     }
     boolean hasProgressed = true;
@@ -144,12 +149,24 @@ final class Session implements Pipeline.Owner {
     }
   }
 
+  /** Whether a commit has ended the Query message, or only a Sync follows it. */
+  private boolean awaitsOnlyReadyForQuery() {
+    return context.getCommits().hasUnansweredSubmission()
+        && pipeline.isBatchEmpty()
+        && !pipeline.getTransaction().hasStarted()
+        && (script == null ? input.peekType(server.maxMessageBytes) == 'S' : !script.hasNext());
+  }
+
+  UnreportedCommits getCommits() {
+    return context.getCommits();
+  }
+
   LockMonitor getLockMonitor() {
     return context.getLocks().getMonitor();
   }
 
   private void cancel() {
-    pipeline.cancel();
+    context.getGuard().execute(pipeline::cancel);
   }
 
   void release() {
@@ -342,6 +359,7 @@ final class Session implements Pipeline.Owner {
     context.getParameters().writeChanges(output.getBuffer());
     BackendMessages.writeReadyForQuery(
         output.getBuffer(), isIdle ? 'I' : transaction.isFailed() ? 'E' : 'T');
+    context.getCommits().markAnswered();
     // The reply to a BEGIN that a statement follows shares the packet of that statement's result.
     needsFlush |= isIdle || transaction.hasStarted() || transaction.isFailed();
     if (context.getFatalError() != null) {

@@ -128,7 +128,7 @@ final class SessionMonitor {
     return isTerminating;
   }
 
-  /** 57P01 promises that nothing unreported has committed, so a commit completes first. */
+  /** A commit completes first, so that the client gets its result instead of 08007. */
   void signal(boolean terminates) {
     isTerminating |= terminates;
     boolean waitsForLock =
@@ -136,7 +136,7 @@ final class SessionMonitor {
     if (terminates && (waitsForLock || !pipeline.mayBeCommitting())) {
       connection.close(SqlServer.SHUTDOWN);
     } else {
-      pipeline.cancel();
+      context.getGuard().execute(pipeline::cancel);
     }
   }
 

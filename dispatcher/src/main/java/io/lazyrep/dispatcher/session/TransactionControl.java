@@ -103,6 +103,7 @@ final class TransactionControl {
   void rollBackToSavepoint(ParsedStatement statement, String name) {
     Transaction transaction = requireBlock("ROLLBACK TO SAVEPOINT");
     int index = transaction.findSavepoint(name);
+    transaction.checkNotAborted();
     pipeline.forward(statement);
     pipeline.runBatch(
         () -> {

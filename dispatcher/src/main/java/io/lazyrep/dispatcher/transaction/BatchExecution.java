@@ -17,6 +17,7 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HedgedExecution;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Certifying;
+import io.lazyrep.dispatcher.transaction.ExecutionState.CommittingLocally;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Finished;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Renewing;
@@ -57,6 +58,7 @@ public final class BatchExecution
   private final ResultListener listener;
   private final boolean isFirstBatch;
   private final long arrivalNanos;
+  private final long previousSubmissionNumber;
   private final Preconditions preconditions;
   private final HeldOutput output;
   private final RetryPolicy retryPolicy;
@@ -101,6 +103,7 @@ public final class BatchExecution
                 && !transaction.isExplicit()
                 && ReadCommitted.canRunOptimistically(cluster, session, batch));
     arrivalNanos = cluster.getNanoTime();
+    previousSubmissionNumber = session.getCommits().getLastNumber();
     lastBlockerRequestNanos = arrivalNanos;
     transaction.recordBatchArrival(arrivalNanos);
     machine = new ExecutionStateMachine(cluster.scheduler(), cluster.metrics());
@@ -130,7 +133,9 @@ public final class BatchExecution
       avoidedReplica = cluster.homes().findHome();
     }
     session.getContention().classify(transaction, batch);
-    if (isFirstBatch && (batch.isUpdate() || batch.locksRows())) {
+    if (batch.continuesCopy()) {
+      continueAttempt();
+    } else if (isFirstBatch && (batch.isUpdate() || batch.locksRows())) {
       machine.transitionTo(Phase.AWAITING_ADMISSION);
       preconditions.awaitAdmission(preconditions::await);
     } else if (finish || !trySpeculateStatement()) {
@@ -152,7 +157,7 @@ public final class BatchExecution
     } else if (machine.getState() instanceof Running running && !isFirstBatch) {
       stopWaiting();
       running.attempt().cancel();
-    } else {
+    } else if (machine.getPhase() != Phase.COMMITTING_LOCALLY) {
       fail(ClusterErrors.CANCELED);
     }
   }
@@ -169,6 +174,10 @@ public final class BatchExecution
 
   @Override
   public void check(long nowNanos) {
+    session.getGuard().execute(() -> checkDeadlines(nowNanos));
+  }
+
+  private void checkDeadlines(long nowNanos) {
     ExecutionState state = machine.getState();
     if (state.phase() == Phase.ENDED) {
       return;
@@ -183,6 +192,8 @@ public final class BatchExecution
       fail(timeout);
     } else if (state instanceof Certifying certifying) {
       certifying.certification().check(nowNanos);
+    } else if (state instanceof CommittingLocally committing) {
+      committing.commit().check(nowNanos);
     } else if (hasLostHome(state)) {
       retryAtHome();
     } else if (state instanceof Renewing renewing) {
@@ -212,9 +223,9 @@ public final class BatchExecution
         attempt.abort();
         onDone(attempt, new byte[0], attempt.getReplica().createFailure());
       } else if (isLate && statementSpeculation != null && statementSpeculation.awaitsBarrier()) {
-        abortTransaction(ClusterErrors.NO_QUORUM);
+        fail(ClusterErrors.NO_QUORUM);
       } else if (isLate && attempt.isHeldBack()) {
-        abortTransaction(ClusterErrors.NO_FRESH_REPLICA);
+        fail(ClusterErrors.NO_FRESH_REPLICA);
       }
     }
   }
@@ -269,7 +280,7 @@ public final class BatchExecution
                 batch,
                 finish,
                 listener,
-                preconditions::resumeAfterQueue,
+                session.getGuard().wrapCallback(preconditions::resumeAfterQueue),
                 this::end));
   }
 
@@ -443,7 +454,7 @@ public final class BatchExecution
     } else {
       transaction.home.recordFailedMove(session);
     }
-    abortTransaction(error);
+    fail(error);
   }
 
   private ConflictRecovery getRecovery() {
@@ -456,7 +467,7 @@ public final class BatchExecution
   }
 
   private SnapshotRenewal createRenewal() {
-    return createRenewal(this::abortTransaction);
+    return createRenewal(this::fail);
   }
 
   private SnapshotRenewal createRenewal(Consumer<SqlError> abortCallback) {
@@ -492,6 +503,12 @@ public final class BatchExecution
           transaction.abortError == null
               ? open.getReplica().createFailureError()
               : transaction.abortError);
+      return;
+    }
+    if (batch.continuesCopy()) {
+      // The statement has started, so no barrier, claim or move applies.
+      machine.transitionTo(new Running(open));
+      open.run(null, 0, batch.getOperations(), finish, this);
       return;
     }
     if (transaction.home.isAtHome()) {
@@ -588,7 +605,7 @@ public final class BatchExecution
     } else if (transaction.contention.isUngroupable(result, source.getReplica().getSchemaVersion())
         || (transaction.isDetachedRead() && StatementGroup.hasEffects(result))) {
       session.discardAttempt(source);
-      abortTransaction(ClusterErrors.SCHEMA_CHANGED);
+      fail(ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Finished) {
       if (cacheableRead != null && !output.isStreaming()) {
         cacheableRead.putResult(source, messages, result);
@@ -632,7 +649,7 @@ public final class BatchExecution
       transaction.history.discard();
     }
     acceptResult(source, result);
-    SqlError waitError = lockCalls == null ? null : lockCalls.getWaitError();
+    SqlError waitError = source.takeCancelCause();
     if (waitError != null && failure.sqlState().equals(SqlError.QUERY_CANCELED)) {
       reportError(waitError, isCommitFailure);
     } else if (RetryPolicy.isRowConflict(failure) && getRecovery().hasTable()) {
@@ -653,7 +670,7 @@ public final class BatchExecution
         && !preconditions.isLate(cluster.getNanoTime())) {
       retry(retryPolicy.recordWait());
     } else {
-      abortTransaction(error);
+      fail(error);
     }
   }
 
@@ -662,8 +679,7 @@ public final class BatchExecution
     Outcome.Finished finished = state.getOutcome();
     TransactionId revealedId = transaction.getRevealedId();
     if (finished.writeset() == null && (revealedId == null || !transaction.isExplicit())) {
-      source.abort();
-      reportCommit(state, null);
+      completeCommit(state, null);
       return;
     }
     writesetMemory = source.takeOfferedMemory();
@@ -723,10 +739,43 @@ public final class BatchExecution
   @Override
   public void onCommitted() {
     Certifying certifying = (Certifying) machine.getState();
-    reportCommit(certifying.finished(), certifying.certification());
+    completeCommit(certifying.finished(), certifying.certification());
   }
 
-  private void reportCommit(Finished state, @Nullable Certification certification) {
+  /** {@code certification} has committed, or is null if the transaction needs none. */
+  private void completeCommit(Finished state, @Nullable Certification certification) {
+    if (!state.getOutcome().awaitsVerdict()) {
+      reportCommit(state, certification, null);
+      return;
+    }
+    LocalCommit commit =
+        new LocalCommit(
+            cluster, state.attempt(), result -> onLocalCommitEnd(state, certification, result));
+    machine.transitionTo(new CommittingLocally(state, commit));
+    if (certification == null) {
+      commit.start(0, cluster.timeouts().commitNanos());
+    } else {
+      commit.start(certification.getCommittedVersion(), certification.getTimeoutNanos());
+    }
+  }
+
+  private void onLocalCommitEnd(
+      Finished state, @Nullable Certification certification, Completion result) {
+    if (result.outcome() instanceof Outcome.Finished) {
+      reportCommit(state, certification, result);
+    } else if (certification != null) {
+      session.recordMissedCommit(state.attempt().getReplica());
+      reportCommit(state, certification, null);
+    } else if (result.outcome() instanceof Outcome.Aborted aborted) {
+      onReplicaAbort(state.attempt(), aborted.error());
+    } else {
+      loseSession(((Outcome.SessionLost) result.outcome()).reason());
+    }
+  }
+
+  /** {@code localResult} is that of a successful {@link LocalCommit}. */
+  private void reportCommit(
+      Finished state, @Nullable Certification certification, @Nullable Completion localResult) {
     Outcome.Finished finished = state.getOutcome();
     if (finished.writeset() != null) {
       session.setLastUpdateNanos(transaction.runNanos);
@@ -735,8 +784,11 @@ public final class BatchExecution
           .recordCommit(transaction, Objects.requireNonNull(certification).getCommittedVersion());
     }
     acceptResult(state.attempt(), state.completion());
-    boolean isPinned =
-        finished.isPinned() && (certification == null || !certification.hasUnpinned());
+    boolean isPinned = finished.isPinned();
+    if (localResult != null) {
+      session.applyCompletion(state.attempt().getReplica(), localResult);
+      isPinned = ((Outcome.Finished) localResult.outcome()).isPinned();
+    }
     session.applyCommit(isPinned ? state.attempt().getReplica() : null, finished);
     listener.onCommitted(certification != null);
   }
@@ -844,13 +896,14 @@ public final class BatchExecution
     preconditions.await();
   }
 
-  /** Ends with an error of the dispatcher. An attempt that ran this batch is aborted. */
+  /**
+   * Ends with an error that the backend has not seen. That ends the whole transaction, because the
+   * state to which {@code ROLLBACK TO} would return is unknown.
+   */
   @Override
   public void fail(SqlError error) {
-    if (transaction.needsReplay) {
-      // Its locks are gone, so no savepoint may revive it.
-      transaction.needsReplay = false;
-      transaction.abortError = error;
+    if (!awaitsOwnFence()) {
+      transaction.abort(error);
     }
     ExecutionState state = machine.getState();
     Finished finished = state.findFinished();
@@ -866,19 +919,17 @@ public final class BatchExecution
     reportError(error, finished != null || (finish && batch.isEmpty()));
   }
 
-  /** Ends the whole transaction, so that no savepoint can revive it. */
-  @Override
-  public void abortTransaction(SqlError error) {
-    transaction.abortError = error;
-    transaction.abortAttempt();
-    fail(error);
+  /** Clients retry {@code LOCK TABLE NOWAIT}, or DDL with a lock timeout, inside a savepoint. */
+  private boolean awaitsOwnFence() {
+    return machine.getPhase() == Phase.AWAITING_FENCE
+        && !batch.getFences().tables().isEmpty()
+        && !hasRouted;
   }
 
   private void loseSession(String reason) {
     SqlError error = SessionContext.createLossError(reason);
     session.setFatalError(error);
-    abortTransaction(
-        ClusterErrors.createConflict("the loss of the session's state", error.message()));
+    fail(ClusterErrors.createConflict("the loss of the session's state", error.message()));
   }
 
   /** Makes {@code attempt} the one that the client sees. */
@@ -895,7 +946,8 @@ public final class BatchExecution
     }
   }
 
-  private void reportError(SqlError error, boolean isCommitFailure) {
+  private void reportError(SqlError cause, boolean isCommitFailure) {
+    SqlError error = session.getCommits().selectError(cause, previousSubmissionNumber);
     listener.onFailure(error.sqlState(), ClusterErrors.encodeError(error), isCommitFailure);
   }
 

@@ -4,8 +4,6 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.Verdict;
-import io.lazyrep.core.execution.Completion;
-import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TransactionId;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Submits one writeset, and ends with its verdict or with an unknown outcome, never with a guess.
  */
-public final class Certification implements Attempt.Listener {
+public final class Certification {
   /** Gets exactly one call. */
   interface Listener {
     void onCommitted();
@@ -31,7 +29,7 @@ public final class Certification implements Attempt.Listener {
      */
     boolean tryMoveHome(long requiredVersion);
 
-    /** {@code error} is 08007, or another code if the transaction has certainly not committed. */
+    /** There is no verdict. {@link UnreportedCommits} tells whether it can still commit. */
     void onUnresolved(SqlError error);
   }
 
@@ -54,9 +52,9 @@ public final class Certification implements Attempt.Listener {
   private CertifierClient.@Nullable Submission submission;
   private long deadlineNanos;
   private long committedVersion;
-  private boolean isCommitted;
+
   private boolean isCancelled;
-  private boolean hasUnpinned;
+
   private boolean yieldsToHome;
   private @Nullable Cancellable abandonTimer;
 
@@ -89,12 +87,17 @@ public final class Certification implements Attempt.Listener {
                 cluster.versions().getCommittedVersion(), false, List.of(), List.of(), new byte[0]);
   }
 
+  /** The limit of each wait for a verdict, and of the local commit that follows it. */
+  long getTimeoutNanos() {
+    return cluster.timeouts().commitNanos() + writeset.changes().length * TIMEOUT_NANOS_PER_BYTE;
+  }
+
   void submit() {
-    deadlineNanos =
-        cluster.getNanoTime()
-            + cluster.timeouts().commitNanos()
-            + writeset.changes().length * TIMEOUT_NANOS_PER_BYTE;
-    session.getLocks().getMonitor().addToCommitCount(1);
+    if (!session.getCommits().tryAddSubmission(id)) {
+      listener.onUnresolved(ClusterErrors.CANCELED);
+      return;
+    }
+    deadlineNanos = cluster.getNanoTime() + getTimeoutNanos();
     attempt.setSubmitted(attempt.isAtHome() && !awaitsVerdict);
     submission =
         cluster
@@ -103,7 +106,7 @@ public final class Certification implements Attempt.Listener {
                 new Command.Certify(
                     id, writeset, session.getId(), session.getLocks().getAdvisoryLocks()),
                 yieldsToHome,
-                this::onVerdict);
+                verdict -> session.getGuard().execute(() -> onVerdict(verdict)));
   }
 
   void check(long nowNanos) {
@@ -111,22 +114,16 @@ public final class Certification implements Attempt.Listener {
       return;
     }
     attempt.setSubmitted(false);
-    if (isCommitted) {
-      commitWithoutSessionState();
-    } else if (submission == null) {
+    if (submission == null) {
       id = cluster.ids().createTransactionId();
       submit();
     } else if (submission.abandon()) {
-      reportUnknownOutcome();
+      reportUnknownOutcome(ClusterErrors.NO_QUORUM.message());
     } else {
+      session.getCommits().removeSubmission(id);
       attempt.abort();
       listener.onUnresolved(ClusterErrors.NO_QUORUM);
     }
-  }
-
-  /** Whether the replica's own commit left no temporary object or held cursor. */
-  boolean hasUnpinned() {
-    return hasUnpinned;
   }
 
   /** Returns 0 unless it has committed. */
@@ -159,32 +156,11 @@ public final class Certification implements Attempt.Listener {
   }
 
   private void onRefused(Verdict.Aborted refusal) {
-    session.getLocks().getMonitor().addToCommitCount(-1);
+    session.getCommits().removeSubmission(id);
     if (!listener.tryMoveHome(refusal.retryVersion())) {
       yieldsToHome = false;
       id = cluster.ids().createTransactionId();
       submit();
-    }
-  }
-
-  @Override
-  public void onOutput(Attempt source, byte[] messages) {
-    source.acknowledge(messages.length);
-  }
-
-  @Override
-  public void onLockCall(Attempt source, LockCall call) {
-    commitWithoutSessionState();
-  }
-
-  @Override
-  public void onDone(Attempt source, byte[] messages, Completion completion) {
-    if (completion.outcome() instanceof Outcome.Finished finished) {
-      hasUnpinned = !finished.isPinned();
-      attempt.abort();
-      listener.onCommitted();
-    } else {
-      commitWithoutSessionState();
     }
   }
 
@@ -198,16 +174,9 @@ public final class Certification implements Attempt.Listener {
       abandonTimer.cancel();
       attempt.abort();
     } else if (verdict instanceof Verdict.Committed committed) {
-      isCommitted = true;
       session.getLocks().onCommitted();
       committedVersion = committed.version();
-      if (!awaitsVerdict) {
-        listener.onCommitted();
-      } else if (attempt.hasEnded()) {
-        commitWithoutSessionState();
-      } else {
-        attempt.resolve(committed.version(), this);
-      }
+      listener.onCommitted();
     } else if (yieldsToHome
         && verdict instanceof Verdict.Aborted refusal
         && refusal.cause() == Verdict.Cause.CONFLICT
@@ -215,7 +184,7 @@ public final class Certification implements Attempt.Listener {
       onRefused(refusal);
     } else if (verdict instanceof Verdict.Aborted abort) {
       attempt.abort();
-      session.getLocks().getMonitor().addToCommitCount(-1);
+      session.getCommits().removeSubmission(id);
       if (abort.cause() == Verdict.Cause.LOCK_LOST) {
         // On one server too, a session loses a lock only together with its connection.
         session.getLocks().getMonitor().reportRevocation();
@@ -225,7 +194,7 @@ public final class Certification implements Attempt.Listener {
         listener.onAborted(abort);
       }
     } else {
-      reportUnknownOutcome();
+      reportUnknownOutcome("it is older than the certifiers' record of outcomes");
     }
   }
 
@@ -247,24 +216,10 @@ public final class Certification implements Attempt.Listener {
     }
   }
 
-  private void reportUnknownOutcome() {
+  private void reportUnknownOutcome(String cause) {
     if (awaitsVerdict) {
-      loseSessionState();
+      session.recordMissedCommit(attempt.getReplica());
     }
-    listener.onUnresolved(ClusterErrors.createUnknownOutcome(cluster.ids().format(id)));
-  }
-
-  private void commitWithoutSessionState() {
-    loseSessionState();
-    listener.onCommitted();
-  }
-
-  private void loseSessionState() {
-    attempt.abort();
-    session.setFatalError(
-        SessionContext.createLossError(
-            "its temporary tables or cursors on "
-                + attempt.getReplica().getId()
-                + " missed a commit"));
+    listener.onUnresolved(SqlError.of(SqlError.TRANSACTION_RESOLUTION_UNKNOWN, cause));
   }
 }

@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The errors with which the dispatcher reports the state of the cluster. */
@@ -75,12 +76,18 @@ public final class ClusterErrors {
         "concurrent update", "Another transaction has used table " + table + " since its lock.");
   }
 
-  public static SqlError createUnknownOutcome(String transactionId) {
+  /** {@code transactionIds} starts with the newest. */
+  static SqlError createUnknownOutcome(String cause, List<String> transactionIds) {
+    String newestId = transactionIds.get(0);
+    String earlierIds = String.join(", ", transactionIds.subList(1, transactionIds.size()));
     return new SqlError(
         SqlError.TRANSACTION_RESOLUTION_UNKNOWN,
-        "the outcome of the commit is unknown",
-        "Transaction id: " + transactionId,
-        "SELECT lazyrep.transaction_status('" + transactionId + "') gives the final outcome.");
+        "the outcome of the commit is unknown: " + cause,
+        "Transaction id: " + newestId,
+        "SELECT lazyrep.transaction_status('"
+            + newestId
+            + "') gives the final outcome."
+            + (earlierIds.isEmpty() ? "" : " The commits before it, newest first: " + earlierIds));
   }
 
   public static SqlError createConflict(String cause, @Nullable String detail) {

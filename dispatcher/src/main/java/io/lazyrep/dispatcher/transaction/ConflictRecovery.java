@@ -159,7 +159,11 @@ final class ConflictRecovery {
     }
     if (!isGroupable
         && needsPermit()
-        && control.awaitRow(session, transaction, rowKey, preconditions::resumeAfterLoss)) {
+        && control.awaitRow(
+            session,
+            transaction,
+            rowKey,
+            session.getGuard().wrapCallback(preconditions::resumeAfterLoss))) {
       return true;
     } else if (transaction.contention.hasPermit() && rowKey != 0) {
       preconditions.resumeAfterLoss();

@@ -29,7 +29,8 @@ final class DetachedRun implements Attempt.Listener, Watchdog.Watched, Cancellab
   DetachedRun(ClusterAccess cluster, ReplicaConnection replica, Consumer<Outcome> callback) {
     this.cluster = cluster;
     this.callback = callback;
-    attempt = replica.createAttempt();
+    // The callback enters the session through Pipeline.endWait, which has the guard.
+    attempt = replica.createAttempt(Runnable::run);
   }
 
   /** The output of {@code operation} is dropped, and no writeset is certified. */

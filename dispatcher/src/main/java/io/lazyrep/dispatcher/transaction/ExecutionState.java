@@ -25,6 +25,7 @@ sealed interface ExecutionState {
     RUNNING(Stage.REPLICA),
     FINISHED(Stage.ADMISSION),
     CERTIFYING(Stage.CERTIFICATION),
+    COMMITTING_LOCALLY(Stage.CERTIFICATION),
     /**
      * It has no attempt, and waits for an advisory lock, a permit or the backoff before a retry.
      */
@@ -62,8 +63,10 @@ sealed interface ExecutionState {
             previous == STARTING || previous == VALIDATING || previous.precedesLaterRun();
         case FINISHED -> previous == RUNNING;
         case CERTIFYING -> previous == RUNNING || previous == FINISHED;
+        case COMMITTING_LOCALLY -> previous == RUNNING || previous == CERTIFYING;
         case SUSPENDED ->
             previous == RUNNING
+                || previous == COMMITTING_LOCALLY
                 || previous == CERTIFYING
                 || previous == STARTING
                 || previous == RENEWING;
@@ -178,6 +181,24 @@ sealed interface ExecutionState {
     @Override
     public Phase phase() {
       return Phase.CERTIFYING;
+    }
+
+    @Override
+    public Attempt findAttempt() {
+      return finished.attempt();
+    }
+
+    @Override
+    public Finished findFinished() {
+      return finished;
+    }
+  }
+
+  /** The replica commits the temporary tables and held cursors. */
+  record CommittingLocally(Finished finished, LocalCommit commit) implements ExecutionState {
+    @Override
+    public Phase phase() {
+      return Phase.COMMITTING_LOCALLY;
     }
 
     @Override

@@ -159,7 +159,8 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
                 request,
                 isReindex ? session.getSetting(TrackedSetting.REPLICA) : "",
                 cluster.versions().getCommittedVersion(),
-                next)
+                (status, replicaId) ->
+                    session.getGuard().execute(() -> next.accept(status, replicaId)))
             .start();
   }
 

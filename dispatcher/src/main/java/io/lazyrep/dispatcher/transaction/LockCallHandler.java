@@ -38,8 +38,6 @@ final class LockCallHandler implements Cancellable {
     void restart();
 
     void fail(SqlError error);
-
-    void abortTransaction(SqlError error);
   }
 
   private final ClusterAccess cluster;
@@ -55,7 +53,6 @@ final class LockCallHandler implements Cancellable {
 
   private @Nullable Attempt callingAttempt;
   private Cancellable pending = () -> {};
-  private @Nullable SqlError waitError;
 
   LockCallHandler(
       ClusterAccess cluster,
@@ -101,11 +98,6 @@ final class LockCallHandler implements Cancellable {
 
   List<TransactionHistory.LockResult> getResults(Attempt attempt) {
     return attempt == callingAttempt ? results : List.of();
-  }
-
-  /** The error that the engine's 57014 stands for, if this handler cancelled the statement. */
-  @Nullable SqlError getWaitError() {
-    return waitError;
   }
 
   @Override
@@ -190,7 +182,7 @@ final class LockCallHandler implements Cancellable {
       caller.suspend();
       caller.restart();
     } else {
-      caller.abortTransaction(ClusterErrors.STALE_LOCK_HOLDER);
+      caller.fail(ClusterErrors.STALE_LOCK_HOLDER);
     }
   }
 
@@ -216,8 +208,7 @@ final class LockCallHandler implements Cancellable {
   }
 
   private void cancelStatement(Attempt attempt, SqlError error) {
-    waitError = error;
     caller.forbidRetry();
-    attempt.cancel();
+    attempt.cancelWith(error);
   }
 }

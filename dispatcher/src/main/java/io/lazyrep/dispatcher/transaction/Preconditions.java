@@ -27,6 +27,7 @@ final class Preconditions {
 
   private final ClusterAccess cluster;
   private final SessionContext session;
+  private final SessionGuard guard;
   private final Transaction transaction;
   private final long arrivalNanos;
   private final ExecutionStateMachine machine;
@@ -71,7 +72,9 @@ final class Preconditions {
     this.arrivalNanos = arrivalNanos;
     this.machine = machine;
     this.queueHook = queueHook;
-    this.barrierSendCallback = barrierSendCallback;
+    guard = session.getGuard();
+    this.barrierSendCallback =
+        barrierSendCallback == null ? null : guard.wrapCallback(barrierSendCallback);
     this.readyCallback = readyCallback;
     this.errorCallback = errorCallback;
     renewStartDeadline();
@@ -152,7 +155,7 @@ final class Preconditions {
                     : session.getPinnedReplica() != null
                         ? session.getPinnedReplica()
                         : session.getPreferredReplica(),
-                this::awaitBarrier),
+                guard.wrapCallback(this::awaitBarrier)),
         cluster.timeouts().startNanos(),
         ClusterErrors.NO_QUORUM);
   }
@@ -160,7 +163,10 @@ final class Preconditions {
   /** Reports readiness again after a short delay, in which an analysis can arrive. */
   void awaitAnalysis() {
     machine.transitionTo(Phase.AWAITING_HOME);
-    pending = cluster.scheduler().schedule(ANALYSIS_POLL_INTERVAL, this::awaitBarrier);
+    pending =
+        cluster
+            .scheduler()
+            .schedule(ANALYSIS_POLL_INTERVAL, guard.wrapCallback(this::awaitBarrier));
   }
 
   /**
@@ -204,7 +210,7 @@ final class Preconditions {
     if (delay.isZero()) {
       await();
     } else {
-      pending = cluster.scheduler().schedule(delay, this::await);
+      pending = cluster.scheduler().schedule(delay, guard.wrapCallback(this::await));
     }
   }
 
@@ -297,6 +303,6 @@ final class Preconditions {
 
   private void proceed(Runnable next) {
     stopWaiting();
-    next.run();
+    guard.execute(next);
   }
 }

@@ -35,6 +35,8 @@ public final class SessionContext {
   private final ContentionControl contention;
   private final SessionId id;
   private final SessionLocks locks;
+  private final SessionGuard guard;
+  private final UnreportedCommits commits;
   private final ReportedParameters parameters = new ReportedParameters();
   private final DurationHistory transactionDurations = new DurationHistory();
   private final Map<TrackedSetting, String> startupSettings;
@@ -61,15 +63,26 @@ public final class SessionContext {
       ContentionControl contention,
       SessionState state,
       Map<TrackedSetting, String> startupSettings,
-      int processId) {
+      int processId,
+      SessionGuard guard) {
+    this.guard = guard;
+    commits = new UnreportedCommits(cluster.ids());
     this.cluster = cluster;
     this.contention = contention;
     id = cluster.ids().createSessionId(processId);
-    locks = new SessionLocks(cluster, id);
+    locks = new SessionLocks(cluster, id, guard);
     this.state = state;
     this.startupSettings = startupSettings;
     stateWithoutVariables = removeVariables(state);
     resolutionContext = createResolutionContext(state);
+  }
+
+  public SessionGuard getGuard() {
+    return guard;
+  }
+
+  public UnreportedCommits getCommits() {
+    return commits;
   }
 
   public SessionLocks getLocks() {
@@ -261,6 +274,13 @@ public final class SessionContext {
 
   void setLastUpdateNanos(long durationNanos) {
     lastUpdateNanos = durationNanos;
+  }
+
+  /** Ends the session after its statement, because {@code replica} lacks its part of a commit. */
+  void recordMissedCommit(ReplicaConnection replica) {
+    fatalError =
+        createLossError(
+            "its temporary tables or cursors on " + replica.getId() + " missed a commit");
   }
 
   void setFatalError(SqlError error) {

@@ -108,7 +108,7 @@ final class StatementSpeculation implements Attempt.Listener, Cancellable {
   }
 
   void start() {
-    barrier = cluster.barriers().await(this::onBarrier);
+    barrier = cluster.barriers().await(session.getGuard().wrapCallback(this::onBarrier));
     long version = new Freshness(cluster, session, true).computeRequiredVersion(batch);
     attempt.run(
         null,

@@ -40,7 +40,7 @@ public final class Transaction {
   /** Present once {@link #attempt} is. */
   @Nullable Freshness freshness;
 
-  /** Why a replica ended {@link #attempt}. */
+  /** The argument of {@link #abort}. */
   @Nullable SqlError abortError;
 
   final TransactionHistory history = new TransactionHistory();
@@ -225,6 +225,28 @@ public final class Transaction {
       revealedId = ids.createTransactionId();
     }
     return revealedId;
+  }
+
+  /** Ends it for good: no replay follows, and later batches get {@code error}. */
+  void abort(SqlError error) {
+    abortError = error;
+    needsReplay = false;
+    abortAttempt();
+  }
+
+  /** Must precede the release of a failed transaction's locks, which a replay would not retake. */
+  public void forbidRecovery() {
+    if (abortError == null && attempt != null) {
+      abortError = attempt.getReplica().createFailureError();
+    }
+    abortAttempt();
+  }
+
+  /** Throws the error that has ended the transaction for good, if there is one. */
+  public void checkNotAborted() {
+    if (abortError != null) {
+      throw new SqlErrorException(abortError);
+    }
   }
 
   public void abortAttempt() {

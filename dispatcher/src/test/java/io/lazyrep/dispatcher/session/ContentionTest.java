@@ -57,6 +57,33 @@ class ContentionTest {
   }
 
   @Test
+  void aSubmittedMemberWhoseSessionEndsGetsTheIdOfItsGroup() {
+    causeContention();
+    TestClient ended = clients.get(0);
+    cluster.certifier.beforeCertification = () -> ended.connection.close(SqlServer.SHUTDOWN);
+    startUpdates();
+    assertThat(ended.awaitReady()).isEqualTo("E:08007");
+    assertAllCommit(clients.subList(1, clients.size()));
+    String id = ended.lastError.detail().replace("Transaction id: ", "");
+    assertThat(clients.get(1).queryValue("SELECT lazyrep.transaction_status('" + id + "')"))
+        .isEqualTo("committed");
+  }
+
+  @Test
+  void aRunningMemberWhoseSessionEndsDoesNotCommit() {
+    causeContention();
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = true);
+    startUpdates();
+    cluster.runForMillis(100);
+    clients.get(0).connection.close(SqlServer.SHUTDOWN);
+    assertThat(clients.get(0).awaitReady()).isEqualTo("E:57P01");
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = false);
+    double groupedCount = cluster.getCount("grouped_statements");
+    assertAllCommit(clients.subList(1, clients.size()));
+    assertThat(cluster.getCount("grouped_statements")).isEqualTo(groupedCount + clients.size() - 1);
+  }
+
+  @Test
   void cancellingARunningMemberSparesTheOthers() {
     causeContention();
     cluster.replicas.forEach(replica -> replica.isEngineStalled = true);

@@ -20,7 +20,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,7 @@ final class FakeAttempt {
   private final List<Notification> notifications = new ArrayList<>();
   private final Map<String, String> portals = new HashMap<>();
   private final Map<String, String> settings = new HashMap<>();
+  private final Deque<Set<String>> savepoints = new ArrayDeque<>();
   private final ByteBuf output = Unpooled.buffer();
   private ReplicaRequest.Run run;
   private int operationIndex;
@@ -53,6 +56,7 @@ final class FakeAttempt {
   private int copiedByteCount;
   private boolean isCopying;
   private boolean isBlocked;
+  private boolean isCopyCancelled;
   private boolean createsTemporaryTable;
 
   FakeAttempt(FakeReplica replica, Link<ReplicaResponse> link, long id, TransactionStart start) {
@@ -106,7 +110,16 @@ final class FakeAttempt {
     proceed();
   }
 
+  void cancel() {
+    if (run != null) {
+      fail(SqlError.of(SqlError.QUERY_CANCELED, "canceled"));
+    } else {
+      isCopyCancelled = isCopying;
+    }
+  }
+
   void fail(SqlError error) {
+    isCopyCancelled = false;
     isBlocked = false;
     isCopying = false;
     complete(
@@ -117,6 +130,7 @@ final class FakeAttempt {
   }
 
   void resolve() {
+    replica.localCommitCount++;
     complete(new Outcome.Finished(null, null, true, false));
   }
 
@@ -146,7 +160,7 @@ final class FakeAttempt {
         writeset,
         settings.isEmpty() ? null : settings,
         start.isPinned() || createsTemporaryTable,
-        hasWriteset && createsTemporaryTable);
+        createsTemporaryTable);
   }
 
   private void complete(Outcome outcome) {
@@ -167,7 +181,9 @@ final class FakeAttempt {
   }
 
   private void apply(Operation operation) {
-    if (operation instanceof Operation.Query query) {
+    if (isCopyCancelled) {
+      throw new SqlErrorException(SqlError.QUERY_CANCELED, "canceled");
+    } else if (operation instanceof Operation.Query query) {
       execute(query.statement().text());
     } else if (operation instanceof Operation.Parse parse) {
       if (parse.statement().text().equals("SELECT malformed")) {
@@ -223,6 +239,9 @@ final class FakeAttempt {
       case "NOTIFY" -> notifications.add(new Notification(words[1], words[2]));
       case "SET" -> settings.put(words[1], words[3]);
       case "CREATE" -> createsTemporaryTable = true;
+      case "SAVEPOINT" -> savepoints.push(Set.copyOf(writtenTables));
+      case "ROLLBACK" ->
+          writtenTables.retainAll(savepoints.isEmpty() ? Set.of() : savepoints.peek());
       default -> {}
     }
     BackendMessages.writeCommandComplete(output, words[0]);

@@ -45,6 +45,7 @@ final class FakeCertifier implements CertifierClient {
   private final Map<SessionId, LockName> waits = new HashMap<>();
   private final List<BiConsumer<Long, List<Notification>>> listeners = new ArrayList<>();
 
+  private long pauseEndNanos = Long.MIN_VALUE;
   final List<TransactionId> submittedIds = new ArrayList<>();
   long committedVersion;
   long schemaVersion;
@@ -75,8 +76,17 @@ final class FakeCertifier implements CertifierClient {
     schemaVersion = ++committedVersion;
   }
 
+  boolean hasCommittedWrite(String table) {
+    return tableVersions.containsKey("public." + table);
+  }
+
   int getLockCount() {
     return owners.size();
+  }
+
+  /** Delays the requests that arrive within {@code duration} until its end. */
+  void pauseFor(Duration duration) {
+    pauseEndNanos = scheduler.getNanoTime() + duration.toNanos();
   }
 
   void revokeLocks() {
@@ -251,8 +261,9 @@ final class FakeCertifier implements CertifierClient {
   private <T> Cancellable answer(Supplier<T> computation, Consumer<T> callback) {
     AtomicBoolean isCancelled = new AtomicBoolean();
     if (hasQuorum) {
+      long nowNanos = scheduler.getNanoTime();
       scheduler.schedule(
-          latency,
+          latency.plusNanos(Math.max(nowNanos, pauseEndNanos) - nowNanos),
           () -> {
             T result = computation.get();
             scheduler.schedule(

@@ -36,6 +36,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   final Map<Long, FakeAttempt> attempts = new HashMap<>();
   final List<ReplicaRequest> requests = new ArrayList<>();
   final List<String> executedStatements = new ArrayList<>();
+  int localCommitCount;
   boolean isEngineStalled;
 
   boolean isFull;
@@ -99,8 +100,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     } else if (request instanceof ReplicaRequest.Settle settle) {
       attempts.remove(settle.attemptId());
     } else if (request instanceof ReplicaRequest.Cancel cancel) {
-      findAttempt(cancel.attemptId())
-          .ifPresent(attempt -> attempt.fail(SqlError.of(SqlError.QUERY_CANCELED, "canceled")));
+      findAttempt(cancel.attemptId()).ifPresent(FakeAttempt::cancel);
     } else if (request instanceof ReplicaRequest.Acknowledge acknowledge) {
       findAttempt(acknowledge.attemptId())
           .ifPresent(attempt -> attempt.acknowledge(acknowledge.byteCount()));

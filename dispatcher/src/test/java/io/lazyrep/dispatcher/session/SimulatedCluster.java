@@ -7,6 +7,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.dispatcher.DispatcherSettings;
@@ -17,6 +18,7 @@ import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
 import io.lazyrep.pgwire.Scram;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +37,9 @@ final class SimulatedCluster {
   final List<FakeReplica> replicas = new ArrayList<>();
   final FakeCertifier certifier;
   final SqlServer server;
+
+  /** Runs whenever a session or a shared object of the dispatcher reads the time. */
+  Runnable clockListener = () -> {};
 
   SimulatedCluster() {
     this(Map.of());
@@ -67,7 +72,7 @@ final class SimulatedCluster {
     ClusterAccess access =
         ClusterAccess.create(
             config,
-            dispatcher,
+            addClockListener(dispatcher),
             certifier,
             new BarrierFeed(dispatcher, certifier),
             new DispatcherMetrics(metrics),
@@ -118,5 +123,18 @@ final class SimulatedCluster {
 
   void runForMillis(long millis) {
     network.runFor(Duration.ofMillis(millis));
+  }
+
+  private Reactor addClockListener(Reactor reactor) {
+    return (Reactor)
+        Proxy.newProxyInstance(
+            Reactor.class.getClassLoader(),
+            new Class<?>[] {Reactor.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("getNanoTime")) {
+                clockListener.run();
+              }
+              return method.invoke(reactor, arguments);
+            });
   }
 }

@@ -39,6 +39,7 @@ final class TestClient implements ClientSocket {
 
   final ClientConnection connection;
   SqlError lastError;
+  SqlError unknownOutcome;
   int packetCount;
   int rowCount;
   boolean isWritable = true;
@@ -202,6 +203,10 @@ final class TestClient implements ClientSocket {
     isClosed = true;
   }
 
+  boolean hasMessage(String type) {
+    return findMessage(type) >= 0;
+  }
+
   private int findMessage(String type) {
     return IntStream.range(0, transcript.size())
         .filter(index -> transcript.get(index).startsWith(type))
@@ -220,6 +225,9 @@ final class TestClient implements ClientSocket {
       case 'E', 'N' -> {
         ErrorFields fields = ErrorFields.read(body);
         lastError = fields.toSqlError();
+        if (lastError.sqlState().equals(SqlError.TRANSACTION_RESOLUTION_UNKNOWN)) {
+          unknownOutcome = lastError;
+        }
         return ":" + fields.getSqlState();
       }
       case 'D' -> {

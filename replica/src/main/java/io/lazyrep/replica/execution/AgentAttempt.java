@@ -3,6 +3,7 @@ package io.lazyrep.replica.execution;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -12,6 +13,8 @@ import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,15 @@ final class AgentAttempt implements TransactionListener {
   private final TransactionStart start;
   private final ReplicaAgent agent;
   private final DispatcherConnection connection;
+
+  /**
+   * The output and lock calls of a COPY since its last Run. The dispatcher has no listener then.
+   */
+  private final List<ReplicaResponse> deferredResponses = new ArrayList<>(0);
+
+  /** The end of a Run of a COPY, which waits for the result of the pending lock call. */
+  private @Nullable Runnable deferredCompletion;
+
   private @Nullable EngineTransaction transaction;
   private @Nullable Cancellable holdBack;
   private HomeAdmission.@Nullable Ticket ticket;
@@ -37,6 +49,8 @@ final class AgentAttempt implements TransactionListener {
   private boolean isRunning;
   private boolean isFinishing;
   private boolean isResolving;
+  private boolean isCopying;
+  private boolean isCancelRequested;
 
   AgentAttempt(
       long id, TransactionStart start, ReplicaAgent agent, DispatcherConnection connection) {
@@ -50,6 +64,8 @@ final class AgentAttempt implements TransactionListener {
   void run(ReplicaRequest.Run run) {
     setRunning(true);
     isFinishing = run.finish();
+    deferredResponses.forEach(this::sendResponse);
+    deferredResponses.clear();
     if (start.isAtHome() && !start.isPinned() && ticket == null) {
       ticket = agent.getHomeAdmission().createTicket(() -> isRunning, () -> awaitVersion(run));
       holdBack = ticket;
@@ -77,7 +93,13 @@ final class AgentAttempt implements TransactionListener {
         transaction.keepLocks();
       }
     }
-    transaction.run(run.operations(), run.finish());
+    if (isCopying && isCancelRequested) {
+      transaction.run(List.of(new Operation.CopyFail(CANCELED.message())), run.finish());
+      // A backend that is still in a trigger reads no CopyFail.
+      cancel();
+    } else {
+      transaction.run(run.operations(), run.finish());
+    }
   }
 
   boolean canWrite() {
@@ -115,12 +137,19 @@ final class AgentAttempt implements TransactionListener {
     Objects.requireNonNull(transaction).settle(version);
   }
 
+  /** A COPY whose Run does not fail, or that is between two Runs, fails in the next one. */
   void cancel() {
     if (holdBack != null) {
       fail(CANCELED);
-    } else if (isRunning && transaction != null) {
+    } else if ((isRunning || isCopying) && transaction != null) {
+      isCancelRequested = true;
       lockCallback = null;
-      transaction.cancel();
+      deferredResponses.removeIf(ReplicaResponse.LockCalled.class::isInstance);
+      if (deferredCompletion != null) {
+        sendDeferredCompletion();
+      } else if (isRunning) {
+        transaction.cancel();
+      }
     }
   }
 
@@ -141,6 +170,7 @@ final class AgentAttempt implements TransactionListener {
 
   void abort() {
     setRunning(false);
+    deferredCompletion = null;
     end();
     lockResultDelay.cancel();
     if (holdBack != null) {
@@ -164,6 +194,7 @@ final class AgentAttempt implements TransactionListener {
   private void returnLockResult(boolean result) {
     Consumer<Boolean> callback = lockCallback;
     lockCallback = null;
+    sendDeferredCompletion();
     if (callback != null) {
       callback.accept(result);
     }
@@ -171,13 +202,19 @@ final class AgentAttempt implements TransactionListener {
 
   @Override
   public void onOutput(byte[] messages) {
-    connection.sendForAttempt(id, new ReplicaResponse.Output(id, messages));
+    sendResponse(new ReplicaResponse.Output(id, messages));
     unacknowledgedBytes += messages.length;
     updateFlowControl();
   }
 
   @Override
   public void onComplete(byte[] messages, Completion completion) {
+    isCopying = completion.outcome() instanceof Outcome.CopyIn;
+    if (isCopying && lockCallback != null) {
+      deferredCompletion = () -> onComplete(messages, completion);
+      return;
+    }
+    isCancelRequested &= isCopying;
     setRunning(false);
     lockCallback = null;
     if (completion.outcome() instanceof Outcome.Finished finished && finished.isPinned()) {
@@ -199,7 +236,23 @@ final class AgentAttempt implements TransactionListener {
   @Override
   public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
     lockCallback = resultCallback;
-    connection.sendForAttempt(id, new ReplicaResponse.LockCalled(id, call));
+    sendResponse(new ReplicaResponse.LockCalled(id, call));
+  }
+
+  private void sendResponse(ReplicaResponse response) {
+    if (isCopying && !isRunning) {
+      deferredResponses.add(response);
+    } else {
+      connection.sendForAttempt(id, response);
+    }
+  }
+
+  private void sendDeferredCompletion() {
+    Runnable completion = deferredCompletion;
+    deferredCompletion = null;
+    if (completion != null) {
+      completion.run();
+    }
   }
 
   private void end() {

@@ -97,7 +97,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
           attempt -> attempt.returnLockResult(result.result(), result.requiredVersion()));
     } else if (message instanceof ReplicaRequest.Resolve resolve) {
       if (!withAttempt(resolve.attemptId(), attempt -> attempt.resolve(resolve.version()))) {
-        sendOutcome(resolve.attemptId(), new Outcome.SessionLost("its replica failed"));
+        sendOutcome(resolve.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
       }
     } else if (message instanceof ReplicaRequest.AcquirePermit acquire) {
       acquirePermit(acquire);

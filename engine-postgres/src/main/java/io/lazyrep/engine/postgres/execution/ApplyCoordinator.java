@@ -15,7 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -57,10 +56,9 @@ public final class ApplyCoordinator {
   }
 
   public void resolvePendingCommit(PostgresTransaction transaction, long version) {
-    PendingCommit pending = Objects.requireNonNull(pendingCommits.get(transaction));
-    if (pending.writeset().changes().length == 0) {
-      // It only took locks, so its order does not matter.
-      pendingCommits.remove(transaction);
+    PendingCommit pending = pendingCommits.get(transaction);
+    if (pending == null) {
+      // It changes no replicated row, so its order does not matter.
       transaction.commit(database::commitLocally);
     } else {
       pending.version().complete(version);

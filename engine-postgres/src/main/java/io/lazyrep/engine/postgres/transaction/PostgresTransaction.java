@@ -600,10 +600,7 @@ public final class PostgresTransaction
     if (state == State.ENDED || state == State.COMMITTING) {
       return;
     }
-    // A transaction that awaits its verdict may commit, and then its temporary effects are lost.
-    boolean losesSession =
-        state == State.AWAITING_VERDICT
-            || (start.isPinned() && !executor.getPool().isPinned(start.session()));
+    boolean losesSession = start.isPinned() && !executor.getPool().isPinned(start.session());
     if (state == State.RUNNING) {
       recordCost();
     }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Ends a transaction whose statements have succeeded, and builds its outcome.
  *
  * <p>The backend normally rolls it back. That would discard temporary tables and held cursors, so a
- * transaction with only such effects commits locally. One that also has a writeset stays open, and
- * {@link ApplyCoordinator} commits it as its version.
+ * transaction with such effects stays open until its dispatcher resolves it. {@link
+ * ApplyCoordinator} then commits it, as its version if it has a writeset.
  */
 final class TransactionFinisher {
   /** Finds held cursors and temporary sequences, which a rollback does not move back. */
@@ -220,12 +220,10 @@ final class TransactionFinisher {
     transaction.continueAfter(
         buildWriteset(changes),
         writeset -> {
-          if (writeset == null) {
-            commit(executor.getDatabase()::commitLocally);
-          } else {
+          if (writeset != null && writeset.changes().length > 0) {
             executor.getApplyCoordinator().addPendingCommit(transaction, writeset);
-            transaction.completeRun(new Outcome.Finished(writeset, newSettings, true, true));
           }
+          transaction.completeRun(new Outcome.Finished(writeset, newSettings, true, true));
         });
   }
 

@@ -135,7 +135,6 @@ final class TestSession {
                 result.completion().variables());
       }
       if (result.getOutcome() instanceof Outcome.Finished finished) {
-        isPinned = finished.isPinned();
         if (finished.writeset() != null) {
           replica.commit(
               finished.writeset(),
@@ -144,11 +143,18 @@ final class TestSession {
                   call(target -> target.resolve(version));
                 }
               });
+        } else if (finished.awaitsVerdict()) {
+          call(target -> target.resolve(0));
         }
         if (finished.awaitsVerdict()) {
           Result resolved = takeResult();
+          if (finished.writeset() == null && !(resolved.getOutcome() instanceof Outcome.Finished)) {
+            return resolved;
+          }
           assertThat(resolved.getOutcome()).isInstanceOf(Outcome.Finished.class);
           isPinned = ((Outcome.Finished) resolved.getOutcome()).isPinned();
+        } else {
+          isPinned = finished.isPinned();
         }
         if (finished.settings() != null) {
           state =

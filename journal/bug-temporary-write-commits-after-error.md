@@ -1,0 +1,16 @@
+# A write of only temporary tables committed after an error
+
+Found by a model that tested the import. The client got 57014, 57P03 or 40001 and then saw the row, or a cancel
+request ended its session.
+
+**Cause.** The replica committed such a transaction by itself, while the dispatcher assumed that it could discard any
+attempt before certification.
+
+**Fix.** The replica commits nothing before `Resolve`. From then on the dispatcher (`LocalCommit`) ignores cancel
+requests, and a timeout ends the session. No attempt failed.
+
+**Cost** (reasoned, not measured). One more round trip to the replica for each transaction that commits only temporary
+tables or held cursors.
+
+**Tests.** `history_cancel_of_temporary_table_write.py`, `history_temporary_table_commit_gets_40001.py`,
+`suspected_paused_replica_commits_failed_temporary_write.py` and `InterruptedSessionTest`.
