@@ -61,18 +61,22 @@ class LargeTransactionTest {
         "UPDATE t SET note = 'a'; ALTER TABLE t ADD extra int; UPDATE t SET extra = id; CREATE INDEX ON t (extra); ALTER TABLE t RENAME note TO remark; DELETE FROM t WHERE id > 250",
         "ALTER TABLE t ADD weight float8 DEFAULT random(), ADD doubled int GENERATED ALWAYS AS (2 * id) STORED",
         "ALTER TABLE t ADD shape xml; COMMIT; BEGIN; UPDATE t SET shape = '<a/>'",
+        // Replicas compute another value, which the check rejects, and so start again.
+        "ALTER TABLE t ADD duration interval GENERATED ALWAYS AS (age(to_timestamp(1803855600 + 0 * id), '2027-01-31 23:00+00')) STORED, ADD CHECK (note = 'old' OR duration = '1 month'); COMMIT; BEGIN; SET LOCAL TimeZone = 'Europe/Berlin'; UPDATE t SET id = -id, note = 'a' WHERE id > 300; INSERT INTO t SELECT n, n, 'b' FROM generate_series(501, 700) n",
         // The origin commits in place.
         "CREATE TEMP TABLE staged AS SELECT id FROM t; INSERT INTO log SELECT id FROM staged"
       })
   void everyReplicaGetsWhatTheTransactionSaw(String script) throws SQLException {
-    long earlyCount = countEarlyCommits();
+    // An origin that commits in place is ready at once, so its commit awaits no early apply.
+    String label = script.contains("TEMP") ? "applied" : "early";
+    long commitCount = countLargeCommits(label);
     try (Connection connection = cluster.connect()) {
       Sql.execute(connection, "BEGIN; " + script);
       String expectedContent = Sql.queryValue(connection, CONTENT);
       Sql.execute(connection, "COMMIT");
       assertContent(expectedContent);
     }
-    assertThat(countEarlyCommits()).isGreaterThan(earlyCount);
+    assertThat(countLargeCommits(label)).isGreaterThan(commitCount);
   }
 
   @Test
@@ -211,11 +215,11 @@ class LargeTransactionTest {
   }
 
   /** Waits until every replica has applied all commits. */
-  private long countEarlyCommits() {
+  private long countLargeCommits(String label) {
     cluster.assertReplicasIdentical();
     return cluster.getNodeIds(Role.REPLICA).stream()
         .flatMap(replicaId -> cluster.fetchHttp(replicaId, "/metrics").body().lines())
-        .filter(line -> line.startsWith("lazyrep_postgres_large_commits") && line.contains("early"))
+        .filter(line -> line.startsWith("lazyrep_postgres_large_commits") && line.contains(label))
         .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
         .sum();
   }

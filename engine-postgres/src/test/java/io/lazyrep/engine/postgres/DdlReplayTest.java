@@ -151,6 +151,18 @@ class DdlReplayTest {
   }
 
   @Test
+  void repeatsEachCommandOfScriptWithSelectInto() {
+    PAIR.commit("CREATE TABLE a (cents int)", "CREATE TABLE b (cents int)");
+    PAIR.commit(
+        "DO $$ BEGIN EXECUTE 'SELECT * INTO a_copy FROM a; ALTER TABLE a ALTER cents SET NOT NULL;"
+            + " SELECT * INTO b_copy FROM b; ALTER TABLE b ALTER cents SET NOT NULL'; END $$");
+    assertThat(
+            PAIR.queryRows(
+                "SELECT attrelid::regclass::text FROM pg_attribute WHERE attname = 'cents' AND attnotnull ORDER BY 1"))
+        .containsExactly("a", "b");
+  }
+
+  @Test
   void buildsTheIndexesThatAcceptTheRows() {
     createSchema();
     applyAfterExpiry("ALTER TABLE t ADD CHECK (is_valid(id)), ADD UNIQUE (n)");

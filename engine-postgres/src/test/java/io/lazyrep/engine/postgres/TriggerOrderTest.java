@@ -59,6 +59,22 @@ class TriggerOrderTest {
     assertThat(PAIR.queryRows("TABLE t")).containsExactly("1|6");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE report AS WITH changed AS (UPDATE t SET v = 8 RETURNING id) TABLE changed",
+        "UPDATE t SET v = 8; CREATE ROLE fan; GRANT USAGE ON SCHEMA public TO fan"
+      })
+  void refusesAnyStepBetweenChangesOfFunctionAndStatement(String body) {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, v int)",
+        "INSERT INTO t VALUES (1, 6)",
+        "CREATE FUNCTION rewrite() RETURNS int LANGUAGE plpgsql AS 'BEGIN "
+            + body
+            + "; RETURN 0; END'");
+    assertThat(PAIR.getSqlState("UPDATE t SET v = 7 RETURNING rewrite()")).isEqualTo("0A000");
+  }
+
   @Test
   void refusesDdlBetweenReorderedChangesOfOneRow() {
     String trigger =

@@ -37,6 +37,7 @@ final class StepBuilder {
 
   private final List<CaptureEvent> events;
   private final TriggerOrderCheck orderCheck = new TriggerOrderCheck();
+  private boolean hasInterruptingDdl;
 
   /** The {@code events} are in command order. */
   StepBuilder(Catalog catalog, List<CaptureEvent> events) {
@@ -47,6 +48,7 @@ final class StepBuilder {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.DDL_START) {
         start = event;
+        hasInterruptingDdl |= Boolean.parseBoolean(event.getText(2));
       } else if (event.kind() == CaptureEvent.AGENT_STATEMENT) {
         ddlSteps.put(event, new Step.AgentStatement(event.getText(0)));
       } else if (event.kind() == CaptureEvent.DDL_END) {
@@ -70,6 +72,11 @@ final class StepBuilder {
     return changesSchema;
   }
 
+  /** Whether DDL may have run inside a DML statement, so that any step can end within that. */
+  boolean hasInterruptingDdl() {
+    return changesSchema && hasInterruptingDdl;
+  }
+
   Changes build() {
     for (CaptureEvent event : events) {
       long oid = event.relationOid();
@@ -88,8 +95,7 @@ final class StepBuilder {
             names.put(oid, new TableName(event.getText(0), event.getText(1)));
         case CaptureEvent.DDL_START, CaptureEvent.DDL_END, CaptureEvent.AGENT_STATEMENT -> {
           if (changesSchema) {
-            flushPendingSteps(
-                event.kind() == CaptureEvent.DDL_START && Boolean.parseBoolean(event.getText(2)));
+            flushPendingSteps(hasInterruptingDdl);
             Optional.ofNullable(ddlSteps.get(event)).ifPresent(steps::add);
           }
         }

@@ -180,20 +180,15 @@ final class StepStreamer {
     }
   }
 
-  /** Whether the next DDL may have interrupted a statement, and its table has rows after that. */
+  /** Whether DDL may have interrupted a statement, and the table has rows after the next step. */
   private boolean precedesInterruptingDdl(CaptureEvent sample) {
-    if (!builder.changesSchema()) {
-      return false;
-    }
-    List<CaptureEvent> later =
-        events.stream().filter(event -> event.commandId() > sample.commandId()).toList();
-    return later.stream()
-            .filter(CaptureEvent::isDdlBoundary)
-            .limit(1)
+    return builder.hasInterruptingDdl()
+        && events.stream()
             .anyMatch(
-                ddl -> ddl.kind() == CaptureEvent.DDL_START && Boolean.parseBoolean(ddl.getText(2)))
-        && later.stream()
-            .anyMatch(event -> event.isRowWrite() && event.relationOid() == sample.relationOid());
+                event ->
+                    event.commandId() > sample.commandId()
+                        && event.isRowWrite()
+                        && event.relationOid() == sample.relationOid());
   }
 
   private void recordReplacement(TableName name, long oid, byte[] image) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the SQL that replicas run for each DDL command of one transaction, in command order. */
@@ -107,7 +108,7 @@ public final class DdlResolver {
   private static boolean firesEventTriggers(String statement) {
     List<Token> tokens = SqlLexer.tokenize(statement);
     if (StatementKind.classify(tokens) != StatementKind.DDL) {
-      return false;
+      return isSelectInto(tokens);
     }
     boolean hasOnClause = tokens.get(0).value().matches("grant|revoke|comment");
     int objectIndex = 1;
@@ -129,6 +130,19 @@ public final class DdlResolver {
         || !SHARED_OBJECTS.contains(object.value())
         || namesTable
         || (tokens.get(0).isWord("drop") && object.isWord("owned"));
+  }
+
+  /** {@code INTO} is reserved, so elsewhere it follows a verb or is the label of a column. */
+  private static boolean isSelectInto(List<Token> tokens) {
+    for (int index = 1; index < tokens.size(); index++) {
+      Token previous = tokens.get(index - 1);
+      if (tokens.get(index).isWord("into")
+          && !previous.isSymbol(".")
+          && Stream.of("insert", "merge", "as").noneMatch(previous::isWord)) {
+        return !tokens.get(0).isWord("explain") && !tokens.get(0).isWord("prepare");
+      }
+    }
+    return false;
   }
 
   private static SqlErrorException createScriptRefusal() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,6 +51,31 @@ class EngineFailureTest {
       replica.start();
       assertThat(replica.openSession().run("SELECT pg_sleep(60)").getSqlState()).isEqualTo("25P04");
       assertThat(replica.failures).isEmpty();
+    }
+  }
+
+  @Test
+  void dropsTemporaryObjectsThatCrashHasLeft(@TempDir Path directory) throws Exception {
+    try (TestReplica replica = new TestReplica(directory, Map.of())) {
+      TestSession pinned = replica.openSession();
+      pinned.query("CREATE TABLE orders (id serial, cents int)");
+      pinned.query(
+          "CREATE TEMP TABLE staging (LIKE orders INCLUDING DEFAULTS, number int GENERATED ALWAYS AS IDENTITY)",
+          "CREATE TEMP VIEW report AS SELECT * FROM orders NATURAL JOIN staging",
+          "CREATE TYPE pg_temp.span AS RANGE (subtype = int)",
+          "CREATE TYPE pg_temp.pair AS (item orders)",
+          "CREATE FUNCTION pg_temp.get_id(orders) RETURNS int RETURN $1.id");
+      BackendConnection beforeCrash = replica.connectSuperuser();
+      replica.await(() -> beforeCrash.executeScript("CHECKPOINT"));
+      sendSignal("KILL", listServerProcesses(replica));
+      assertThat(replica.failures.poll(30, TimeUnit.SECONDS)).isNotNull();
+      replica.start();
+      assertThat(
+              replica
+                  .openSession()
+                  .query(
+                      "SELECT count(*) FROM pg_depend JOIN pg_namespace n ON n.oid = refobjid WHERE nspname ~ '^pg_temp'"))
+          .containsExactly("0");
     }
   }
 
