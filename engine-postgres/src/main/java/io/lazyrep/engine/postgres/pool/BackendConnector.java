@@ -9,7 +9,6 @@ import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -64,10 +63,9 @@ final class BackendConnector {
             () -> failureHandler.accept(new IOException("PostgreSQL accepts no connections")));
     Map<String, String> settings = roleDefaults.createOverrides(login);
     settings.putAll(STARTUP_SETTINGS);
-    String isolation = login.defaults().getOrDefault(ClientSettings.DEFAULT_ISOLATION, "");
     settings.put(
         ClientSettings.DEFAULT_ISOLATION,
-        isolation.toLowerCase(Locale.ROOT).startsWith("read ") ? isolation : "repeatable read");
+        login.defaults().getOrDefault(ClientSettings.DEFAULT_ISOLATION, "repeatable read"));
     // The connector's own value, which lifts the server's default, would hide the role's.
     settings.put(READ_ONLY, login.defaults().getOrDefault(READ_ONLY, "off"));
     connector

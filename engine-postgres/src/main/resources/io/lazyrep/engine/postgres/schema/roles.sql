@@ -94,6 +94,27 @@ BEGIN
     RETURN false;
 END $$;
 
+-- Refuses the stored defaults that lazyrep_check_settings refuses in a session.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_stored_defaults() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.refuse(
+        format('the default %s of %s is not supported', setting,
+            CASE setrole WHEN 0 THEN 'the database' ELSE 'role ' || setrole::regrole END),
+        alternative)
+    FROM pg_db_role_setting, unnest(setconfig) setting, lower(split_part(setting, '=', 2)) setting_value,
+        LATERAL (SELECT CASE lower(split_part(setting, '=', 1))
+            WHEN 'default_transaction_isolation' THEN CASE WHEN setting_value = 'serializable'
+                THEN 'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.' END
+            WHEN 'standard_conforming_strings' THEN CASE WHEN NOT setting_value::boolean
+                THEN 'Write strings with backslash escapes as E''...''.' END
+            WHEN 'client_encoding' THEN CASE WHEN pg_encoding_to_char(pg_char_to_encoding(setting_value::name))
+                    IN ('SJIS', 'SHIFT_JIS_2004', 'BIG5', 'GBK', 'UHC', 'GB18030', 'JOHAB')
+                THEN 'Use UTF8.' END
+            END) hint (alternative)
+    WHERE alternative IS NOT NULL;
+END $$;
+
 -- Records the statements that repeat what changed since the last call in this transaction.
 CREATE OR REPLACE FUNCTION lazyrep_internal.capture_shared_objects() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -121,6 +142,7 @@ BEGIN
     FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name
     WHERE setting_name = 'local_preload_libraries'
         OR (setrole = 0 AND setting_name IN ('transaction_timeout', 'default_table_access_method'));
+    PERFORM lazyrep_internal.check_stored_defaults();
     PERFORM lazyrep_internal.record_table_names();
     FOR statement IN
         SELECT CASE
