@@ -171,6 +171,8 @@ record CatalogRows(
    *
    * @param rootName the name of the partitioned index that it belongs to, or its own
    * @param expressionNumbers the attributes in its expressions and predicate; 0 is the whole row
+   * @param hasExactText whether the SQL of its expressions and predicate resolves to their
+   *     operators under every search path. Only infix syntax can name the schema of an operator.
    */
   record Index(
       long oid,
@@ -181,7 +183,8 @@ record CatalogRows(
       boolean isImmediate,
       boolean areNullsDistinct,
       @Nullable String predicate,
-      List<Long> expressionNumbers) {}
+      List<Long> expressionNumbers,
+      boolean hasExactText) {}
 
   /**
    * A key column of an index.
@@ -197,7 +200,8 @@ record CatalogRows(
       @Nullable String collation,
       boolean isDeterministic,
       @Nullable String operator,
-      long operandTypeOid) {
+      long operandTypeOid,
+      boolean hasColumnCollation) {
     private static final String QUERY =
         """
         SELECT indexrelid::int8, indrelid::int8,
@@ -211,7 +215,12 @@ record CatalogRows(
               AND attnum = CASE indkey[k - 1] WHEN 0 THEN k ELSE indkey[k - 1] END),
           coll.oid::regcollation::text, collisdeterministic IS NOT FALSE,
           CASE oprname WHEN '=' THEN format('OPERATOR(%s.=)', oprnamespace::regnamespace) END,
-          coalesce(oprleft, 0)::int8, indisunique
+          coalesce(oprleft, 0)::int8, indisunique,
+          CASE WHEN concat(indexprs, indpred) ~ '\\{CASETESTEXPR ' THEN concat(indexprs, indpred)
+            ELSE regexp_replace(concat(indexprs, indpred), '\\{(SCALARARRAY)?OPEXPR :opno', '', 'g')
+            END !~ ':opno(s \\(o[ 0-9]*)? \\d{5}',
+          EXISTS (SELECT FROM pg_attribute
+            WHERE attrelid = indrelid AND attnum = indkey[k - 1] AND attcollation = indcollation[k - 1] OFFSET 0)
         FROM pg_index
         CROSS JOIN generate_series(1, indnkeyatts) k
         LEFT JOIN pg_collation coll ON coll.oid = indcollation[k - 1]
@@ -238,7 +247,8 @@ record CatalogRows(
               row.getBoolean(4),
               row.getBoolean(5),
               row.getNullableString(6),
-              parseNumbers(row.getString(7)));
+              parseNumbers(row.getString(7)),
+              row.getBoolean(16));
       return new IndexColumn(
           index,
           row.getInt(8),
@@ -247,7 +257,8 @@ record CatalogRows(
           row.getNullableString(11),
           row.getBoolean(12),
           row.getNullableString(13),
-          row.getLong(14));
+          row.getLong(14),
+          row.getBoolean(17));
     }
   }
 
@@ -294,7 +305,8 @@ record CatalogRows(
       boolean isObjectReference,
       boolean hasHashFunction,
       List<Long> components,
-      List<Long> labelHashes) {
+      List<Long> labelHashes,
+      boolean isCollatable) {
     private static final String QUERY =
         """
         WITH RECURSIVE key_types (type_id) AS (
@@ -308,7 +320,7 @@ record CatalogRows(
             WHERE amname = 'hash' AND opcdefault AND amprocnum = 2),
           array_to_string(lazyrep_internal.list_component_types(t.oid), ' '),
           array_to_string(ARRAY(SELECT hashnameextended(enumlabel, oid::int8) FROM pg_enum
-            WHERE enumtypid = t.oid ORDER BY oid), ' ')
+            WHERE enumtypid = t.oid ORDER BY oid), ' '), typcollation <> 0
         FROM key_types JOIN pg_type t ON t.oid = type_id
         """;
 
@@ -320,7 +332,8 @@ record CatalogRows(
           row.getBoolean(3),
           row.getBoolean(4),
           parseNumbers(row.getString(5)),
-          parseNumbers(row.getString(6)));
+          parseNumbers(row.getString(6)),
+          row.getBoolean(7));
     }
   }
 
@@ -392,18 +405,27 @@ record CatalogRows(
   boolean isCrossType(ForeignKey key, CatalogRows parent, KeyTypes keyTypes) {
     return IntStream.range(0, key.numbers().size())
         .anyMatch(
-            position ->
-                !keyTypes.areInterchangeable(
-                    getTypeOid(key.numbers().get(position)),
-                    parent.getTypeOid(key.parentNumbers().get(position))));
+            position -> {
+              Attribute child = getAttribute(key.numbers().get(position));
+              Attribute referenced = parent.getAttribute(key.parentNumbers().get(position));
+              return !keyTypes.areInterchangeable(child.typeOid(), referenced.typeOid())
+                  || !parent.hasColumnEquality(key.indexOid(), referenced);
+            });
   }
 
-  private long getTypeOid(long attributeNumber) {
+  /** A foreign key compares under the collation of {@code attribute}, and not that of the index. */
+  private boolean hasColumnEquality(long indexOid, Attribute attribute) {
+    return attribute.isDeterministic()
+        || listIndexColumns(indexOid).stream()
+            .allMatch(
+                column -> column.number() != attribute.number() || column.hasColumnCollation());
+  }
+
+  private Attribute getAttribute(long attributeNumber) {
     return attributes.stream()
         .filter(attribute -> attribute.number() == attributeNumber)
         .findFirst()
-        .orElseThrow()
-        .typeOid();
+        .orElseThrow();
   }
 
   private static <T> Map<Long, List<T>> groupRows(List<T> rows, Function<T, Long> getOid) {

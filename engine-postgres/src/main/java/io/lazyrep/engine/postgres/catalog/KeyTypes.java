@@ -18,12 +18,22 @@ final class KeyTypes {
    * @param directTypeNames the types whose own binary form needs no such conversion
    */
   record KeyForm(
-      KeyEncoding encoding, String sqlPrefix, String sqlSuffix, Set<String> directTypeNames) {}
+      KeyEncoding encoding, String sqlPrefix, String sqlSuffix, Set<String> directTypeNames) {
+    /** Whether different values can have the same form. An array's hash omits its bounds. */
+    boolean isLossy() {
+      return encoding == KeyEncoding.IGNORED || sqlPrefix.equals(HASH_PREFIX);
+    }
+  }
+
+  private static final String HASH_PREFIX = "lazyrep_internal.hash_value((";
 
   private static final Set<String> INTEGERS = qualifyNames("int2 int4 int8");
   private static final Set<String> TEXTS = qualifyNames("text \"varchar\" name");
   private static final String BPCHAR = "pg_catalog.bpchar";
   private static final String NUMERIC = "pg_catalog.\"numeric\"";
+
+  /** The types whose hash function agrees with their equality under every collation. */
+  private static final Set<String> COLLATED_HASHES = qualifyNames("text \"varchar\"");
 
   /** The types whose values are equal exactly if their binary forms are. */
   private static final Set<String> BYTEWISE =
@@ -70,14 +80,16 @@ final class KeyTypes {
     if (BYTEWISE.contains(type.name())) {
       return createCastForm(KeyEncoding.BYTES, type, Set.of(type.name()));
     }
-    if (!isHashable(type)) {
+    // Only the hash function of text follows a nondeterministic collation. The cast trims bpchar.
+    boolean isText = TEXTS.contains(type.name()) || type.name().equals(BPCHAR);
+    if (!isText && !isHashable(type, column.collation() != null && column.isDeterministic())) {
       return createIgnoredForm();
     }
     String collation = column.collation() == null ? "" : " COLLATE " + column.collation();
     return new KeyForm(
         KeyEncoding.INTEGER,
-        "lazyrep_internal.hash_value((",
-        ")::" + type.name() + collation + ")",
+        HASH_PREFIX,
+        ")::" + (isText ? "pg_catalog.text" : type.name()) + collation + ")",
         Set.of());
   }
 
@@ -110,7 +122,7 @@ final class KeyTypes {
     return new KeyForm(encoding, "(", ")::" + type.name(), directNames);
   }
 
-  private static KeyForm createIgnoredForm() {
+  static KeyForm createIgnoredForm() {
     return new KeyForm(KeyEncoding.IGNORED, "nullif(num_nonnulls(", "), 0)", Set.of());
   }
 
@@ -137,17 +149,25 @@ final class KeyTypes {
     return holdsObjectIds(type) || INTEGERS.contains(type.name()) || BYTEWISE.contains(type.name());
   }
 
-  private boolean isHashable(DataType type) {
+  /**
+   * Whether equal values of {@code type} have equal hashes.
+   *
+   * @param isDeterministic whether they are known to be compared under a deterministic collation
+   */
+  private boolean isHashable(DataType type, boolean isDeterministic) {
+    // An array passes its collation on. The components of other types have their own.
+    boolean isBytewise = isDeterministic && type.isCollatable();
     return type.components().isEmpty()
         ? type.hasHashFunction()
-        : type.components().stream().allMatch(this::isHashableComponent);
+            && (!type.isCollatable() || isBytewise || COLLATED_HASHES.contains(type.name()))
+        : type.components().stream().allMatch(oid -> isHashableComponent(oid, isBytewise));
   }
 
   /** The server finds no hash function for a domain over a range or a multirange. */
-  private boolean isHashableComponent(long typeOid) {
+  private boolean isHashableComponent(long typeOid, boolean isDeterministic) {
     DataType baseType = getBaseType(typeOid);
     boolean isRange = baseType.kind().equals("r") || baseType.kind().equals("m");
-    return isHashable(baseType) && (!isRange || baseType.oid() == typeOid);
+    return isHashable(baseType, isDeterministic) && (!isRange || baseType.oid() == typeOid);
   }
 
   private static Set<String> qualifyNames(String names) {

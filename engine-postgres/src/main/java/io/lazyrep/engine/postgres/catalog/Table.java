@@ -116,7 +116,10 @@ public record Table(
   /** The names that its writesets and conflict keys are derived from. */
   private List<Object> listKeyNames() {
     return List.of(
-        name, rootName, keys.constraintKeys().stream().map(TableKeys.KeyDefinition::seed).toList());
+        name,
+        rootName,
+        identity,
+        keys.constraintKeys().stream().map(TableKeys.KeyDefinition::seed).toList());
   }
 
   /**

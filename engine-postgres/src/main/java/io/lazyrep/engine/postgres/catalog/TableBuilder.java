@@ -249,16 +249,23 @@ final class TableBuilder {
       boolean areNullsDistinct,
       boolean isDerived) {
     Index index = columns.get(0).index();
-    String predicate = index.predicate();
+    // Without exact SQL, the key covers every row and omits the expressions.
+    String predicate = index.hasExactText() ? index.predicate() : null;
     needsDerivation |= predicate != null;
     int predicateField =
         isDerived && predicate != null ? addDerivedField("(" + predicate + ") IS TRUE") : -1;
     int[] fields = new int[columns.size()];
     List<KeyEncoding> encodings = new ArrayList<>();
+    boolean isLossy = !index.hasExactText();
     for (int position = 0; position < fields.length; position++) {
       KeyForm form = keyTypes.chooseForm(columns.get(position));
-      encodings.add(form.encoding());
       String value = columns.get(position).expression();
+      if (value != null && !index.hasExactText()) {
+        form = KeyTypes.createIgnoredForm();
+        value = "0";
+      }
+      encodings.add(form.encoding());
+      isLossy |= form.isLossy();
       if (value == null) {
         fields[position] = getField(numbers.get(position));
         Attribute attribute = attributes.get(fields[position]);
@@ -282,7 +289,7 @@ final class TableBuilder {
         fields,
         encodings,
         areNullsDistinct,
-        encodings.contains(KeyEncoding.IGNORED));
+        isLossy);
   }
 
   private int addDerivedField(String sql) {
