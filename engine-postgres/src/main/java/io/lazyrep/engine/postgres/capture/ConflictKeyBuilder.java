@@ -52,6 +52,10 @@ final class ConflictKeyBuilder {
     long stableSinceVersion = Long.MAX_VALUE;
     final LongOpenHashSet exclusiveKeys = new LongOpenHashSet(4);
     final LongOpenHashSet sharedKeys = new LongOpenHashSet(0);
+
+    /** The shared keys of {@code FOR KEY SHARE} locks, including those of foreign key checks. */
+    final LongOpenHashSet keyShareKeys = new LongOpenHashSet(0);
+
     final ScopeSet scopes = new ScopeSet();
 
     void raiseToWrite() {
@@ -250,6 +254,10 @@ final class ConflictKeyBuilder {
     List<TableAccess> tables = new ArrayList<>(accesses.size());
     accesses.forEach(
         (rootName, access) -> {
+          if (access.sharedKeys.addAll(access.keyShareKeys)) {
+            // No written row implies this key, so LockHistory needs the table's name in the stream.
+            access.raiseToWrite();
+          }
           access.sharedKeys.removeAll(access.exclusiveKeys);
           tables.add(
               new TableAccess(
@@ -282,7 +290,7 @@ final class ConflictKeyBuilder {
     if (event.kind() == CaptureEvent.FOR_UPDATE) {
       addReferenceableKeys(table, oldRecord, access.exclusiveKeys);
     } else if (event.kind() == CaptureEvent.FOR_KEY_SHARE
-        && addReferenceableKeys(table, oldRecord, access.sharedKeys)) {
+        && addReferenceableKeys(table, oldRecord, access.keyShareKeys)) {
       return;
     }
     access.mode = TableAccess.Mode.WRITE;

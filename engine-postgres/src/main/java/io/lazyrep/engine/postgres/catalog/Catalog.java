@@ -85,6 +85,15 @@ public final class Catalog {
     return rows == null ? null : rows.findRootName(treeRootNames);
   }
 
+  /** Returns the root name of the tree that has the table {@code name}, or else {@code name}. */
+  public String getRootName(String name) {
+    return treeRootNames.entrySet().stream()
+        .filter(member -> String.valueOf(findName(member.getKey())).equals(name))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElse(name);
+  }
+
   /** Returns the own name of a table that is a partition, or null for other relations. */
   public @Nullable String findPartitionName(long oid) {
     if (treeRootNames.isEmpty() || !tablesByOid.containsKey(oid)) {
@@ -206,6 +215,19 @@ public final class Catalog {
       }
     }
     return writes ? getLinks().expandWrite(tableSet) : List.copyOf(tableSet);
+  }
+
+  /** Returns the root names of the tables that the foreign keys of {@code rootName} reference. */
+  public Set<String> listReferencedTables(String rootName) {
+    return getLinks().listReferencedTables(rootName);
+  }
+
+  /**
+   * Whether two local transactions with a common exclusive key of {@code rootName} always wait for
+   * each other. They need not for identical rows, a lossy key or a deferrable constraint.
+   */
+  public boolean hasLockForEachKey(String rootName) {
+    return getLinks().hasLockForEachKey(rootName);
   }
 
   private TableLinks getLinks() {

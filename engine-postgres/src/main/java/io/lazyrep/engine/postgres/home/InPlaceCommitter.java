@@ -6,7 +6,6 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.apply.Applier;
-import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.micrometer.core.instrument.Counter;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,8 +41,6 @@ public final class InPlaceCommitter {
   private final CommitQueue queue;
   private final LockHistory history = new LockHistory();
   private final Long2ObjectOpenHashMap<PendingCommit> commitsByTag = new Long2ObjectOpenHashMap<>();
-  private @Nullable Catalog lossyCatalog;
-  private Set<String> lossyTables = Set.of();
   private long nextTag = new SecureRandom().nextLong();
 
   /** The keys of later versions are in the history while their commits can still fail. */
@@ -86,11 +82,8 @@ public final class InPlaceCommitter {
       // The history lacks its keys, so nothing would tell that the transaction has waited for it.
       return chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion));
     }
-    if (lossyCatalog != applier.getCatalog()) {
-      lossyCatalog = applier.getCatalog();
-      lossyTables = KeyVersions.listLossyTables(lossyCatalog);
-    }
-    KeyVersions versions = new KeyVersions(history, lossyTables, maxVersion, confirmedVersion);
+    KeyVersions versions =
+        new KeyVersions(history, applier.getCatalog(), maxVersion, confirmedVersion);
     Writeset skipped = versions.skipHolders(writeset);
     return versions.getHighestVersion() > confirmedVersion
         ? chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion))
@@ -198,7 +191,7 @@ public final class InPlaceCommitter {
       List<CommittedWriteset> batch,
       Function<List<CommittedWriteset>, CompletableFuture<Void>> applyRows) {
     if (commitsByTag.isEmpty()) {
-      batch.forEach(history::recordApply);
+      batch.forEach(writeset -> history.recordApply(writeset, applier.getCatalog()));
       return applyRows.apply(batch);
     }
     List<PendingCommit> chain = listChain(batch);
@@ -206,7 +199,7 @@ public final class InPlaceCommitter {
     if (chain.isEmpty()) {
       int count = 0;
       do {
-        history.recordApply(batch.get(count++));
+        history.recordApply(batch.get(count++), applier.getCatalog());
       } while (count < batch.size() && findCommit(batch.get(count)) == null);
       part = applyRows.apply(batch.subList(0, count));
     } else {

@@ -4,15 +4,10 @@ import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.engine.postgres.catalog.Catalog;
-import io.lazyrep.engine.postgres.catalog.Table;
-import io.lazyrep.engine.postgres.catalog.TableKeys;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Certifies the keys of a transaction at READ COMMITTED from the last versions that held them in
@@ -26,39 +21,25 @@ final class KeyVersions {
   }
 
   private final LockHistory history;
-  private final Set<String> lossyTables;
+  private final Catalog catalog;
   private final long maxVersion;
   private final long confirmedVersion;
   private long highestVersion;
 
-  /**
-   * {@code lossyTables} is the result of {@link #listLossyTables}. A holder after {@code
-   * maxVersion} may have followed the transaction.
-   */
-  KeyVersions(
-      LockHistory history, Set<String> lossyTables, long maxVersion, long confirmedVersion) {
+  /** A holder after {@code maxVersion} may have followed the transaction. */
+  KeyVersions(LockHistory history, Catalog catalog, long maxVersion, long confirmedVersion) {
     this.confirmedVersion = confirmedVersion;
     this.maxVersion = maxVersion;
     this.history = history;
-    this.lossyTables = lossyTables;
-  }
-
-  /** Returns the tables in which different values that a foreign key can reference share a key. */
-  static Set<String> listLossyTables(Catalog catalog) {
-    return catalog.getTables().stream()
-        .map(Table::keys)
-        .flatMap(
-            keys -> Stream.concat(keys.referenceableKeys().stream(), keys.referenceKeys().stream()))
-        .filter(TableKeys.KeyDefinition::isLossy)
-        .map(TableKeys.KeyDefinition::rootName)
-        .collect(Collectors.toSet());
+    this.catalog = catalog;
   }
 
   Writeset skipHolders(Writeset writeset) {
     List<TableAccess> accesses = new ArrayList<>();
     for (TableAccess access : writeset.tables()) {
       long baseVersion = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
-      if (canSkipHolders(access, baseVersion)) {
+      if (access.mode() != TableAccess.Mode.EXCLUSIVE
+          && !access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)) {
         splitByHolder(access, skipCommitsInPlace(baseVersion), accesses);
       } else {
         accesses.add(access);
@@ -86,27 +67,27 @@ final class KeyVersions {
     return highestVersion;
   }
 
-  /**
-   * Skipping a holder also skips the applied writesets before it. They preceded this transaction's
-   * lock if that waited for the holder, which two different values with one lossy key do not.
-   */
-  private boolean canSkipHolders(TableAccess access, long baseVersion) {
-    return access.mode() != TableAccess.Mode.EXCLUSIVE
-        && !access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)
-        && (history.getLastAppliedVersion() <= baseVersion
-            || !lossyTables.contains(access.table()));
-  }
-
-  private long findVersion(long key, boolean isExclusive, long baseVersion) {
-    long version = history.findHolderVersion(key, isExclusive);
+  private long findVersion(long key, boolean includesSharedHolders, long baseVersion) {
+    long version = history.findHolderVersion(key, includesSharedHolders);
     return version > baseVersion && version <= maxVersion ? version : baseVersion;
   }
 
+  /**
+   * Skipping a holder also skips the applied writesets before it. If one of those can have a key of
+   * the table, the transaction must have taken its lock after the holder's commit. Only an
+   * exclusive key that is also a lock proves that: a reference that is removed before its check
+   * locks nothing.
+   */
   private void splitByHolder(TableAccess access, long baseVersion, List<TableAccess> accesses) {
+    boolean skipsAllHolders = history.getLastAppliedVersion(access.table()) <= baseVersion;
+    if (!skipsAllHolders && !catalog.hasLockForEachKey(access.table())) {
+      accesses.add(access);
+      return;
+    }
     Long2ObjectLinkedOpenHashMap<Keys> keysByVersion = new Long2ObjectLinkedOpenHashMap<>(2);
     keysByVersion.put(baseVersion, new Keys());
     for (long key : access.exclusiveKeys()) {
-      long version = findVersion(key, true, baseVersion);
+      long version = findVersion(key, skipsAllHolders, baseVersion);
       keysByVersion.computeIfAbsent(version, absent -> new Keys()).exclusive().add(key);
     }
     for (long key : access.sharedKeys()) {

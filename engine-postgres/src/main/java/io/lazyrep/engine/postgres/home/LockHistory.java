@@ -4,6 +4,8 @@ import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.apply.LatestTableVersions;
+import io.lazyrep.engine.postgres.catalog.Catalog;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
@@ -22,6 +24,7 @@ final class LockHistory {
 
   private Long2LongOpenHashMap newKeys = new Long2LongOpenHashMap();
   private Long2LongOpenHashMap oldKeys = new Long2LongOpenHashMap();
+  private final LatestTableVersions appliedVersions = new LatestTableVersions();
   private long lastAppliedVersion;
 
   /** Must precede the commit, which lets the next holder continue. */
@@ -47,7 +50,13 @@ final class LockHistory {
   }
 
   /** Must precede the apply of {@code writeset}. The parts of a large transaction change no row. */
-  void recordApply(CommittedWriteset writeset) {
+  void recordApply(CommittedWriteset writeset, Catalog catalog) {
+    for (String table : writeset.tables()) {
+      appliedVersions.putVersion(table, writeset.version());
+      for (String parent : catalog.listReferencedTables(table)) {
+        appliedVersions.putVersion(parent, writeset.version());
+      }
+    }
     if (!writeset.tables().isEmpty()
         || !LargeRecord.isLargeRecord(writeset.changes())
         || LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Commit) {
@@ -55,10 +64,10 @@ final class LockHistory {
     }
   }
 
-  /** Returns the last version that held {@code key} here in a conflicting mode, or 0. */
-  long findHolderVersion(long key, boolean isExclusive) {
+  /** Returns the last version that held {@code key} here, or 0. */
+  long findHolderVersion(long key, boolean includesSharedHolders) {
     long version = findVersion(key);
-    return isExclusive ? Math.max(version, findVersion(key ^ SHARED_KEY_MASK)) : version;
+    return includesSharedHolders ? Math.max(version, findVersion(key ^ SHARED_KEY_MASK)) : version;
   }
 
   private long findVersion(long key) {
@@ -69,5 +78,10 @@ final class LockHistory {
   /** The last version that did not commit in place. */
   long getLastAppliedVersion() {
     return lastAppliedVersion;
+  }
+
+  /** The last version that did not commit in place, and can have a key of {@code table}. */
+  long getLastAppliedVersion(String table) {
+    return appliedVersions.getVersion(table);
   }
 }

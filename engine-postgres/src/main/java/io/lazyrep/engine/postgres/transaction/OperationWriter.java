@@ -33,6 +33,7 @@ import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -121,7 +122,7 @@ public final class OperationWriter {
     String command = start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode;
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
-      statementVersions = new StatementVersions(executor, context);
+      statementVersions = new StatementVersions(executor, context, connection, Map.of());
     } else if (context.settings().hasDefaultIsolation()) {
       command += " ISOLATION LEVEL REPEATABLE READ";
     }

@@ -1,24 +1,31 @@
 package io.lazyrep.engine.postgres.transaction;
 
+import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.execution.AnalysisContext;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versions from which a transaction at READ COMMITTED is certified. For each table it is the
- * applied version before the first statement that can have written or locked one of its rows.
+ * applied version before the first statement that can have written or locked one of its rows. An
+ * exclusive lock that follows a read of its table is certified from that read.
  */
 final class StatementVersions {
   private static final int MAX_UNANALYZED_COUNT = 16;
@@ -27,12 +34,20 @@ final class StatementVersions {
 
   private final TransactionExecutor executor;
   private final AnalysisContext context;
-  private final Map<String, Long> tableVersions = new HashMap<>();
+  private final BackendConnection connection;
+  private final FirstUseVersions writeVersions = new FirstUseVersions();
+  private final FirstUseVersions readVersions = new FirstUseVersions();
+
+  /** The reads that precede this attempt. See {@code TransactionStart.readVersions}. */
+  private final FirstUseVersions detachedReadVersions = new FirstUseVersions();
+
+  /** The tables that it had read, and not locked against writers, before a {@code LOCK TABLE}. */
+  private final Set<String> tablesReadBeforeLock = new HashSet<>(0);
+
   private final List<Unanalyzed> unanalyzedStatements = new ArrayList<>(0);
   private long firstVersion = Long.MAX_VALUE;
 
-  /** The version of the first statement that can reach any table. */
-  private long opaqueVersion = Long.MAX_VALUE;
+  private boolean hasRolledBackToSavepoint;
 
   /**
    * {@code LOCK TABLE} reads no row, so its tables count from the next statement, which sees the
@@ -40,7 +55,16 @@ final class StatementVersions {
    */
   private boolean followsTableLock;
 
-  StatementVersions(TransactionExecutor executor, AnalysisContext context) {
+  StatementVersions(
+      TransactionExecutor executor,
+      AnalysisContext context,
+      BackendConnection connection,
+      Map<String, Long> detachedReads) {
+    detachedReads.forEach(
+        (table, version) ->
+            detachedReadVersions.addTables(
+                table.equals(Homing.ALL_TABLES) ? null : List.of(table), version));
+    this.connection = connection;
     this.executor = executor;
     this.context = context;
   }
@@ -54,15 +78,18 @@ final class StatementVersions {
       return;
     } else if (profile.kind() == StatementKind.LOCK) {
       followsTableLock = true;
-      return;
-    } else if (facts.isPlainRead() && !followsTableLock) {
+      if (!readVersions.isEmpty() || !unanalyzedStatements.isEmpty()) {
+        enqueueReadTableQuery();
+      }
       return;
     }
+    hasRolledBackToSavepoint |= profile.kind() == StatementKind.ROLLBACK_TO;
     long version = executor.getAppliedVersion();
-    firstVersion = Math.min(firstVersion, version);
+    if (!facts.isPlainRead() || followsTableLock) {
+      firstVersion = Math.min(firstVersion, version);
+    }
     if (followsTableLock) {
-      opaqueVersion = Math.min(opaqueVersion, version);
-      return;
+      writeVersions.addTables(null, version);
     }
     if (facts.isOpaque()
         && isAnalyzable
@@ -74,12 +101,23 @@ final class StatementVersions {
     }
   }
 
+  private void enqueueReadTableQuery() {
+    connection
+        .enqueue(
+            "SELECT lazyrep_internal.list_unprotected_reads($1::pg_catalog.bool)",
+            hasRolledBackToSavepoint)
+        .thenAccept(
+            result ->
+                result.rows().stream()
+                    .map(row -> executor.getDatabase().getCatalog().findRootName(row.getLong(0)))
+                    .filter(Objects::nonNull)
+                    .forEach(tablesReadBeforeLock::add));
+  }
+
   private void addTables(StatementFacts facts, long version) {
-    List<String> tables = facts.analysis().tables();
-    if (tables == null) {
-      opaqueVersion = Math.min(opaqueVersion, version);
-    } else if (!facts.isPlainRead()) {
-      tables.forEach(table -> tableVersions.merge(table, version, Math::min));
+    readVersions.addTables(facts.analysis().tables(), version);
+    if (!facts.isPlainRead()) {
+      writeVersions.addTables(facts.analysis().tables(), version);
     }
   }
 
@@ -87,7 +125,54 @@ final class StatementVersions {
       CapturedChanges changes, CapturedChanges.VersionAssigner holderFilter) {
     return changes.buildWriteset(
         Math.min(firstVersion, executor.getAppliedVersion()),
-        writeset -> holderFilter.assignVersions(assignVersions(writeset)));
+        writeset ->
+            holderFilter
+                .assignVersions(assignVersions(writeset))
+                .thenApply(
+                    raised -> extendTableLocks(raised, findLockVersions(writeset, changes))));
+  }
+
+  /** Returns the version of the read that precedes each exclusive lock, if there is one. */
+  private Map<String, Long> findLockVersions(Writeset writeset, CapturedChanges changes) {
+    Map<String, Long> versions = new HashMap<>(0);
+    for (TableAccess access : writeset.tables()) {
+      if (access.mode() != TableAccess.Mode.EXCLUSIVE) {
+        continue;
+      }
+      // A truncated partition is locked under its own name.
+      String rootName = executor.getDatabase().getCatalog().getRootName(access.table());
+      // ConflictKeyBuilder gives DDL and TRUNCATE a later version unless their table was queried.
+      boolean isRead =
+          tablesReadBeforeLock.contains(rootName)
+              || (access.stableSinceVersion() <= writeset.snapshotVersion()
+                  && !changes.canCommitInPlace());
+      long version =
+          Math.min(
+              detachedReadVersions.getVersion(rootName),
+              isRead ? readVersions.getVersion(rootName) : FirstUseVersions.UNUSED);
+      if (version != FirstUseVersions.UNUSED) {
+        versions.put(access.table(), version);
+      }
+    }
+    return versions;
+  }
+
+  /** Lowers the snapshot version for {@code lockVersions}. Other accesses keep their versions. */
+  private static Writeset extendTableLocks(Writeset writeset, Map<String, Long> lockVersions) {
+    if (lockVersions.isEmpty()) {
+      return writeset;
+    }
+    List<TableAccess> accesses = new ArrayList<>();
+    for (TableAccess access : writeset.tables()) {
+      long version = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
+      accesses.add(
+          copyWithVersion(
+              access, Math.min(version, lockVersions.getOrDefault(access.table(), version))));
+    }
+    return writeset
+        .withTables(accesses)
+        .withSnapshotVersion(
+            Math.min(writeset.snapshotVersion(), Collections.min(lockVersions.values())));
   }
 
   private Writeset assignVersions(Writeset writeset) {
@@ -107,20 +192,23 @@ final class StatementVersions {
   }
 
   private TableAccess assignVersion(TableAccess access) {
-    long version =
-        Math.min(opaqueVersion, tableVersions.getOrDefault(access.table(), Long.MAX_VALUE));
+    long version = writeVersions.getVersion(access.table());
     if (access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)) {
       // Each lock function has returned only after the previous holders were applied.
       version = executor.getAppliedVersion();
     }
-    return version == Long.MAX_VALUE || version <= access.stableSinceVersion()
+    return version == FirstUseVersions.UNUSED || version <= access.stableSinceVersion()
         ? access
-        : new TableAccess(
-            access.table(),
-            access.mode(),
-            version,
-            access.exclusiveKeys(),
-            access.sharedKeys(),
-            access.scopes());
+        : copyWithVersion(access, version);
+  }
+
+  private static TableAccess copyWithVersion(TableAccess access, long version) {
+    return new TableAccess(
+        access.table(),
+        access.mode(),
+        version,
+        access.exclusiveKeys(),
+        access.sharedKeys(),
+        access.scopes());
   }
 }

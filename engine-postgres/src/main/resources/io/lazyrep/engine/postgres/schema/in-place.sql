@@ -74,3 +74,13 @@ INSERT INTO pg_catalog.pg_init_privs
 SELECT oid, 'pg_proc'::regclass, 0, 'i', proacl FROM pg_proc
 WHERE oid < 10000 AND proname ~ '^lazyrep_pg_(try_)?advisory_'
     AND oid NOT IN (SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass);
+
+-- The relations that this transaction can have read, and that others can still write. ROLLBACK TO
+-- releases the locks of a read, so with has_rolled_back every table counts as read.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_unprotected_reads(has_rolled_back boolean)
+RETURNS SETOF bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT relation_id::bigint FROM lazyrep_internal.own_locks
+        UNION SELECT oid::bigint FROM lazyrep_internal.user_relations WHERE has_rolled_back AND relkind = 'r'
+        EXCEPT SELECT relation_id::bigint FROM lazyrep_internal.own_locks WHERE blocks_writers;
+END $$;

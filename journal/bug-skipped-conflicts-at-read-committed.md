@@ -1,0 +1,34 @@
+# Certification at READ COMMITTED skipped conflicting commits
+
+Found by models that tested isolation and apply.
+
+## Deferrable constraints
+
+**Symptom.** A transaction at home committed rows that violated a deferrable unique, exclusion or foreign key
+constraint. It took a conflicting writeset from another replica, and then a commit in place with the same key.
+
+**Cause.** A key is certified from its last holder that committed in place, which also skips the applied writesets
+before that. This assumed that a common key implies a lock wait. It does not for a deferrable or lossy key, for
+identical rows, or for a reference that is removed before its check.
+
+**Fix.** `LockHistory` keeps the last applied version that can have a key of each table: it wrote the table or one that
+references it. A `FOR KEY SHARE` lock that no written row implies now raises the table's version, so that the stream
+names it. After such a version, `KeyVersions` skips only exclusive holders, and only in a table with a row key and
+immediate, exact constraints. Excluding deferrable constraints after any applied writeset was not built: all of Django's
+foreign keys are deferrable, so unrelated traffic would have aborted its transactions.
+
+## Archive jobs
+
+**Symptom.** A job copied a table, another session inserted a row, and the job's `TRUNCATE` or `DROP TABLE` committed.
+
+**Cause.** The table lock was certified from the last commit in place, and plain reads had no version.
+
+**Fix.** `StatementVersions` keeps the version of the first read of each table, and certifies an exclusive lock that
+follows a read from there. Before `LOCK TABLE`, it asks the backend which tables it has used without such a lock. The
+dispatcher passes on the versions of the reads that ran as transactions of their own.
+
+## Cost and tests
+
+Reasoned: more `40001` in a table that writers away from home use too, and for a transaction that uses a busy table
+before it locks it. `TransactionStart` has a new component. The tests are `commitInPlaceHidesNoAppliedConflict` and
+`jobThatReadsAndThenEmptiesATableLosesNoRow` in `ReadCommittedTest`; all 12 cases failed before the fix.
