@@ -213,7 +213,7 @@ public final class ReplicatedDatabase {
       BackendConnection client, @Nullable LogPosition position) {
     client.enqueue(
         "SELECT lazyrep_internal.seal_transaction("
-            + "$1::pg_catalog.bytea, $2::pg_catalog.int8, $3::pg_catalog.int8)",
+            + "lazyrep_internal.unwrap_secret($1), $2::pg_catalog.int8, $3::pg_catalog.int8)",
         captureContext.secret(),
         position == null ? null : position.version(),
         position == null ? null : position.hash());
@@ -225,7 +225,7 @@ public final class ReplicatedDatabase {
   /** Suspends the row triggers for the session of {@code client}, until its next RESET ALL. */
   public void enqueueTriggerSuspension(BackendConnection client) {
     client.enqueue(
-        "SELECT lazyrep_internal.suspend_row_triggers($1::pg_catalog.bytea)",
+        "SELECT lazyrep_internal.suspend_row_triggers(lazyrep_internal.unwrap_secret($1))",
         captureContext.secret());
   }
 

@@ -4,8 +4,8 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.replica.engine.EngineSnapshot;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,10 +17,13 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   /** The sum is independent of row order. The text of a row has names where it stores OIDs. */
   private static final String CHECKSUM_QUERY =
       """
-      SELECT count(*), (coalesce(sum(hashtextextended(textin(record_out(%s)), 0)), 0)
-        %% 9223372036854775783)::int8
+      SELECT NULL::tid, NULL::xid, int8send(count(*)) || int8send(
+        (coalesce(sum(hashtextextended(textin(record_out(%s)), 0)), 0) %% 9223372036854775783)::int8)
       FROM ONLY %s t
       """;
+
+  private static final String SCAN_TABLE =
+      "SELECT value FROM lazyrep_internal.scan_table($1::oid, $2::text)";
 
   private static final String UNPOPULATED_VIEW = "55000";
 
@@ -41,7 +44,7 @@ public final class ChecksumSnapshot implements EngineSnapshot {
       BackendConnection connection, Applier applier) {
     return connection
         .executeScript(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT lazyrep_internal.check_snapshot("
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT lazyrep_internal.check_snapshot("
                 + applier.getPosition().version()
                 + ")")
         .whenComplete(
@@ -74,7 +77,9 @@ public final class ChecksumSnapshot implements EngineSnapshot {
     // The rollback releases the table's lock, which would block the applier's DDL.
     connection.enqueue("SAVEPOINT checksum");
     var result =
-        connection.enqueueUncached(
+        connection.enqueue(
+            SCAN_TABLE,
+            table.oid(),
             CHECKSUM_QUERY.formatted(table.selectStoredRow("t"), table.name().toSql()));
     connection.sync();
     return connection
@@ -93,8 +98,8 @@ public final class ChecksumSnapshot implements EngineSnapshot {
                 throw new IllegalStateException(
                     "table " + table.name() + " was rewritten after version " + version);
               }
-              Row row = rows.getOnlyRow();
-              return "%d:%016x".formatted(row.getLong(0), row.getLong(1));
+              ByteBuffer sums = ByteBuffer.wrap(rows.getOnlyRow().getBytes(0));
+              return "%d:%016x".formatted(sums.getLong(), sums.getLong());
             });
   }
 }

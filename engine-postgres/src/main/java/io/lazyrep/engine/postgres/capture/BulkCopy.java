@@ -20,11 +20,11 @@ public final class BulkCopy {
   private static final String TABLE_OID =
       "pg_catalog.to_regclass($2::pg_catalog.text)::pg_catalog.oid";
   private static final String BEGIN =
-      "SELECT * FROM lazyrep_internal.begin_bulk_copy($1::pg_catalog.bytea, "
+      "SELECT * FROM lazyrep_internal.begin_bulk_copy(lazyrep_internal.unwrap_secret($1), "
           + TABLE_OID
           + ", $3::pg_catalog.int4, $4::pg_catalog.int8, CURRENT_USER)";
   private static final String EXTRACT =
-      "SELECT * FROM lazyrep_internal.extract_bulk_copy($1::pg_catalog.bytea, "
+      "SELECT * FROM lazyrep_internal.extract_bulk_copy(lazyrep_internal.unwrap_secret($1), "
           + TABLE_OID
           + ", $3::pg_catalog.text)";
 

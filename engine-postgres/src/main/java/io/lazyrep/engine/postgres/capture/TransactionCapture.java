@@ -31,16 +31,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransactionCapture {
   private static final String EXTRACT_ROWS =
-      "SELECT * FROM lazyrep_internal.extract_rows($1::pg_catalog.bytea)";
+      "SELECT * FROM lazyrep_internal.extract_rows(lazyrep_internal.unwrap_secret($1))";
   private static final String EXTRACT_ALL =
-      "SELECT * FROM lazyrep_internal.extract_all($1::pg_catalog.bytea)";
+      "SELECT * FROM lazyrep_internal.extract_all(lazyrep_internal.unwrap_secret($1))";
   private static final String BEGIN_ROW_LOCK_SEARCH =
-      "SELECT * FROM lazyrep_internal.begin_row_lock_search($1::pg_catalog.bytea)";
+      "SELECT * FROM lazyrep_internal.begin_row_lock_search(lazyrep_internal.unwrap_secret($1))";
   private static final String EXTRACT_ROW_LOCKS =
-      "SELECT * FROM lazyrep_internal.extract_row_locks($1::pg_catalog.bytea,"
-          + " $2::pg_catalog.text, $3::pg_catalog.pg_lsn[])";
+      "SELECT * FROM lazyrep_internal.extract_row_locks(lazyrep_internal.unwrap_secret($1),"
+          + " pg_catalog.encode(lazyrep_internal.unwrap_secret($2), 'escape'), $3::pg_catalog.pg_lsn[])";
   private static final String RECORD_DDL =
-      "SELECT lazyrep_internal.record_ddl($1::pg_catalog.bytea,"
+      "SELECT lazyrep_internal.record_ddl(lazyrep_internal.unwrap_secret($1),"
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
 
   private final CaptureContext context;
@@ -213,8 +213,7 @@ public final class TransactionCapture {
   /**
    * Adds the query that ends the transaction's work to the segment. The future fails with {@link
    * PostgresException} if a deferred check fails or the segment was skipped, and with {@link
-   * SqlErrorException} if the transaction cannot be replicated. The context of the error must not
-   * reach the client, because it can show the secret parameter.
+   * SqlErrorException} if the transaction cannot be replicated.
    */
   public CompletableFuture<CapturedChanges> enqueueExtraction(BackendConnection connection) {
     CapturedChanges changes =
@@ -253,7 +252,7 @@ public final class TransactionCapture {
             EXTRACT_ROW_LOCKS,
             consumer,
             context.secret(),
-            context.walTracker().getStartParameter(),
+            context.walTracker().getStartParameter().getBytes(StandardCharsets.US_ASCII),
             walRanges.formatBounds());
     events.whenComplete(
         (done, failure) -> {

@@ -31,9 +31,9 @@ public final class PendingCommit {
   }
 
   private static final String PREPARE =
-      "SELECT lazyrep_internal.prepare_commit($1::pg_catalog.bytea, $2::pg_catalog.bool)";
+      "SELECT lazyrep_internal.prepare_commit(lazyrep_internal.unwrap_secret($1), $2::pg_catalog.bool)";
   private static final String ORDER =
-      "SELECT lazyrep_internal.order_commit($1::pg_catalog.bytea, $2::pg_catalog.int8,"
+      "SELECT lazyrep_internal.order_commit(lazyrep_internal.unwrap_secret($1), $2::pg_catalog.int8,"
           + " $3::pg_catalog.int8, $4::pg_catalog.int8)";
 
   final Owner owner;

@@ -187,7 +187,7 @@ final class IndexChange {
                       BackendConnection builder = Objects.requireNonNull(connection);
                       if (statement.kind() == ConcurrentStatement.Kind.CREATE_INDEX) {
                         builder.query(
-                            "SELECT lazyrep_internal.begin_index_build($1::pg_catalog.bytea)",
+                            "SELECT lazyrep_internal.begin_index_build(lazyrep_internal.unwrap_secret($1))",
                             secret);
                       }
                       buildStartVersion = applier.getPosition().version();

@@ -24,16 +24,16 @@ final class IndexPlanner {
   private static final String TARGET_OID =
       "pg_catalog.to_regclass($2::pg_catalog.text)::pg_catalog.oid";
   private static final String COPY_TABLE =
-      "SELECT lazyrep_internal.copy_table_definition($1::pg_catalog.bytea, %1$s, current_user, $3::pg_catalog.name), %1$s::pg_catalog.int8"
+      "SELECT lazyrep_internal.copy_table_definition(lazyrep_internal.unwrap_secret($1), %1$s, current_user, $3::pg_catalog.name), %1$s::pg_catalog.int8"
           .formatted(TARGET_OID);
   private static final String PLAN_CREATION =
       """
       SELECT pg_catalog.convert_to(index_name, 'UTF8'), is_name_taken,
         pg_catalog.convert_to(definition, 'UTF8'), runs_user_code, needs_ordinary_build
-      FROM lazyrep_internal.plan_index_creation($1::pg_catalog.bytea, $2::pg_catalog.oid, $3::pg_catalog.name)
+      FROM lazyrep_internal.plan_index_creation(lazyrep_internal.unwrap_secret($1), $2::pg_catalog.oid, $3::pg_catalog.name)
       """;
   private static final String PLAN_DROP =
-      "SELECT table_id, pg_catalog.convert_to(index_name, 'UTF8') FROM lazyrep_internal.plan_index_drop($1::pg_catalog.bytea, %s, current_user)"
+      "SELECT table_id, pg_catalog.convert_to(index_name, 'UTF8') FROM lazyrep_internal.plan_index_drop(lazyrep_internal.unwrap_secret($1), %s, current_user)"
           .formatted(TARGET_OID);
   private static final String DUPLICATE_TABLE = "42P07";
 

@@ -23,7 +23,9 @@ public final class SchemaInstaller {
   private static final List<String> SCRIPTS =
       List.of(
           "base.sql",
+          "secret.sql",
           "images.sql",
+          "scan.sql",
           "collations.sql",
           "capture.sql",
           "roles.sql",
@@ -114,9 +116,8 @@ public final class SchemaInstaller {
     String script =
         readScripts(SCRIPTS)
             .replace("@OUTPUT_SETTINGS@", outputSettings)
-            .replace(
-                "@EVENT_PLANNER_SETTINGS@",
-                EVENT_PLANNER_SETTINGS + (canRestrictViews ? ALLOW_VIEWS : ""))
+            .replace("@EVENT_PLANNER_SETTINGS@", EVENT_PLANNER_SETTINGS + "@ALLOW_VIEWS@")
+            .replace("@ALLOW_VIEWS@", canRestrictViews ? ALLOW_VIEWS : "")
             .replace("'@SECRET_HASH@'", "pg_catalog.decode('" + hashSecret(secret) + "', 'hex')");
     return connection.executeScript(script).thenAccept(result -> {});
   }

@@ -9,7 +9,7 @@ BEGIN
     FOR function_id IN
         SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
-            'run_as_owner(oid, text, anyelement, boolean)']) signature
+            'require_lossless_text(anyelement, text)', 'run_as_owner(oid, text, anyelement, boolean)']) signature
     LOOP
         CONTINUE WHEN function_id IS NULL;
         EXECUTE format('ALTER EXTENSION plpgsql DROP FUNCTION %1$s; DROP FUNCTION %1$s', function_id);
@@ -388,7 +388,8 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.begin_table_copy(table_id regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE format('LOCK TABLE ONLY %1$s; DELETE FROM ONLY %1$s', table_id);
+    EXECUTE format('LOCK TABLE ONLY %s', table_id);
+    PERFORM lazyrep_internal.run_as_owner(table_id, format('DELETE FROM ONLY %s', table_id), 0, false, true);
     UPDATE pg_constraint SET convalidated = false WHERE confrelid = table_id;
 END $$;
 
@@ -403,7 +404,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true
     WHERE oid = view_id;
-    EXECUTE format('DELETE FROM ONLY %s', view_id);
+    PERFORM lazyrep_internal.run_as_owner(view_id, format('DELETE FROM ONLY %s', view_id), 0, false, true);
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.end_view_copy(view_id regclass) RETURNS void

@@ -88,8 +88,8 @@ DECLARE
     first_page bigint := state[3];
     search_page_count bigint := 1;
     found_count bigint;
-    query text := format('SELECT $1, record_send(t.*) FROM ONLY %s t', table_id::regclass);
-    own_rows text := 'WHERE t.ctid >= $2 AND t.xmin = $3 AND t.cmin = $4';
+    query text := 'SELECT NULL::tid, NULL::xid, %s FROM ONLY %s t';
+    own_rows CONSTANT text := ' WHERE t.ctid >= ''(%s,0)'' AND t.xmin = %L::xid AND t.cmin = %L::cid';
 BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can record copied rows';
@@ -111,13 +111,16 @@ BEGIN
     WHILE first_page > 0 LOOP
         first_page := greatest(0, first_page - search_page_count);
         search_page_count := 16 * search_page_count;
-        EXECUTE format('SELECT count(*) FROM ONLY %s t %s', table_id::regclass, own_rows) INTO found_count
-        USING 0, format('(%s,0)', first_page)::tid, state[4]::text::xid, state[5]::text::cid;
+        SELECT encode(value, 'escape') INTO found_count
+        FROM lazyrep_internal.scan_table(table_id, format(query || own_rows,
+            'textsend(count(*)::text)', table_id::regclass, first_page, state[4], state[5]));
         EXIT WHEN found_count >= row_count;
     END LOOP;
-    RETURN QUERY EXECUTE concat_ws(' ', query, CASE
-        WHEN state[3] > 0 OR current_setting('transaction_isolation') <> 'repeatable read' THEN own_rows END)
-    USING table_id::bigint, format('(%s,0)', first_page)::tid, state[4]::text::xid, state[5]::text::cid;
+    IF state[3] > 0 OR current_setting('transaction_isolation') <> 'repeatable read' THEN
+        query := query || own_rows;
+    END IF;
+    RETURN QUERY SELECT table_id::bigint, value FROM lazyrep_internal.scan_table(table_id,
+        format(query, 'record_send(t.*)', table_id::regclass, first_page, state[4], state[5]));
     GET DIAGNOSTICS found_count = ROW_COUNT;
     IF found_count <> row_count THEN
         RAISE serialization_failure

@@ -139,12 +139,9 @@ BEGIN
     -- The event supersedes the earlier ones of the table, which include the writes of the client's
     -- AFTER TRUNCATE triggers that have already fired.
     IF pg_relation_size(TG_RELID) > 0 THEN
-        EXECUTE format(
-            'INSERT INTO lazyrep_internal.events (kind, relation_id, second_value) '
-                'SELECT %L, $1, %s FROM ONLY %s t',
-            CASE WHEN lazyrep_internal.has_binary_images(TG_RELID) THEN 'b' ELSE 't' END,
-            lazyrep_internal.get_image_expression(TG_RELID), TG_RELID::regclass)
-        USING TG_RELID;
+        INSERT INTO lazyrep_internal.events (kind, relation_id, second_value)
+        SELECT (SELECT CASE WHEN lazyrep_internal.has_binary_images(TG_RELID) THEN 'b' ELSE 't' END::"char"),
+            TG_RELID, lazyrep_internal.scan_images(TG_RELID);
     END IF;
     RETURN NULL;
 END $$;
@@ -185,12 +182,17 @@ BEGIN
         AND refclassid = 'pg_class'::regclass;
 END $$;
 
--- Gives the right triggers to the tables among relation_ids.
+-- Gives the right triggers to the tables among relation_ids. The applier also gives each owner its
+-- scanner, which a client's transaction would otherwise create for each scan.
 CREATE OR REPLACE FUNCTION lazyrep_internal.install_capture_triggers(relation_ids oid[])
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     relation record;
 BEGIN
+    IF current_setting('session_replication_role') = 'replica' THEN
+        PERFORM lazyrep_internal.prepare_scanner(relowner)
+        FROM lazyrep_internal.user_relations WHERE oid = ANY (relation_ids);
+    END IF;
     FOR relation IN
         SELECT oid, relkind FROM lazyrep_internal.user_relations
         WHERE oid = ANY (relation_ids) AND relkind IN ('r', 'p') ORDER BY nspname, relname

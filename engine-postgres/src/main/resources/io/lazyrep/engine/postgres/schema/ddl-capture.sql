@@ -44,11 +44,9 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.record_all_rows(table_id oid) RETURN
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lazyrep_internal.check_object_references(table_id, NULL::integer);
-    EXECUTE format(
-        'INSERT INTO lazyrep_internal.events (kind, relation_id, second_value) '
-            'SELECT %L, %s, %s FROM ONLY %s t',
-        CASE WHEN lazyrep_internal.has_binary_images(table_id) THEN 'B' ELSE 'C' END, table_id,
-        lazyrep_internal.get_image_expression(table_id), table_id::regclass);
+    INSERT INTO lazyrep_internal.events (kind, relation_id, second_value)
+    SELECT (SELECT CASE WHEN lazyrep_internal.has_binary_images(table_id) THEN 'B' ELSE 'C' END::"char"),
+        table_id, lazyrep_internal.scan_images(table_id);
     PERFORM lazyrep_internal.record_table_names();
 END $$;
 

@@ -34,11 +34,12 @@ LANGUAGE sql STABLE AS $$
             JOIN pg_proc ON oid = function_id WHERE provolatile <> 'i')
 $$;
 
--- The expressions that PostgreSQL evaluates when the applier writes a row.
+-- The expressions that PostgreSQL evaluates when the applier plans a statement or writes a row.
 CREATE OR REPLACE VIEW lazyrep_internal.row_expressions (table_id, expression) AS
     SELECT conrelid, conbin FROM pg_constraint WHERE contype = 'c' AND conrelid >= 16384
     UNION ALL SELECT indrelid, indexprs FROM pg_index WHERE indexprs IS NOT NULL
     UNION ALL SELECT indrelid, indpred FROM pg_index WHERE indpred IS NOT NULL
+    UNION ALL SELECT stxrelid, stxexprs FROM pg_statistic_ext WHERE stxexprs IS NOT NULL
     UNION ALL SELECT adrelid, adbin FROM pg_attrdef
         JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> ''
     UNION ALL SELECT relid::oid, partexprs FROM pg_partitioned_table, pg_partition_tree(partrelid)

@@ -149,21 +149,26 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.fit_partition(
   table_id oid, new_row anyelement, column_name text, sequence regclass, value bigint)
 RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
-  condition text := pg_get_partition_constraintdef(table_id);
-  fits boolean;
+  condition text;
 BEGIN
-  -- A key expression must not run with the rights of this function.
-  IF strpos(condition, column_name) > 0 AND NOT EXISTS (
-    SELECT FROM pg_partitioned_table
-    WHERE partrelid IN (SELECT pg_partition_ancestors(table_id)) AND partexprs IS NOT NULL)
+  -- Reading the condition evaluates key expressions, which must not run with the rights of this
+  -- function. An ancestor that is newer than the snapshot may have one.
+  IF NOT EXISTS (
+    SELECT FROM pg_partition_ancestors(table_id) WHERE relid <> table_id AND NOT EXISTS (
+      SELECT FROM pg_partitioned_table WHERE partrelid = relid AND partexprs IS NULL))
   THEN
+    condition := pg_get_partition_constraintdef(table_id);
+  END IF;
+  IF strpos(condition, column_name) > 0 THEN
     FOR draw_count IN 1 .. CASE WHEN condition ~ 'satisfies_hash_partition' THEN 10000 ELSE 1 END LOOP
       IF draw_count > 1 THEN
         value := lazyrep_internal.draw_value(sequence);
       END IF;
-      EXECUTE format('SELECT %s FROM (SELECT ($1).*) t', condition) INTO fits
-      USING (SELECT jsonb_populate_record(new_row, jsonb_build_object(column_name, value)));
-      IF fits THEN
+      -- A bound can have a domain with checks.
+      IF EXISTS (SELECT FROM lazyrep_internal.query_as_owner(table_id,
+        'SELECT NULL::tid, NULL::xid, NULL::bytea FROM (SELECT ($1).*) t WHERE ' || condition,
+        (SELECT jsonb_populate_record(new_row, jsonb_build_object(column_name, fit_partition.value))), false))
+      THEN
         RETURN value;
       END IF;
     END LOOP;

@@ -65,21 +65,17 @@ RETURN CASE WHEN type_id < 10000
     THEN type_id IN ('xml'::regtype, 'xml[]'::regtype, 'tsquery'::regtype, 'tsquery[]'::regtype)
     ELSE lazyrep_internal.build_loss_condition(type_id, 'value', false) IS NOT NULL END;
 
--- Returns "value", whose type can_lose_information, or refuses it.
-CREATE OR REPLACE FUNCTION lazyrep_internal.require_lossless_text(value anyelement, column_name text)
-RETURNS anyelement LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    is_lossy boolean;
+-- Returns true, or refuses the value. PL/pgSQL would check the domains of a value that it receives.
+CREATE OR REPLACE FUNCTION lazyrep_internal.require_lossless_text(is_lossy boolean, column_name text)
+RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    EXECUTE 'SELECT ' || lazyrep_internal.build_loss_condition(pg_typeof(value), '$1', false)
-    INTO is_lossy USING value;
     IF is_lossy THEN
         PERFORM lazyrep_internal.refuse(
             format('a value of column %I cannot be replicated: it changes when it is read back',
                 column_name),
             'Cast a tsquery to text and back. Store an xml declaration only in a column of type xml.');
     END IF;
-    RETURN value;
+    RETURN true;
 END $$;
 
 -- The SQL expression for the image of the row with the alias "t". As in a trigger, a virtual column
@@ -88,16 +84,21 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.get_image_expression(table_id oid) R
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
-        SELECT format('lazyrep_internal.encode_%s_image(%s)',
+        SELECT format(CASE WHEN count(loss_check) = 0 THEN 'lazyrep_internal.encode_%2$s_image(%3$s)'
+                ELSE 'CASE WHEN %s THEN lazyrep_internal.encode_%s_image(%s) END' END,
+            string_agg(loss_check, ' AND ' ORDER BY attnum),
             CASE WHEN lazyrep_internal.has_binary_images(table_id) THEN 'binary' ELSE 'text' END,
             CASE WHEN count(special_field) = 0 THEN 't.*' ELSE 'ROW('
                 || string_agg(coalesce(special_field, format('t.%I', attname)), ', ' ORDER BY attnum)
                 || ')' END)
         FROM pg_attribute, LATERAL (SELECT CASE
             WHEN attgenerated = 'v' THEN 'NULL::' || format_type(atttypid, -1)
-            WHEN lazyrep_internal.can_lose_information(atttypid) THEN coalesce(
-                format('t.%I', attname) || lazyrep_internal.get_image_cast(atttypid),
-                format('lazyrep_internal.require_lossless_text(t.%1$I, %1$L)', attname))
-            END) fields (special_field)
+            WHEN lazyrep_internal.can_lose_information(atttypid)
+                THEN format('t.%I', attname) || lazyrep_internal.get_image_cast(atttypid)
+            END) fields (special_field),
+            LATERAL (SELECT CASE WHEN special_field IS NULL AND lazyrep_internal.can_lose_information(atttypid)
+                THEN format('lazyrep_internal.require_lossless_text(%s, %L)',
+                    lazyrep_internal.build_loss_condition(atttypid, format('t.%I', attname), false), attname)
+            END) checks (loss_check)
         WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped);
 END $$;

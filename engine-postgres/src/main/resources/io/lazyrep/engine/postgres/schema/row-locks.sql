@@ -182,10 +182,39 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.scan_locked_rows(table_id oid, lockers xid[], min_multixact xid)
 RETURNS SETOF bytea LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN QUERY EXECUTE format(
-        'SELECT %s FROM ONLY %s t WHERE t.xmax <> ''0''::xid AND lazyrep_internal.is_locked_by(t.xmax, $1, $2)',
-        lazyrep_internal.get_lock_image_expression(table_id), table_id::regclass)
-    USING lockers, min_multixact;
+    RETURN QUERY SELECT value FROM lazyrep_internal.scan_table(table_id, format(
+        'SELECT t.ctid, t.xmax, %s FROM ONLY %s t '
+            'WHERE t.xmax <> ''0''::xid AND lazyrep_internal.is_locked_by(t.xmax, %L, %L)',
+        lazyrep_internal.get_lock_image_expression(table_id), table_id::regclass, lockers, min_multixact));
+END $$;
+
+-- Returns the given locks that this transaction holds, each with its row if that is visible. With
+-- needs_probe, an exclusive lock of a subtransaction is its own if it does not block a share lock. A
+-- shared lock of an unknown subtransaction counts as its own.
+CREATE OR REPLACE FUNCTION lazyrep_internal.fetch_locked_rows(
+    table_id oid, row_ids tid[], kinds "char"[], subtransactions xid8[], needs_probe boolean)
+RETURNS TABLE (row_id tid, kind "char", subtransaction xid8, image bytea, row_xmax xid)
+LANGUAGE plpgsql AS $$
+#variable_conflict use_column
+DECLARE
+    query CONSTANT text := 'SELECT t.ctid, t.xmax, %s FROM ONLY %s t WHERE t.ctid = ANY (%L::tid[]) %s';
+    shareable_ids tid[];
+BEGIN
+    IF needs_probe THEN
+        shareable_ids := ARRAY(SELECT row_id FROM lazyrep_internal.fetch_rows(table_id, format(
+            query, 'NULL::bytea', table_id::regclass, ARRAY(
+                SELECT row_id FROM unnest(row_ids, kinds, subtransactions) l (row_id, kind, subtransaction)
+                WHERE subtransaction IS NOT NULL AND kind NOT IN ('k', 's')), 'FOR SHARE SKIP LOCKED')));
+    END IF;
+    -- A full join cannot be a nested loop, whose time would be quadratic. OFFSET keeps it a full one.
+    RETURN QUERY SELECT row_id, kind, subtransaction, value, row_xmax FROM (
+        SELECT * FROM unnest(row_ids, kinds, subtransactions) l (row_id, kind, subtransaction)
+        FULL JOIN lazyrep_internal.fetch_rows(table_id, format(query,
+            lazyrep_internal.get_lock_image_expression(table_id), table_id::regclass, row_ids, '')) USING (row_id)
+        FULL JOIN (SELECT unnest(shareable_ids), true) probed (row_id, is_shareable) USING (row_id)
+        OFFSET 0) row_locks
+    WHERE CASE WHEN NOT needs_probe OR subtransaction IS NULL OR kind IN ('k', 's') THEN true
+        WHEN is_shareable THEN pg_xact_status(subtransaction) = 'in progress' END;
 END $$;
 
 DROP FUNCTION IF EXISTS lazyrep_internal.check_lost_key_share;
@@ -203,7 +232,6 @@ DECLARE
     is_read_committed boolean := current_setting('transaction_isolation') <> 'repeatable read';
     wal_end pg_lsn := split_part(search, ' ', 2);
     locked record;
-    image_query text;
     row_lock record;
     latest_id tid;
     moved_ids tid[];
@@ -240,17 +268,6 @@ BEGIN
         GROUP BY table_id
     LOOP
         relation_id := locked.table_id;
-        -- An exclusive lock is this transaction's own if it does not block a share lock. A shared lock
-        -- of an unknown subtransaction counts as its own.
-        image_query := format(
-            'SELECT l.*, v.* FROM unnest($1, $2, $3) l (row_id, kind, subtransaction) LEFT JOIN LATERAL '
-                '(SELECT %s, t.xmax FROM ONLY %s t WHERE t.ctid = l.row_id OFFSET 0) v (image, row_xmax) ON true %s',
-            lazyrep_internal.get_lock_image_expression(relation_id), relation_id::regclass,
-            CASE WHEN locked.needs_probe THEN format(
-                'WHERE CASE WHEN l.subtransaction IS NULL OR l.kind IN (''k'', ''s'') THEN true '
-                    'WHEN EXISTS (SELECT FROM ONLY %s t WHERE t.ctid = l.row_id FOR SHARE SKIP LOCKED) '
-                    'THEN pg_xact_status(l.subtransaction) = ''in progress'' END',
-                relation_id::regclass) END);
         IF locked.key_share_count > 0 THEN
             found_key_shares := '{}';
             min_multixact := (SELECT relminmxid FROM pg_class WHERE oid = locked.table_id);
@@ -259,7 +276,8 @@ BEGIN
         LOOP
             moved_ids := '{}';
             moved_subtransactions := '{}';
-            FOR row_lock IN EXECUTE image_query USING locked.row_ids, locked.kinds, locked.subtransactions
+            FOR row_lock IN SELECT * FROM lazyrep_internal.fetch_locked_rows(
+                relation_id, locked.row_ids, locked.kinds, locked.subtransactions, locked.needs_probe)
             LOOP
                 IF row_lock.kind = 'k' AND is_read_committed THEN
                     IF row_lock.image IS NULL THEN

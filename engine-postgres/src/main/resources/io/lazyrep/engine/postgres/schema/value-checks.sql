@@ -33,9 +33,11 @@ BEGIN
     IF condition IS NULL THEN
         RETURN;
     END IF;
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s t WHERE %s)', CASE WHEN num_nulls(new_row) = 1
-        THEN 'ONLY ' || table_id::regclass ELSE '(SELECT ($1).*)' END, condition)
-    INTO is_dangling USING new_row;
+    IF num_nulls(new_row) = 1 THEN
+        is_dangling := lazyrep_internal.has_matching_row(table_id, condition);
+    ELSE
+        EXECUTE format('SELECT %s FROM (SELECT ($1).*) t', condition) INTO is_dangling USING new_row;
+    END IF;
     IF is_dangling THEN
         PERFORM lazyrep_internal.refuse(
             format('a row of table %s cannot be replicated: it refers to an object that does not exist',
@@ -50,7 +52,6 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.check_dropped_references() RETURNS v
 LANGUAGE plpgsql AS $$
 DECLARE
     candidate record;
-    is_dangling boolean;
 BEGIN
     IF NOT EXISTS (SELECT FROM lazyrep_internal.own_events
         WHERE (kind = 'D' AND first_value = 'false')
@@ -69,9 +70,7 @@ BEGIN
             EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', candidate.table_id);
             PERFORM lazyrep_internal.record_table_locks('');
         END IF;
-        EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s t WHERE %s)',
-            candidate.table_id, candidate.condition) INTO is_dangling;
-        IF is_dangling THEN
+        IF lazyrep_internal.has_matching_row(candidate.table_id, candidate.condition) THEN
             PERFORM lazyrep_internal.refuse(
                 format('table %s would keep the id of a dropped object, which differs between replicas',
                     candidate.table_id),

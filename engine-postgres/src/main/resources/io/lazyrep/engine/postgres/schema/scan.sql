@@ -1,0 +1,120 @@
+-- The agent's queries on the tables of clients. Planning alone runs client code: it inlines the
+-- functions in a table's index, statistics and check expressions, and calls those with constant
+-- arguments. So these queries run as the table's owner, in a subtransaction that is rolled back.
+
+-- Like prepare_runner, for a query with the columns of scan_table.
+CREATE OR REPLACE FUNCTION lazyrep_internal.prepare_scanner(role_id oid) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+    scanner text := 'lazyrep_private.scan_as_' || role_id::text;
+BEGIN
+    IF to_regproc(scanner) IS NULL THEN
+        PERFORM lazyrep_internal.run_local_ddl(format($definition$
+            CREATE FUNCTION %1$s(query text, argument anyelement)
+            RETURNS TABLE (row_id tid, row_xmax xid, value bytea)
+            LANGUAGE plpgsql SECURITY DEFINER SET row_security = off
+            AS 'BEGIN RETURN QUERY EXECUTE query USING argument; END';
+            ALTER EXTENSION plpgsql ADD FUNCTION %1$s
+        $definition$, scanner));
+        UPDATE pg_proc SET proowner = role_id WHERE oid = scanner::regproc;
+    END IF;
+    RETURN scanner;
+END $$;
+
+-- Runs DDL without the event triggers that would replicate it.
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_local_ddl(script text) RETURNS void
+LANGUAGE plpgsql SET session_replication_role = replica AS $$
+BEGIN
+    EXECUTE script;
+END $$;
+
+-- Runs the query as the owner of table_id, with the argument as $1. With uses_view, it reads through a
+-- view of the superuser, which needs no privilege and bypasses policies. A view has no $1.
+CREATE OR REPLACE FUNCTION lazyrep_internal.query_as_owner(
+    table_id oid, query text, argument anyelement, uses_view boolean)
+RETURNS TABLE (row_id tid, row_xmax xid, value bytea) LANGUAGE plpgsql AS $$
+DECLARE
+    owner_id oid := (SELECT relowner FROM pg_class WHERE oid = table_id);
+    view_name text;
+    is_complete boolean := false;
+BEGIN
+    IF owner_id IS NULL THEN
+        RAISE serialization_failure USING MESSAGE = format(
+            'table %s was created after the snapshot of this transaction', table_id::regclass);
+    END IF;
+    IF uses_view THEN
+        view_name := 'lazyrep_internal.scan_' || lazyrep_pg_backend_pid()::text;
+        PERFORM lazyrep_internal.run_local_ddl(format(
+            'CREATE VIEW %1$s (row_id, row_xmax, value) AS %2$s; GRANT SELECT ON %1$s TO PUBLIC',
+            view_name, query));
+        query := 'TABLE ' || view_name;
+    END IF;
+    RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2)', lazyrep_internal.prepare_scanner(owner_id))
+    USING query, argument;
+    -- The rollback removes the settings, cursors and writes of the client's code.
+    is_complete := true;
+    RAISE SQLSTATE 'LZ002';
+EXCEPTION WHEN SQLSTATE 'LZ002' THEN
+    IF NOT is_complete THEN
+        RAISE;
+    END IF;
+END $$;
+
+-- Returns the result of a query on all rows of table_id. The owner can lack a privilege, or be subject
+-- to forced row security.
+CREATE OR REPLACE FUNCTION lazyrep_internal.scan_table(table_id oid, query text)
+RETURNS TABLE (row_id tid, row_xmax xid, value bytea) LANGUAGE plpgsql @ALLOW_VIEWS@ AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM lazyrep_internal.query_as_owner(table_id, query, 0, false);
+EXCEPTION WHEN insufficient_privilege THEN
+    IF current_setting('transaction_read_only')::boolean THEN
+        PERFORM lazyrep_internal.refuse(
+            format('a read-only transaction cannot replicate its locks in table %s, whose owner cannot read every row',
+                table_id::regclass),
+            'Do not use SET TRANSACTION READ ONLY after a write or a row lock.');
+    END IF;
+    RETURN QUERY SELECT * FROM lazyrep_internal.query_as_owner(table_id, query, 0, true);
+END $$;
+
+-- Like scan_table, for a short and frequent query. It runs as the caller if the expressions of the
+-- table have only built-in functions and types. The planner reads the latest definition, and the test
+-- reads that of the snapshot. They are equal while the row of applied_shared_objects, which each schema
+-- change updates, is unchanged. The lock keeps it so until the rollback.
+CREATE OR REPLACE FUNCTION lazyrep_internal.fetch_rows(table_id oid, query text)
+RETURNS TABLE (row_id tid, row_xmax xid, value bytea) LANGUAGE plpgsql AS $$
+DECLARE
+    is_complete boolean := false;
+BEGIN
+    IF (SELECT relforcerowsecurity FROM pg_class WHERE oid = table_id) THEN
+        BEGIN
+            LOCK TABLE lazyrep_internal.applied_shared_objects IN SHARE MODE NOWAIT;
+            IF EXISTS (SELECT FROM lazyrep_internal.applied_shared_objects WHERE xmax = 0) AND NOT EXISTS (
+                SELECT FROM lazyrep_internal.row_expressions e
+                WHERE e.table_id = fetch_rows.table_id AND expression::text ~ '(?i)(funcid|type|typeid) \d{5}')
+            THEN
+                RETURN QUERY EXECUTE query;
+                is_complete := true;
+            END IF;
+            RAISE lock_not_available;
+        EXCEPTION WHEN lock_not_available THEN
+            NULL;
+        END;
+    END IF;
+    IF NOT is_complete THEN
+        RETURN QUERY SELECT * FROM lazyrep_internal.scan_table(table_id, query);
+    END IF;
+END $$;
+
+-- Returns the image of each row of the table.
+CREATE OR REPLACE FUNCTION lazyrep_internal.scan_images(table_id oid) RETURNS SETOF bytea
+LANGUAGE sql AS $$
+    SELECT value FROM lazyrep_internal.scan_table(table_id, format('SELECT t.ctid, t.xmax, %s FROM ONLY %s t',
+        lazyrep_internal.get_image_expression(table_id), table_id::regclass))
+$$;
+
+-- Whether the condition holds for a row of the table, which has the alias "t".
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_matching_row(table_id oid, condition text) RETURNS boolean
+LANGUAGE sql AS $$
+    SELECT EXISTS (SELECT FROM lazyrep_internal.scan_table(table_id, format(
+        'SELECT t.ctid, t.xmax, NULL::bytea FROM ONLY %s t WHERE %s LIMIT 1', table_id::regclass, condition)))
+$$;

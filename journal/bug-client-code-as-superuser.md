@@ -1,0 +1,41 @@
+# A client's function ran as the superuser
+
+Found by a model that tested the guards. A role that could only create objects in one schema put its function into an
+index, a statistics object or a domain. `verify`, `ADD COLUMN`, `UPDATE` or `INSERT` then ran it as `lazyrep_agent`.
+
+The planner inlines and folds the index, statistics and check expressions of each table in a query, as the current
+user, and the agent scanned tables as the superuser. PL/pgSQL also checks a composite domain that it receives.
+
+## Where the agent plans a query on a client's table
+
+| place | role now |
+|---|---|
+| `ChecksumSnapshot`, for `verify`, backups and rebuilds | The owner, through `scan_table` |
+| `capture_truncate`, `record_all_rows`, `extract_bulk_copy` | The same |
+| `check_object_references`, `check_dropped_references`, `scan_locked_rows` | The same |
+| `extract_row_locks` | The same. Under forced row security the superuser, if `fetch_rows` proves that the table has no client code. |
+| `fit_partition`, whose bounds can have domains | The owner, through `query_as_owner` |
+| `begin_table_copy`, `begin_view_copy` | The owner, through `run_as_owner` |
+| `RowStatements`, `KeyDeriver`, `IndexKeyVerifier` | The owner if the table `needsOwnerRights`, which now covers statistics |
+| `BulkInserter`, `BulkDeleter`, `LaneFunction`, `TableProbes` | The superuser, and only for the other tables |
+| `RowSizeVerifier`, replayed DDL | The owner or the client's role, as before |
+| `ANALYZE`, `REINDEX`, `TRUNCATE`, `publish_index` | PostgreSQL itself changes to the owner. |
+| The import: `pg_restore`, `TableFiles`, `ContentSummary`, `ImageQuery` | Still the superuser of the staging server. Like any restore, it trusts the source's schema. |
+
+`scan_table` rolls its subtransaction back, because a function could otherwise leave a `search_path` for the superuser.
+If the owner cannot read every row, it reads through a view that lasts for that subtransaction. Refusing functions in
+such tables would have broken ordinary schemas with forced row security. `require_lossless_text` now receives only a
+boolean.
+
+Reading the scripts showed one more way. PL/pgSQL resolves the types of variables once for each backend, so a client that
+called `encode_fields` first, with its own domain `text` in the search path, had that domain's check run for the superuser.
+`activate.sql` now revokes every function with such a variable from `PUBLIC`.
+
+## Cost and test
+
+Reasoned, not measured: a scan copies its result twice more, and a commit with row locks starts two subtransactions for each
+table. A table with client functions in statistics loses parallel apply and prefetching. A transaction that becomes
+read-only after it has locked rows gets `0A000` if its scan needs the view.
+
+`AgentIsolationTest` puts a function that reports its role and context into 14 kinds of definitions, and runs DML, locks,
+`COPY`, DDL, `verify` and a backup in a seeded order.
