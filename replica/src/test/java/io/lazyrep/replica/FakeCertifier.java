@@ -121,7 +121,7 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Cancellable subscribeToNotifications(
-      long version, BiConsumer<Long, List<Notification>> listener) {
+      long version, BiConsumer<Long, List<Notification>> listener, LongConsumer lossListener) {
     throw new UnsupportedOperationException();
   }
 

@@ -193,4 +193,13 @@ class PostgresSessionTest {
         .findFirst()
         .orElse(0);
   }
+
+  @Test
+  void refusesAnotherIsolationLevelAfterTheFirstQuery() throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "BEGIN; SELECT count(*) FROM pg_class");
+      execute(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      assertFails(connection, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "25001");
+    }
+  }
 }

@@ -310,7 +310,8 @@ class CertifierScenarioTest {
   @Test
   void streamsNotificationsOnceAcrossLeaderChange() {
     List<Long> versions = new ArrayList<>();
-    client.subscribeToNotifications(1, (version, notifications) -> versions.add(version));
+    client.subscribeToNotifications(
+        1, (version, notifications) -> versions.add(version), lostVersion -> {});
     for (String leaderId : List.of("certifier-2", "certifier-3")) {
       submit(10, List.of(new Notification("channel", "")), List.of(), verdict -> {});
       certifiers.consensus.elect(leaderId, certifiers.nodeIds);

@@ -24,6 +24,6 @@ public sealed interface DispatcherMessage {
   /** The reply is Backends. */
   record ListBackends(long requestId) implements DispatcherMessage {}
 
-  /** A client's CancelRequest for a session of another dispatcher. No reply. */
-  record ForwardCancel(int processId, int secret) implements DispatcherMessage {}
+  /** A client's CancelRequest for a session of another dispatcher. The reply is CancelForwarded. */
+  record ForwardCancel(long requestId, int processId, int secret) implements DispatcherMessage {}
 }

@@ -17,6 +17,11 @@ public sealed interface ReplicaMessage {
 
   record Backends(long requestId, List<BackendActivity> backends) implements ReplicaMessage {}
 
-  /** Passes a ForwardCancel on. No reply. */
-  record Cancel(int processId, int secret) implements ReplicaMessage {}
+  /** Passes a ForwardCancel on. The reply is Found. */
+  record Cancel(long requestId, int processId, int secret) implements ReplicaMessage {}
+
+  /**
+   * The session has the request of a ForwardCancel, or no responding dispatcher has the session.
+   */
+  record CancelForwarded(long requestId) implements ReplicaMessage {}
 }

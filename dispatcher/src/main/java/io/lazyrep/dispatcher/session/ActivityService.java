@@ -34,6 +34,9 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
   /** A slower replica's sessions are listed without the waits of their backends. */
   private static final Duration BACKENDS_TIMEOUT = Duration.ofMillis(500);
 
+  /** Above the time for which a replica waits for the other dispatchers. */
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(3);
+
   /** Beyond this total, a listing has only the start of each query. */
   private static final int MAX_QUERY_CHARS = 2 << 20;
 
@@ -69,6 +72,8 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
   private final Map<NodeConfig, Cancellable> connections = new LinkedHashMap<>();
   private final Map<Link<DispatcherMessage>, Integer> unansweredPings = new LinkedHashMap<>();
   private final Map<Long, Listing> listings = new HashMap<>();
+  private final Map<Long, Runnable> cancelCompletions = new HashMap<>();
+  private long lastCancelId;
   private long lastListingId;
   private long clockOffsetMicros;
 
@@ -128,9 +133,17 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
         session.signal(signal.terminates());
       }
       link.send(new DispatcherMessage.Found(signal.requestId(), isFound ? signal.user() : null));
-    } else if (message instanceof ReplicaMessage.Cancel cancel
-        && server.sessions.containsKey(cancel.processId())) {
-      server.registry.cancel(new SessionRegistry.CancelKey(cancel.processId(), cancel.secret()));
+    } else if (message instanceof ReplicaMessage.Cancel cancel) {
+      SessionMonitor session = server.sessions.get(cancel.processId());
+      var reply =
+          new DispatcherMessage.Found(
+              cancel.requestId(), session == null ? null : session.getUser());
+      var key = new SessionRegistry.CancelKey(cancel.processId(), cancel.secret());
+      if (session == null || !server.registry.cancel(key, () -> link.send(reply))) {
+        link.send(reply);
+      }
+    } else if (message instanceof ReplicaMessage.CancelForwarded forwarded) {
+      completeCancel(forwarded.requestId());
     }
   }
 
@@ -142,7 +155,17 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
     }
   }
 
-  private void forwardCancel(SessionRegistry.CancelKey key) {
+  private void completeCancel(long requestId) {
+    Runnable completion = cancelCompletions.remove(requestId);
+    if (completion != null) {
+      completion.run();
+    }
+  }
+
+  private void forwardCancel(SessionRegistry.CancelKey key, Runnable completion) {
+    long requestId = ++lastCancelId;
+    cancelCompletions.put(requestId, completion);
+    reactor.schedule(CANCEL_TIMEOUT, () -> completeCancel(requestId));
     unansweredPings.entrySet().stream()
         .filter(entry -> entry.getKey().isWritable())
         .min(Comparator.comparing(Map.Entry::getValue))
@@ -150,7 +173,9 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
             entry ->
                 entry
                     .getKey()
-                    .send(new DispatcherMessage.ForwardCancel(key.processId(), key.secret())));
+                    .send(
+                        new DispatcherMessage.ForwardCancel(
+                            requestId, key.processId(), key.secret())));
   }
 
   private void startListing(Link<DispatcherMessage> link, ReplicaMessage.ListSessions request) {

@@ -82,10 +82,12 @@ final class Handshake implements Cancellable {
     int code = body.readInt();
     if (code == FrontendMessages.CANCEL_REQUEST_CODE) {
       var key = new SessionRegistry.CancelKey(body.readInt(), body.readInt());
-      if (!server.registry.cancel(key)) {
-        server.cancelForwarder.accept(key);
+      // A driver sends its next statement once this connection has ended.
+      hasEnded = true;
+      Runnable close = () -> server.cluster.scheduler().execute(() -> connection.close(null));
+      if (!server.registry.cancel(key, close)) {
+        server.cancelForwarder.accept(key, close);
       }
-      connection.close(null);
     } else if ((code == FrontendMessages.SSL_REQUEST_CODE
             || code == FrontendMessages.GSS_REQUEST_CODE)
         && refusedEncryptionCodes.add(code)) {

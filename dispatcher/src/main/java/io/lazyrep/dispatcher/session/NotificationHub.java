@@ -14,6 +14,9 @@ public final class NotificationHub {
   /** Receives the notifications of its channels in commit order. */
   public interface Subscriber {
     void onNotification(int senderId, Notification notification);
+
+    /** The log was truncated before the subscriber got all of its notifications. */
+    void onNotificationsLost();
   }
 
   private final CertifierClient certifier;
@@ -36,7 +39,7 @@ public final class NotificationHub {
         .computeIfAbsent(channel, key -> new LinkedHashMap<>())
         .putIfAbsent(subscriber, afterVersion);
     if (stream == null) {
-      stream = certifier.subscribeToNotifications(afterVersion, this::publish);
+      stream = certifier.subscribeToNotifications(afterVersion, this::publish, this::reportLoss);
     }
   }
 
@@ -63,5 +66,15 @@ public final class NotificationHub {
                 }
               });
     }
+  }
+
+  private void reportLoss(long lastLostVersion) {
+    channels.values().stream()
+        .flatMap(subscribers -> subscribers.entrySet().stream())
+        .filter(subscription -> subscription.getValue() < lastLostVersion)
+        .map(Map.Entry::getKey)
+        .distinct()
+        .toList()
+        .forEach(Subscriber::onNotificationsLost);
   }
 }

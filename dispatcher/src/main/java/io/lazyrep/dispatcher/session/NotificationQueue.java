@@ -5,17 +5,17 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.dispatcher.transaction.ChannelSet;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.LocalState;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.pgwire.BackendMessages;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ final class NotificationQueue implements NotificationHub.Subscriber {
 
   /** Call it after a barrier, so that earlier notifications are excluded. */
   void listen(String name) {
-    String channel = decode(name);
+    String channel = getEncoding().decodeText(name);
     if (subscriptions.size() >= MAX_CHANNELS) {
       throw new SqlErrorException(
           SqlError.PROGRAM_LIMIT_EXCEEDED,
@@ -54,17 +54,20 @@ final class NotificationQueue implements NotificationHub.Subscriber {
     }
     subscriptions.add(channel);
     cluster.notifications().subscribe(channel, this, cluster.versions().getCommittedVersion());
-    changeChannels(channels -> channels.add(channel));
+    changeChannels(channels -> channels.withChannel(channel));
   }
 
   /** A null {@code name} means all channels. */
   void unlisten(@Nullable String name) {
-    changeChannels(name == null ? Set::clear : channels -> channels.remove(decode(name)));
+    changeChannels(
+        name == null
+            ? ChannelSet::withoutAllChannels
+            : channels -> channels.withoutChannel(getEncoding().decodeText(name)));
   }
 
   /** Drops the subscriptions that the committed state does not have. */
   void onTransactionEnd() {
-    Set<String> channels = context.getLocalState().channels();
+    Set<String> channels = context.getLocalState().channels().listChannels();
     if (subscriptions.size() == channels.size()) {
       return;
     }
@@ -90,11 +93,17 @@ final class NotificationQueue implements NotificationHub.Subscriber {
       queuedBytes -= estimateBytes(notification);
       memory.adopt(queuedBytes);
       if (subscriptions.contains(notification.channel())) {
-        BackendMessages.writeNotification(
-            output.getBuffer(),
-            entry.senderId(),
-            encode(notification.channel()),
-            encode(notification.payload()));
+        try {
+          BackendMessages.writeNotification(
+              output.getBuffer(),
+              entry.senderId(),
+              getEncoding().encodeText(notification.channel()),
+              getEncoding().encodeText(notification.payload()));
+        } catch (SqlErrorException exception) {
+          // The error belongs to no statement, so it must follow the next ReadyForQuery.
+          context.setFatalError(exception.getError());
+          return;
+        }
       }
     }
   }
@@ -118,31 +127,21 @@ final class NotificationQueue implements NotificationHub.Subscriber {
     }
   }
 
-  private void changeChannels(Consumer<Set<String>> change) {
-    Set<String> channels = new HashSet<>(context.getLocalState().channels());
-    change.accept(channels);
-    context.setLocalState(context.getLocalState().withChannels(channels));
+  @Override
+  public void onNotificationsLost() {
+    connection.close(
+        SqlError.of(
+            "57P02",
+            "terminating the session: the log was truncated before its dispatcher read the notifications"));
   }
 
-  private String decode(String bytes) {
-    return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), getClientCharset());
+  private void changeChannels(UnaryOperator<ChannelSet> change) {
+    LocalState state = context.getLocalState();
+    context.setLocalState(state.withChannels(change.apply(state.channels())));
   }
 
-  private String encode(String text) {
-    return new String(text.getBytes(getClientCharset()), StandardCharsets.ISO_8859_1);
-  }
-
-  private Charset getClientCharset() {
-    String name =
-        context
-            .getParameters()
-            .get("client_encoding")
-            .replace("WIN", "windows-")
-            .replace("ISO_8859_", "ISO-8859-")
-            .replace("KOI8", "KOI8-");
-    return !name.isEmpty() && Charset.isSupported(name)
-        ? Charset.forName(name)
-        : StandardCharsets.UTF_8;
+  private ClientEncoding getEncoding() {
+    return new ClientEncoding(context.getParameters().get("client_encoding"));
   }
 
   private static long estimateBytes(Notification notification) {

@@ -80,7 +80,16 @@ final class Session implements Pipeline.Owner {
             parameters.engineSettings(),
             Map.of(),
             Map.of());
-    cancelKey = server.registry.register(() -> cluster.scheduler().execute(this::cancel));
+    cancelKey =
+        server.registry.register(
+            completion ->
+                cluster
+                    .scheduler()
+                    .execute(
+                        () -> {
+                          cancel();
+                          completion.run();
+                        }));
     context =
         new SessionContext(
             cluster,
@@ -142,6 +151,9 @@ final class Session implements Pipeline.Owner {
     }
     if (isIdle) {
       notifications.deliver(output);
+      if (context.getFatalError() != null) {
+        throw new SqlErrorException(context.getFatalError());
+      }
     }
     if (needsFlush || !pipeline.isBusy()) {
       needsFlush = false;
@@ -362,12 +374,12 @@ final class Session implements Pipeline.Owner {
     context.getCommits().markAnswered();
     // The reply to a BEGIN that a statement follows shares the packet of that statement's result.
     needsFlush |= isIdle || transaction.hasStarted() || transaction.isFailed();
+    long stateBytes = context.estimateStateBytes() + transaction.getSavepointBytes();
     if (context.getFatalError() != null) {
       connection.close(context.getFatalError());
-    } else if (!stateMemory.tryResizeAllocated(context.estimateStateBytes())) {
+    } else if (!stateMemory.tryResizeAllocated(stateBytes)) {
       connection.close(
-          MemoryBudget.getNodeBudget()
-              .createRefusal("the session's state", context.estimateStateBytes()));
+          MemoryBudget.getNodeBudget().createRefusal("the session's state", stateBytes));
     }
   }
 }

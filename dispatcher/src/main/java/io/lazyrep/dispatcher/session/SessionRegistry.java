@@ -7,13 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The sessions of all event loops by their cancel keys. It is safe for use by several threads. */
 public final class SessionRegistry {
   /** The contents of a BackendKeyData message. */
   record CancelKey(int processId, int secret) {}
 
-  private record Entry(int secret, Runnable cancelAction) {}
+  private record Entry(int secret, Consumer<Runnable> cancelAction) {}
 
   /** A process id has a prefix above these bits, and so exceeds every id of Linux. */
   private static final int COUNTER_BITS = 23;
@@ -67,8 +68,11 @@ public final class SessionRegistry {
     return entries.size();
   }
 
-  /** Throws 53300 at the limit. {@code cancelAction} may be run on any thread. */
-  synchronized CancelKey register(Runnable cancelAction) {
+  /**
+   * Throws 53300 at the limit. {@code cancelAction} may be run on any thread, and runs its argument
+   * once the session has the request.
+   */
+  synchronized CancelKey register(Consumer<Runnable> cancelAction) {
     if (entries.size() >= maxSessions) {
       throw new SqlErrorException("53300", "sorry, too many clients already");
     }
@@ -85,11 +89,16 @@ public final class SessionRegistry {
     entries.remove(key.processId());
   }
 
-  /** Returns false if the process id is not that of a session of this dispatcher. */
-  boolean cancel(CancelKey key) {
+  /**
+   * Returns false if the process id is not that of a session of this dispatcher. Otherwise {@code
+   * completion} runs on any thread, once the request can reach no later statement.
+   */
+  boolean cancel(CancelKey key, Runnable completion) {
     Entry entry = entries.get(key.processId());
     if (entry != null && entry.secret() == key.secret()) {
-      entry.cancelAction().run();
+      entry.cancelAction().accept(completion);
+    } else if (entry != null) {
+      completion.run();
     }
     return entry != null;
   }

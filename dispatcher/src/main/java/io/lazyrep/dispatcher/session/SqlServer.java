@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The client connections of one event loop, and what they share. */
@@ -38,9 +38,11 @@ public final class SqlServer {
   final Map<Integer, SessionMonitor> sessions = new LinkedHashMap<>();
 
   /**
-   * Takes a CancelRequest that a load balancer has sent to another than the session's dispatcher.
+   * Takes a CancelRequest that a load balancer has sent to another than the session's dispatcher,
+   * and a callback for its delivery.
    */
-  Consumer<SessionRegistry.CancelKey> cancelForwarder = key -> {};
+  BiConsumer<SessionRegistry.CancelKey, Runnable> cancelForwarder =
+      (key, completion) -> completion.run();
 
   private final int maxUnauthenticated;
   private final Cancellable idleTimer;

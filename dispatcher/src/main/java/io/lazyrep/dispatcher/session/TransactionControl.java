@@ -163,7 +163,6 @@ final class TransactionControl {
     }
   }
 
-  /** After a query, a request for READ COMMITTED leaves the stronger level in place. */
   private void setIsolation(@Nullable Boolean isReadCommitted) {
     Transaction transaction = pipeline.getTransaction();
     if (isReadCommitted == null) {
@@ -171,7 +170,8 @@ final class TransactionControl {
     }
     if (!transaction.hasQueried()) {
       transaction.setReadCommitted(isReadCommitted);
-    } else if (!isReadCommitted && transaction.isReadCommitted(context)) {
+    } else if (context.supportsReadCommitted()
+        && isReadCommitted != transaction.isReadCommitted(context)) {
       throw new SqlErrorException(
           "25001", "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }

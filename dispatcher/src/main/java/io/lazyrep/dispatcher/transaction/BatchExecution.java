@@ -645,7 +645,12 @@ public final class BatchExecution
     }
     // The operations before the failed one can outlive it through a savepoint.
     transaction.hasEffects = true;
-    if (batch.takesSnapshot() || batch.getStatementCount() == 0) {
+    // A replay omits the batch, but ROLLBACK TO does not restore a portal that it has moved or
+    // closed.
+    if (!transaction.history.isBeforeSnapshot()
+        || batch.takesSnapshot()
+        || batch.resumesPortal()
+        || batch.getStatementCount() == 0) {
       transaction.history.discard();
     }
     acceptResult(source, result);

@@ -3,7 +3,6 @@ package io.lazyrep.dispatcher.transaction;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The transactional session state that the dispatcher interprets. It is immutable, so a savepoint
@@ -16,8 +15,8 @@ import java.util.Set;
 public record LocalState(
     Map<TrackedSetting, String> settings,
     Map<TrackedSetting, String> settingsAfterCommit,
-    Set<String> channels) {
-  public static final LocalState EMPTY = new LocalState(Map.of(), Map.of(), Set.of());
+    ChannelSet channels) {
+  public static final LocalState EMPTY = new LocalState(Map.of(), Map.of(), ChannelSet.EMPTY);
 
   public LocalState withSetting(TrackedSetting setting, String value, boolean isLocal) {
     // The engine reports the committed values of its own settings, which set_config changes too.
@@ -32,14 +31,12 @@ public record LocalState(
     return new LocalState(Map.of(), Map.of(), channels);
   }
 
-  public LocalState withChannels(Set<String> newChannels) {
+  public LocalState withChannels(ChannelSet newChannels) {
     return new LocalState(settings, settingsAfterCommit, newChannels);
   }
 
   LocalState commit() {
-    return settings.equals(settingsAfterCommit)
-        ? this
-        : new LocalState(settingsAfterCommit, settingsAfterCommit, channels);
+    return new LocalState(settingsAfterCommit, settingsAfterCommit, channels.mergeChanges());
   }
 
   private static Map<TrackedSetting, String> put(

@@ -149,9 +149,11 @@ public final class SessionContext {
     usesObjectIds |= statement.usesObjectIds();
   }
 
-  /** Estimates the memory of the settings and variables, with their copies in a request. */
+  /**
+   * Estimates the memory of the channels, settings and variables, with their copies in a request.
+   */
   public long estimateStateBytes() {
-    return stateBytes;
+    return stateBytes + localState.channels().estimateBytes();
   }
 
   /** The reason why the session cannot continue after its current statement, if there is one. */
@@ -251,7 +253,7 @@ public final class SessionContext {
   }
 
   /** Whether the engine has READ COMMITTED. */
-  boolean supportsReadCommitted() {
+  public boolean supportsReadCommitted() {
     return cluster.homes().isEnabled();
   }
 
@@ -283,7 +285,7 @@ public final class SessionContext {
             "its temporary tables or cursors on " + replica.getId() + " missed a commit");
   }
 
-  void setFatalError(SqlError error) {
+  public void setFatalError(SqlError error) {
     fatalError = error;
   }
 

@@ -24,7 +24,10 @@ public final class Transaction {
   /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
   private static final long IDLE_WRITER_NANOS = 150_000_000;
 
+  private static final int SAVEPOINT_OVERHEAD_BYTES = 256;
+
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private long savepointBytes;
   private boolean isExplicit;
   private @Nullable ReadAddresses readAddresses;
   private @Nullable Boolean isReadOnly;
@@ -262,6 +265,16 @@ public final class Transaction {
 
   public void addSavepoint(Savepoint savepoint) {
     savepoints.add(savepoint);
+    savepointBytes += estimateBytes(savepoint);
+  }
+
+  /** The estimated memory of its savepoints. */
+  public long getSavepointBytes() {
+    return savepointBytes;
+  }
+
+  private static long estimateBytes(Savepoint savepoint) {
+    return (long) SAVEPOINT_OVERHEAD_BYTES + savepoint.name().length();
   }
 
   /** Returns the index of the newest savepoint called {@code name}, or throws 3B001. */
@@ -280,7 +293,9 @@ public final class Transaction {
   }
 
   public void removeSavepointsFrom(int index) {
-    savepoints.subList(index, savepoints.size()).clear();
+    List<Savepoint> removed = savepoints.subList(index, savepoints.size());
+    savepointBytes -= removed.stream().mapToLong(Transaction::estimateBytes).sum();
+    removed.clear();
   }
 
   /** A lower bound of the version of its snapshot. */

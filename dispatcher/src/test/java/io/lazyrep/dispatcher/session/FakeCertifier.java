@@ -186,7 +186,7 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Cancellable subscribeToNotifications(
-      long version, BiConsumer<Long, List<Notification>> listener) {
+      long version, BiConsumer<Long, List<Notification>> listener, LongConsumer lossListener) {
     listeners.add(listener);
     return () -> listeners.remove(listener);
   }

@@ -127,9 +127,9 @@ public final class SessionDirectory implements LinkHandler<DispatcherMessage, Re
           .exceptionally(engineFailure -> List.of())
           .thenAccept(list -> link.send(new ReplicaMessage.Backends(request.requestId(), list)));
     } else if (message instanceof DispatcherMessage.ForwardCancel cancel) {
-      loopCounts.keySet().stream()
-          .filter(Link::isWritable)
-          .forEach(to -> to.send(new ReplicaMessage.Cancel(cancel.processId(), cancel.secret())));
+      broadcast(
+          id -> new ReplicaMessage.Cancel(id, cancel.processId(), cancel.secret()),
+          result -> link.send(new ReplicaMessage.CancelForwarded(cancel.requestId())));
     }
   }
 

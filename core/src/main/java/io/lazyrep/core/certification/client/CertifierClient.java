@@ -126,8 +126,13 @@ public interface CertifierClient extends AutoCloseable {
   /** Streams every writeset after {@code position}, and switches source when one falls behind. */
   Subscription subscribe(LogPosition position, StreamListener listener);
 
-  /** Streams the notifications of the versions after {@code version}, once each and in order. */
-  Cancellable subscribeToNotifications(long version, BiConsumer<Long, List<Notification>> listener);
+  /**
+   * Streams the notifications of the versions after {@code version}, once each and in order. If the
+   * log no longer has some, {@code lossListener} gets the last lost version, and the stream
+   * continues after it.
+   */
+  Cancellable subscribeToNotifications(
+      long version, BiConsumer<Long, List<Notification>> listener, LongConsumer lossListener);
 
   @Override
   void close();

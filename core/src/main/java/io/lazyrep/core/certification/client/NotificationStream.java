@@ -9,6 +9,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.Notification;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,7 @@ final class NotificationStream implements Cancellable, RecordStream.Listener {
   private final WritesetList.Decoder decoder = new WritesetList.Decoder();
   private final long startVersion;
   private final BiConsumer<Long, List<Notification>> listener;
+  private final LongConsumer lossListener;
   private final RecordStream records;
   private boolean isCancelled;
 
@@ -26,9 +28,11 @@ final class NotificationStream implements Cancellable, RecordStream.Listener {
       Reactor reactor,
       List<String> nodeIds,
       long startVersion,
-      BiConsumer<Long, List<Notification>> listener) {
+      BiConsumer<Long, List<Notification>> listener,
+      LongConsumer lossListener) {
     this.startVersion = startVersion;
     this.listener = listener;
+    this.lossListener = lossListener;
     records = new RecordStream(reactor, nodeIds, new LogCursor(startVersion + 1, 0), true, this);
   }
 
@@ -49,6 +53,7 @@ final class NotificationStream implements Cancellable, RecordStream.Listener {
   public void onTruncated(long retainedVersion) {
     LOGGER.warn("notifications before version {} were truncated from the log", retainedVersion);
     records.seek(new LogCursor(retainedVersion, 0));
+    lossListener.accept(retainedVersion - 1);
   }
 
   @Override

@@ -153,8 +153,9 @@ public final class RemoteCertifierClient implements CertifierClient {
 
   @Override
   public Cancellable subscribeToNotifications(
-      long version, BiConsumer<Long, List<Notification>> listener) {
-    NotificationStream stream = new NotificationStream(reactor, nodeIds, version, listener);
+      long version, BiConsumer<Long, List<Notification>> listener, LongConsumer lossListener) {
+    NotificationStream stream =
+        new NotificationStream(reactor, nodeIds, version, listener, lossListener);
     streams.add(stream);
     return () -> {
       streams.remove(stream);

@@ -1,0 +1,91 @@
+package io.lazyrep.dispatcher.session;
+
+import io.lazyrep.core.SqlErrorException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the channels and payloads of notifications for one {@code client_encoding}. Encoded text
+ * has one char for each byte.
+ */
+record ClientEncoding(String name) {
+  private static final int FIRST_TABLE_BYTE = 0xa0;
+
+  // The characters of the bytes from FIRST_TABLE_BYTE, for the parts of ISO 8859 that Java lacks.
+  private static final String LATIN6_TABLE =
+      "\u00a0ĄĒĢĪĨĶ§ĻĐŠŦŽ\u00adŪŊ°ąēģīĩķ·ļđšŧž―ūŋĀÁÂÃÄÅÆĮČÉĘËĖÍÎÏÐŅŌÓÔÕÖŨØŲÚÛÜÝÞßāáâãäåæįčéęëėíîïðņōóôõöũøųúûüýþĸ";
+  private static final String LATIN8_TABLE =
+      "\u00a0Ḃḃ£ĊċḊ§Ẁ©ẂḋỲ\u00ad®ŸḞḟĠġṀṁ¶ṖẁṗẃṠỳẄẅṡÀÁÂÃÄÅÆÇÈÉÊËÌÍÎÏŴÑÒÓÔÕÖṪØÙÚÛÜÝŶßàáâãäåæçèéêëìíîïŵñòóôõöṫøùúûüýŷÿ";
+
+  String decodeText(String bytes) {
+    String table = findTable();
+    if (table == null) {
+      return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), getCharset());
+    }
+    int[] characters =
+        bytes
+            .chars()
+            .map(code -> code < FIRST_TABLE_BYTE ? code : table.charAt(code - FIRST_TABLE_BYTE))
+            .toArray();
+    return new String(characters, 0, characters.length);
+  }
+
+  /** Throws 22P05 if the encoding lacks a character of {@code text}. */
+  String encodeText(String text) {
+    String table = findTable();
+    if (table != null) {
+      int[] codes = text.chars().map(character -> encodeCharacter(character, table)).toArray();
+      return new String(codes, 0, codes.length);
+    }
+    Charset charset = getCharset();
+    if (!charset.equals(StandardCharsets.UTF_8) && !charset.newEncoder().canEncode(text)) {
+      throw createConversionError();
+    }
+    return new String(text.getBytes(charset), StandardCharsets.ISO_8859_1);
+  }
+
+  private int encodeCharacter(int character, String table) {
+    if (character < FIRST_TABLE_BYTE) {
+      return character;
+    }
+    int index = table.indexOf(character);
+    if (index < 0) {
+      throw createConversionError();
+    }
+    return FIRST_TABLE_BYTE + index;
+  }
+
+  private SqlErrorException createConversionError() {
+    return new SqlErrorException(
+        "22P05", "a character of a notification cannot be converted to client_encoding " + name);
+  }
+
+  private @Nullable String findTable() {
+    return switch (name) {
+      case "LATIN6" -> LATIN6_TABLE;
+      case "LATIN8" -> LATIN8_TABLE;
+      default -> null;
+    };
+  }
+
+  /** ASCII is a subset of every encoding, so it stands in for one that Java lacks. */
+  private Charset getCharset() {
+    String charsetName =
+        switch (name) {
+          case "", "SQL_ASCII" -> "UTF-8";
+          case "LATIN7" -> "ISO-8859-13";
+          case "WIN866" -> "IBM866";
+          case "UHC" -> "x-windows-949";
+          case "SJIS" -> "windows-31j";
+          case "SHIFT_JIS_2004" -> "x-SJIS_0213";
+          default ->
+              name.replace("WIN", "windows-")
+                  .replace("ISO_8859_", "ISO-8859-")
+                  .replace("KOI8", "KOI8-");
+        };
+    return Charset.isSupported(charsetName)
+        ? Charset.forName(charsetName)
+        : StandardCharsets.US_ASCII;
+  }
+}

@@ -1,0 +1,12 @@
+# A request for READ COMMITTED after the first query had no effect
+
+Found by a model that tested the import. It succeeded, and later statements still read the old snapshot.
+
+**Cause.** `TransactionControl.setIsolation` refused only a change to the stronger level.
+
+**Fix.** Any change of level after a query gets 25001, as on PostgreSQL. The embedded engine has one level, and still
+accepts it. No attempt failed.
+
+**Cost** (reasoned, not measured). None.
+
+**Tests.** `PostgresSessionTest.refusesAnotherIsolationLevelAfterTheFirstQuery`.

@@ -1,0 +1,12 @@
+# Listeners with some encodings got UTF-8 payloads
+
+Found by a model that tested the import. With WIN866, LATIN7 or LATIN8 the payload decoded to other characters.
+
+**Cause.** A name that Java does not know meant UTF-8, and a missing character became a question mark.
+
+**Fix.** `ClientEncoding` maps the names, and has tables for LATIN6 and LATIN8. A character that cannot be converted
+ends the listening session with 22P05. Java has no EUC_JIS_2004, so only ASCII converts to it. No attempt failed.
+
+**Cost** (reasoned, not measured). None.
+
+**Tests.** `ClientEncodingTest`.
