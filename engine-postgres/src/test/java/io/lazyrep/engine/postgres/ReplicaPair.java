@@ -198,7 +198,11 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
   boolean haveConflict(String firstSql, String secondSql) {
     Writeset left = first.capture(firstSql);
     Writeset right = second.capture(secondSql);
-    return left != null && right != null && (blocks(left, right) || blocks(right, left));
+    return left != null && right != null && haveConflict(left, right);
+  }
+
+  static boolean haveConflict(Writeset left, Writeset right) {
+    return blocks(left, right) || blocks(right, left);
   }
 
   private static boolean blocks(Writeset writer, Writeset other) {
