@@ -2,6 +2,7 @@ package io.lazyrep.replica;
 
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
+import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Link;
@@ -11,13 +12,14 @@ import io.lazyrep.replica.rebuild.RebuildCause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the operator commands of one link. */
 final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaAdminResponse> {
   private final ReplicaAgent agent;
   private final List<Cancellable> holds = new ArrayList<>();
+  private final CompletableFuture<Void> closeFuture = new CompletableFuture<>();
 
   AdminConnection(ReplicaAgent agent) {
     this.agent = agent;
@@ -49,17 +51,21 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
   @Override
   public void onClose(Link<ReplicaAdminResponse> link) {
     holds.forEach(Cancellable::cancel);
+    closeFuture.complete(null);
   }
 
   private void computeChecksums(
       Link<ReplicaAdminResponse> link, ReplicaAdminRequest.ComputeChecksums request) {
-    CompletableFuture<Map<String, String>> checksums =
+    CompletableFuture<TableChecksums> checksums =
         agent
-            .openSnapshotAt(
-                request.version(),
-                Duration.ofMillis(request.timeoutMs()),
-                () -> CompletableFuture.completedFuture(null))
-            .thenCompose(snapshot -> snapshot.engineSnapshot().computeChecksums());
+            .openSnapshotAt(request.version(), Duration.ofMillis(request.timeoutMs()))
+            .thenCompose(
+                snapshot -> {
+                  closeFuture.thenRun(snapshot.engineSnapshot()::release);
+                  return snapshot
+                      .engineSnapshot()
+                      .computeRemainingChecksums(Set.copyOf(request.excludedTables()));
+                });
     Futures.continueOn(
         agent.getScheduler(),
         checksums,

@@ -1,8 +1,12 @@
 package io.lazyrep.replica;
 
+import io.lazyrep.core.admin.ApplyFailure;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.BackupCounters;
+import io.lazyrep.core.certification.message.CertifierRequest;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -49,6 +53,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaAgent.class);
   private static final Duration OPERATOR_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofMillis(500);
 
   /** A recovering replica serves once it has applied what was committed this long ago. */
   private static final Duration CATCH_UP_LAG = Duration.ofMillis(250);
@@ -204,8 +209,7 @@ public final class ReplicaAgent {
 
   private void rebuildData(RebuildCause cause) {
     appliedVersion.set(0);
-    recovery.recordRebuild();
-    rebuilder.rebuildData(cause, engine, this::startEngine);
+    rebuilder.rebuildData(cause, engine, new RebuildEvents());
   }
 
   private void rebuildIfHelpful() {
@@ -284,6 +288,7 @@ public final class ReplicaAgent {
     isServing = true;
     lastFailure = "";
     recovery.recordRecovery();
+    rebuilder.recordRecovery();
     sendHeartbeats();
   }
 
@@ -360,13 +365,37 @@ public final class ReplicaAgent {
     };
   }
 
-  /** As in {@link StreamApplier#openSnapshotAt}, and fails after {@code timeout}. */
+  /**
+   * As in {@link StreamApplier#openSnapshotAt}. It waits for any backlog, and fails once no
+   * writeset is left to apply, because {@code version} may never commit.
+   */
   public CompletableFuture<StreamApplier.Snapshot> openSnapshotAt(
-      @Nullable Long version, Duration timeout, Supplier<CompletableFuture<Void>> action) {
+      @Nullable Long version, Supplier<CompletableFuture<Void>> action) {
+    StreamApplier current = applier;
+    if (current == null) {
+      return CompletableFuture.failedFuture(new IllegalStateException("the engine is not running"));
+    }
+    CompletableFuture<StreamApplier.Snapshot> snapshot = current.openSnapshotAt(version, action);
+    Cancellable poll =
+        reactor.scheduleRepeating(
+            SNAPSHOT_POLL_INTERVAL,
+            () -> {
+              if (current.isIdle()) {
+                snapshot.completeExceptionally(
+                    new TimeoutException("version " + version + " has not arrived"));
+              }
+            });
+    snapshot.whenComplete((opened, failure) -> poll.cancel());
+    return snapshot;
+  }
+
+  /** As in {@link StreamApplier#openSnapshotAt}, and fails after {@code timeout}. */
+  CompletableFuture<StreamApplier.Snapshot> openSnapshotAt(long version, Duration timeout) {
     if (applier == null) {
       return CompletableFuture.failedFuture(new IllegalStateException("the engine is not running"));
     }
-    CompletableFuture<StreamApplier.Snapshot> snapshot = applier.openSnapshotAt(version, action);
+    CompletableFuture<StreamApplier.Snapshot> snapshot =
+        applier.openSnapshotAt(version, () -> CompletableFuture.completedFuture(null));
     reactor.schedule(
         timeout,
         () ->
@@ -425,6 +454,38 @@ public final class ReplicaAgent {
 
   public boolean isServing() {
     return isServing;
+  }
+
+  private final class RebuildEvents implements Rebuilder.Listener {
+    @Override
+    public CompletableFuture<Long> fetchCommittedVersion() {
+      CompletableFuture<Long> version = new CompletableFuture<>();
+      certifier.requestBarrier(
+          CertifierRequest.ReadBarrier.NO_VERSIONS,
+          barrier -> version.complete(barrier.committedVersion()));
+      return version;
+    }
+
+    /** A restore would fail at the same version, so the certifiers need a later base backup. */
+    @Override
+    public CompletableFuture<Void> reportFailedReplay() {
+      ApplyFailure failure = applyFailures.getFailure();
+      if (failure == null) {
+        return CompletableFuture.completedFuture(null);
+      }
+      CompletableFuture<Void> logged = new CompletableFuture<>();
+      certifier.submit(
+          new Command.RaiseCounter(
+              BackupCounters.UNREPLAYABLE_VERSION, failure.position().version()),
+          result -> logged.complete(null));
+      return logged;
+    }
+
+    @Override
+    public void onCompletion(boolean isPeerCopy) {
+      recovery.recordRebuild(isPeerCopy);
+      startEngine();
+    }
   }
 
   private final class ApplierEvents implements StreamApplier.Listener {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
+import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
@@ -111,14 +112,15 @@ class ReplicaAgentTest {
 
   @Test
   void opensASnapshotInTheMiddleOfABatch() {
-    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(3, 10_000));
+    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(3, 10_000, List.of()));
     runOneSecond();
     IntStream.range(0, 5).forEach(index -> certifier.commit("seats", false));
     runOneSecond();
-    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(4, 10_000));
+    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(4, 10_000, List.of()));
     runOneSecond();
     assertThat(adminResponses.get(0))
-        .isEqualTo(new ReplicaAdminResponse.Checksums(3, Map.of("version", "3")));
+        .isEqualTo(
+            new ReplicaAdminResponse.Checksums(3, TableChecksums.ofExact(Map.of("version", "3"))));
     assertThat(adminResponses.get(1)).isInstanceOf(ReplicaAdminResponse.Refused.class);
   }
 

@@ -23,7 +23,7 @@ class AttachedServerTest {
   @Test
   void attachesOnlyToAServerWithTheRequiredSettings() throws Exception {
     try (TestCluster cluster =
-        TestCluster.builder(EngineKind.POSTGRES).certifiers(1).dispatchers(1).start()) {
+        TestCluster.builder(EngineKind.POSTGRES).replicas(3).certifiers(1).dispatchers(1).start()) {
       cluster.execute(
           "CREATE TABLE fans (id serial PRIMARY KEY)", "INSERT INTO fans DEFAULT VALUES");
       cluster.wipe(REPLICA_ID);
@@ -72,7 +72,7 @@ class AttachedServerTest {
         waitForDetail(cluster, "start PostgreSQL on");
         startServer(cluster, "");
         assertReplicaServes(cluster, "4");
-        assertThat(cluster.readLog(REPLICA_ID)).contains("copying the data from replica-1");
+        assertThat(cluster.readLog(REPLICA_ID)).contains("copying the data from replica-3");
       } finally {
         controlServer(cluster, "stop");
       }

@@ -137,7 +137,8 @@ public final class BackupStore implements ImageConnection.Handler {
               .filter(ImageDirectory::isComplete)
               .map(ImageDirectory::getManifest)
               .toList();
-      return CompletableFuture.completedFuture(new ImageResponse.Offer(false, List.of(), backups));
+      return CompletableFuture.completedFuture(
+          new ImageResponse.Offer(false, false, List.of(), backups));
     } else if (request instanceof ImageRequest.Read read) {
       ImageDirectory image = images.get(read.imageId());
       if (image == null || read.blockIndex() >= image.getDurableBlocks()) {

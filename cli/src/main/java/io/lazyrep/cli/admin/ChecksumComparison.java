@@ -9,17 +9,28 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The table checksums of the replicas at one version.
+ * The table checksums of the replicas, each table at one version up to {@code version}.
  *
  * @param checksumsByReplica of the replicas that answered, each by table name
  * @param failuresByReplica why each other replica did not
+ * @param uncomparedTables those whose comparison concurrent DDL has prevented
  */
 public record ChecksumComparison(
     long version,
     Map<String, Map<String, String>> checksumsByReplica,
-    Map<String, String> failuresByReplica) {
+    Map<String, String> failuresByReplica,
+    List<String> uncomparedTables) {
+  public ChecksumComparison(
+      long version,
+      Map<String, Map<String, String>> checksumsByReplica,
+      Map<String, String> failuresByReplica) {
+    this(version, checksumsByReplica, failuresByReplica, List.of());
+  }
+
   public boolean isIdentical() {
-    return failuresByReplica.isEmpty() && describeDifferences().isEmpty();
+    return failuresByReplica.isEmpty()
+        && uncomparedTables.isEmpty()
+        && describeDifferences().isEmpty();
   }
 
   /**
@@ -48,6 +59,8 @@ public record ChecksumComparison(
     }
     List<String> lines = describeDifferences();
     failuresByReplica.forEach((id, reason) -> lines.add(id + " was not verified: " + reason));
+    uncomparedTables.forEach(
+        table -> lines.add("table " + table + " was not verified: DDL interrupted every attempt"));
     return lines;
   }
 

@@ -6,6 +6,8 @@ import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.admin.ReplicaAdminResponse.Checksums;
 import io.lazyrep.core.admin.ReplicaAdminResponse.Refused;
+import io.lazyrep.core.backup.ChecksumRounds;
+import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import java.time.Duration;
@@ -23,7 +25,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A replica can only checksum a version that it has not passed. The first attempt uses the
  * committed version, which suffices on an idle cluster. Later attempts add the number of versions
- * that were committed during a lead time, which doubles with each attempt.
+ * that were committed during a lead time, which doubles with each attempt. Tables that DDL has
+ * changed during an attempt are compared in {@linkplain ChecksumRounds further rounds}.
  */
 public final class ReplicaVerifier {
   private static final Duration FIRST_LEAD_TIME = Duration.ofMillis(50);
@@ -33,7 +36,15 @@ public final class ReplicaVerifier {
   private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(200);
   private static final String NO_REPLY = "no reply within " + REPLY_TIMEOUT.toSeconds() + " s";
 
+  /** The replies to the requests for one version. */
+  private record Attempt(
+      long version,
+      Map<String, TableChecksums> resultsByReplica,
+      Map<String, String> failuresByReplica) {}
+
   private final ClusterClient client;
+  private final Duration timeout;
+  private final ChecksumRounds rounds = new ChecksumRounds();
 
   /** The replicas that get no more requests, each with the reason. */
   private final Map<String, String> excludedReplicas = new TreeMap<>();
@@ -42,6 +53,7 @@ public final class ReplicaVerifier {
 
   private ReplicaVerifier(ClusterClient client, Duration timeout) {
     this.client = client;
+    this.timeout = timeout;
     this.deadline = System.nanoTime() + timeout.toNanos();
   }
 
@@ -55,12 +67,26 @@ public final class ReplicaVerifier {
   }
 
   /**
-   * Compares the replicas at {@code version}, which none may have passed.
+   * Compares the replicas at {@code version}, which none may have passed. A replica counts as
+   * failed if later DDL can have affected its checksums.
    *
    * @param timeout for the commit of that version
    */
   public static ChecksumComparison compareAt(ClusterClient client, long version, Duration timeout) {
-    return new ReplicaVerifier(client, timeout).attempt(version, timeout.dividedBy(2));
+    Attempt attempt = new ReplicaVerifier(client, timeout).attempt(version, timeout.dividedBy(2));
+    Map<String, Map<String, String>> checksums = new LinkedHashMap<>();
+    Map<String, String> failures = new TreeMap<>(attempt.failuresByReplica());
+    attempt
+        .resultsByReplica()
+        .forEach(
+            (id, result) -> {
+              if (result.isExact()) {
+                checksums.put(id, result.checksums());
+              } else {
+                failures.put(id, "DDL after version " + version + " interrupted its checksums");
+              }
+            });
+    return new ChecksumComparison(version, checksums, failures);
   }
 
   private ChecksumComparison run() {
@@ -69,14 +95,32 @@ public final class ReplicaVerifier {
     Duration leadTime = Duration.ZERO;
     while (true) {
       waitForRecoveringReplicas();
-      ChecksumComparison result = attempt(predictVersion(leadTime), leadTime);
+      Attempt result = attempt(predictVersion(leadTime), leadTime);
       boolean isComplete = result.failuresByReplica().keySet().equals(excludedReplicas.keySet());
       if (isComplete || getRemainingMillis() == 0) {
-        return result;
+        rounds.addRound(result.resultsByReplica());
+        if (!isComplete || !rounds.needsRound()) {
+          return createComparison(result);
+        }
+        deadline = System.nanoTime() + timeout.toNanos();
+        leadTime = Duration.ZERO;
       }
       leadTime = leadTime.isZero() ? FIRST_LEAD_TIME : leadTime.multipliedBy(2);
       leadTime = Collections.min(List.of(leadTime, MAX_LEAD_TIME));
     }
+  }
+
+  private ChecksumComparison createComparison(Attempt lastAttempt) {
+    Map<String, Map<String, String>> checksums = new LinkedHashMap<>();
+    lastAttempt
+        .resultsByReplica()
+        .keySet()
+        .forEach(id -> checksums.put(id, rounds.getChecksums(id)));
+    return new ChecksumComparison(
+        lastAttempt.version(),
+        checksums,
+        lastAttempt.failuresByReplica(),
+        rounds.listPendingTables());
   }
 
   private long predictVersion(Duration leadTime) {
@@ -140,14 +184,16 @@ public final class ReplicaVerifier {
     return statuses;
   }
 
-  private ChecksumComparison attempt(long version, Duration leadTime) {
-    var request = new ReplicaAdminRequest.ComputeChecksums(version, getRemainingMillis());
+  private Attempt attempt(long version, Duration leadTime) {
+    var request =
+        new ReplicaAdminRequest.ComputeChecksums(
+            version, getRemainingMillis(), rounds.listComparedTables());
     Map<String, CompletableFuture<ReplicaAdminResponse>> responses = new LinkedHashMap<>();
     for (String id : listIncludedReplicas()) {
       responses.put(id, client.call(ReplicaAdminRequest.PROTOCOL, id, request));
     }
     waitForResponses(responses, version, leadTime);
-    Map<String, Map<String, String>> checksums = new LinkedHashMap<>();
+    Map<String, TableChecksums> checksums = new LinkedHashMap<>();
     Map<String, String> failures = new TreeMap<>(excludedReplicas);
     responses.forEach(
         (id, future) -> {
@@ -160,7 +206,7 @@ public final class ReplicaVerifier {
             failures.putIfAbsent(id, "no checksums of version " + version + " within the timeout");
           }
         });
-    return new ChecksumComparison(version, checksums, failures);
+    return new Attempt(version, checksums, failures);
   }
 
   /** Returns early after a refusal, or if updates stopped before {@code version} was committed. */

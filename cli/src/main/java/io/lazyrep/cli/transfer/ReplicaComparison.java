@@ -73,7 +73,11 @@ final class ReplicaComparison {
       checksums.put("the copy", expectedChecksums);
     }
     ChecksumComparison comparison =
-        new ChecksumComparison(replicas.version(), checksums, replicas.failuresByReplica());
+        new ChecksumComparison(
+            replicas.version(),
+            checksums,
+            replicas.failuresByReplica(),
+            replicas.uncomparedTables());
     if (!comparison.isIdentical()) {
       throw new CommandException(String.join("\n", comparison.describe()));
     }

@@ -1,13 +1,12 @@
 package io.lazyrep.core.admin;
 
+import io.lazyrep.core.backup.TableChecksums;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Replies to {@link ReplicaAdminRequest}. */
 public sealed interface ReplicaAdminResponse {
-  /** Checksums by table name. */
-  record Checksums(long version, Map<String, String> checksums) implements ReplicaAdminResponse {}
+  record Checksums(long version, TableChecksums checksums) implements ReplicaAdminResponse {}
 
   record Accepted() implements ReplicaAdminResponse {}
 

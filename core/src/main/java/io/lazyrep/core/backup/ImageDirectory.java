@@ -124,8 +124,23 @@ public final class ImageDirectory {
     saveProgress(new Progress(getManifest(), blockCount));
   }
 
-  /** A corrupt block makes the copy incomplete from there on, so that a download repairs it. */
+  /**
+   * A failure makes the copy incomplete from that block on, so that a download repairs it. Only a
+   * corrupt block does so durably, because a read error can be transient.
+   */
   public ImageResponse.Block readBlock(long blockIndex) throws IOException {
+    try {
+      return readCheckedBlock(blockIndex);
+    } catch (IOException failure) {
+      state = new State(new Progress(getManifest(), Math.min(blockIndex, getDurableBlocks())));
+      if (failure instanceof CorruptFileException) {
+        saveProgress(state.progress());
+      }
+      throw failure;
+    }
+  }
+
+  private ImageResponse.Block readCheckedBlock(long blockIndex) throws IOException {
     BlockLayout.Block block = state.layout().getBlock(blockIndex);
     Path file = resolveFile(block.path());
     byte[] checksum =
@@ -134,7 +149,7 @@ public final class ImageDirectory {
         ImageResponse.Block.of(readRange(file, block.offset(), block.length()));
     if (checksum.length < Integer.BYTES
         || ByteBuffer.wrap(checksum).getInt() != content.checksum()) {
-      syncBlocks(Math.min(blockIndex, getDurableBlocks()));
+
       throw new CorruptFileException(file, block.offset());
     }
     return content;

@@ -1,6 +1,7 @@
 package io.lazyrep.core.backup;
 
 import io.lazyrep.core.runtime.Protocol;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +29,14 @@ public sealed interface ImageRequest {
   record EndBaseCopy(String imageId) implements ImageRequest {}
 
   /**
-   * Fixes the state of the image. It is refused if the replica is past {@code version} or does not
-   * reach it soon.
+   * Fixes the state of the image. It is refused if the replica is past {@code version} or runs out
+   * of writesets before it.
    *
    * @param version null for the applied version, at which checksums are then unavailable
    */
   record Capture(String imageId, @Nullable Long version) implements ImageRequest {}
 
-  record ComputeChecksums(String imageId) implements ImageRequest {}
+  record ComputeChecksums(String imageId, List<String> excludedTables) implements ImageRequest {}
 
   record CompleteManifest(String imageId) implements ImageRequest {}
 

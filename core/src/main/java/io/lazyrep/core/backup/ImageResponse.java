@@ -4,7 +4,6 @@ import io.lazyrep.core.storage.RecordFiles;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 
 /** Replies to {@link ImageRequest}. */
 public sealed interface ImageResponse {
@@ -15,11 +14,13 @@ public sealed interface ImageResponse {
   }
 
   /**
-   * @param canOpen whether the sender is a replica in service, with room for another image
+   * @param isServing whether the sender is a replica in service
+   * @param canOpen whether it also has room for another image with files
    * @param openImageIds the images that a replica has open
    * @param backups the complete backups that a certifier stores
    */
-  record Offer(boolean canOpen, List<String> openImageIds, List<ImageManifest> backups)
+  record Offer(
+      boolean isServing, boolean canOpen, List<String> openImageIds, List<ImageManifest> backups)
       implements ImageResponse {
     public boolean holdsImage(String imageId) {
       return openImageIds.contains(imageId)
@@ -40,8 +41,7 @@ public sealed interface ImageResponse {
     }
   }
 
-  /** Checksums by table name. */
-  record Checksums(Map<String, String> checksums) implements ImageResponse {}
+  record Checksums(TableChecksums checksums) implements ImageResponse {}
 
   record Done() implements ImageResponse {}
 

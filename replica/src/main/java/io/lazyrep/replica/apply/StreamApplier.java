@@ -208,6 +208,11 @@ public final class StreamApplier implements CertifierClient.StreamListener {
             isOtherHistory ? RebuildCause.Kind.OTHER_HISTORY : RebuildCause.Kind.TRUNCATED));
   }
 
+  /** Whether the engine has nothing to do until more writesets arrive. */
+  public boolean isIdle() {
+    return !isEngineBusy && queue.isEmpty();
+  }
+
   /** Starts the next snapshot or batch if the engine is free and one is due. */
   public void advance() {
     if (isStopped) {

@@ -1,6 +1,8 @@
 package io.lazyrep.replica.engine;
 
+import io.lazyrep.core.backup.TableChecksums;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The database at one version, while apply continues. */
@@ -11,6 +13,15 @@ public interface EngineSnapshot {
    */
   CompletableFuture<Map<String, String>> computeChecksums();
 
-  /** Releases the snapshot unused. The default suits a snapshot that holds only memory. */
+  /**
+   * Like {@link #computeChecksums}, but may omit {@code excludedTables}, and reports the tables
+   * that concurrent DDL affects instead of failing. The default suits a snapshot that includes the
+   * schema.
+   */
+  default CompletableFuture<TableChecksums> computeRemainingChecksums(Set<String> excludedTables) {
+    return computeChecksums().thenApply(TableChecksums::ofExact);
+  }
+
+  /** Releases the snapshot in any state. The default suits a snapshot that holds only memory. */
   default void release() {}
 }

@@ -5,8 +5,10 @@ import io.lazyrep.core.backup.ImageRequest;
 import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.replica.ReplicaAgent;
+import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.replica.engine.EngineImage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +73,13 @@ public final class ImageService {
     }
   }
 
+  private void onImageFailure(String imageId, Throwable cause) {
+    closeImage(imageId);
+    if (cause instanceof EngineCorruptionException) {
+      agent.onEngineFailure(cause);
+    }
+  }
+
   private boolean canOpen() {
     return agent.isServing() && countImagesInUse() < MAX_IMAGES;
   }
@@ -93,20 +103,21 @@ public final class ImageService {
     @Override
     public CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request) {
       if (request instanceof ImageRequest.Read read) {
-        return attachSession(read.imageId()).readBlock(read.blockIndex(), readWorker);
+        return runStep(read.imageId(), session -> session.readBlock(read.blockIndex(), readWorker));
       } else if (request instanceof ImageRequest.Describe) {
         return CompletableFuture.completedFuture(
-            new ImageResponse.Offer(canOpen(), List.copyOf(entries.keySet()), List.of()));
+            new ImageResponse.Offer(
+                agent.isServing(), canOpen(), List.copyOf(entries.keySet()), List.of()));
       } else if (request instanceof ImageRequest.Open open) {
         return openImage(open.hasFiles());
       } else if (request instanceof ImageRequest.EndBaseCopy end) {
-        return attachSession(end.imageId()).endBaseCopy();
+        return runStep(end.imageId(), ImageSession::endBaseCopy);
       } else if (request instanceof ImageRequest.Capture capture) {
         return attachSession(capture.imageId()).capture(capture.version());
       } else if (request instanceof ImageRequest.ComputeChecksums compute) {
-        return attachSession(compute.imageId()).computeChecksums();
+        return attachSession(compute.imageId()).computeChecksums(compute.excludedTables());
       } else if (request instanceof ImageRequest.CompleteManifest complete) {
-        return attachSession(complete.imageId()).completeManifest();
+        return runStep(complete.imageId(), ImageSession::completeManifest);
       } else if (request instanceof ImageRequest.Close close) {
         closeImage(close.imageId());
       } else if (request instanceof ImageRequest.Rebuild rebuild) {
@@ -115,7 +126,26 @@ public final class ImageService {
       return CompletableFuture.completedFuture(new ImageResponse.Done());
     }
 
+    /** Closes the image if {@code step} fails, because no copy of it can then be completed. */
+    private CompletableFuture<ImageResponse> runStep(
+        String imageId, Function<ImageSession, CompletableFuture<ImageResponse>> step) {
+      return step.apply(attachSession(imageId))
+          .whenComplete(
+              (response, failure) -> {
+                if (failure != null) {
+                  agent
+                      .getScheduler()
+                      .execute(() -> onImageFailure(imageId, Futures.unwrap(failure)));
+                }
+              });
+    }
+
     private CompletableFuture<ImageResponse> openImage(boolean hasFiles) {
+      long run = engineRun;
+      // Simultaneous rebuilds could otherwise occupy every witness.
+      if (!hasFiles && agent.isServing()) {
+        return CompletableFuture.completedFuture(addSession(null, run));
+      }
       if (!canOpen()) {
         throw new ImageTransferException(
             "it is not in service, or has " + MAX_IMAGES + " open images");
@@ -126,10 +156,7 @@ public final class ImageService {
             .findFirst()
             .ifPresent(entry -> closeImage(entry.session.getManifest().id()));
       }
-      long run = engineRun;
-      if (!hasFiles) {
-        return CompletableFuture.completedFuture(addSession(null, run));
-      }
+
       openingCount++;
       return agent
           .getEngine()

@@ -10,15 +10,15 @@ import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
-import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One image that another node is copying from this replica, or comparing with its own. */
 final class ImageSession {
-  private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(1);
+
   private static final ImageResponse DONE = new ImageResponse.Done();
 
   private final ReplicaAgent agent;
@@ -65,20 +65,20 @@ final class ImageSession {
   }
 
   CompletableFuture<ImageResponse> capture(@Nullable Long version) {
-    if (completion != null) {
-      return completion.thenApply(ignored -> DONE);
-    }
+    // A resumed copy repeats the comparison, which must not move a listed position.
+    boolean isListed = completion != null;
     releaseSnapshot();
-    position = null;
+    position = isListed ? position : null;
     CompletableFuture<StreamApplier.Snapshot> capture =
         agent.openSnapshotAt(
             version,
-            CAPTURE_TIMEOUT,
-            image == null ? () -> CompletableFuture.completedFuture(null) : image::capture);
+            image == null || isListed
+                ? () -> CompletableFuture.completedFuture(null)
+                : image::capture);
     pendingCapture = capture;
     return capture.thenApply(
         opened -> {
-          position = opened.position();
+          position = isListed ? position : opened.position();
           snapshot = opened.engineSnapshot();
           if (version == null) {
             releaseSnapshot();
@@ -87,13 +87,14 @@ final class ImageSession {
         });
   }
 
-  CompletableFuture<ImageResponse> computeChecksums() {
+  CompletableFuture<ImageResponse> computeChecksums(List<String> excludedTables) {
     EngineSnapshot captured = snapshot;
     if (captured == null) {
       throw new ImageTransferException("image " + manifest.id() + " has no snapshot");
     }
-    snapshot = null;
-    return captured.computeChecksums().thenApply(ImageResponse.Checksums::new);
+    return captured
+        .computeRemainingChecksums(Set.copyOf(excludedTables))
+        .thenApply(ImageResponse.Checksums::new);
   }
 
   CompletableFuture<ImageResponse> completeManifest() {

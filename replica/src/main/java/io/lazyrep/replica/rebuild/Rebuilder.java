@@ -7,6 +7,7 @@ import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.backup.ImageRequest;
 import io.lazyrep.core.backup.ImageResponse.Offer;
 import io.lazyrep.core.backup.ImageTransferException;
+import io.lazyrep.core.backup.ImageVerifier;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -14,30 +15,27 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.rebuild.SourceSelector.Backup;
+import io.lazyrep.replica.rebuild.SourceSelector.Peer;
+import io.lazyrep.replica.rebuild.SourceSelector.Source;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the data of a stopped engine, and tries until it succeeds.
- *
- * <p>It prefers a peer, whose image is current, to a backup, after which much of the log may have
- * to be applied. While no backup exists the log is complete, so an empty database will do.
+ * Replaces the data of a stopped engine with that of a {@link SourceSelector}'s choice, and tries
+ * until it succeeds.
  */
 public final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
@@ -46,11 +44,26 @@ public final class Rebuilder {
   /** How often the source of an incomplete copy may be absent before the copy is discarded. */
   private static final int MAX_SOURCE_ABSENCES = 5;
 
+  /** The agent's part of a rebuild. */
+  public interface Listener {
+    CompletableFuture<Long> fetchCommittedVersion();
+
+    /** A peer's copy is about to take the place of a replay of the log that has failed. */
+    CompletableFuture<Void> reportFailedReplay();
+
+    /** Unless {@code isPeerCopy}, the engine must replay the log from a backup or its start. */
+    void onCompletion(boolean isPeerCopy);
+  }
+
+  /** The new data, which is an empty database without {@code image}. */
+  private record Copy(Optional<ImageDirectory> image, boolean isPeerCopy) {}
+
   private final Reactor reactor;
   private final String nodeId;
   private final Supplier<ClusterConfig> cluster;
   private final RebuildFiles files;
   private final DiskQueue disk;
+  private final SourceSelector selector = new SourceSelector();
   private int sourceAbsences;
   private volatile Supplier<String> detail = () -> "";
 
@@ -91,36 +104,52 @@ public final class Rebuilder {
         .thenAccept(isHelpful -> reactor.execute(isHelpful ? onHelpful : onUseless));
   }
 
-  public void rebuildData(RebuildCause cause, Engine engine, Runnable onCompletion) {
-    LOG.warn("rebuilding: {}", cause.reason());
-    setDetail(cause, () -> "looking for a source");
-    runAttempt(cause, engine, onCompletion);
+  /** Called when the replica enters service. */
+  public void recordRecovery() {
+    selector.recordRecovery();
   }
 
-  private void runAttempt(RebuildCause cause, Engine engine, Runnable onCompletion) {
-    CompletableFuture<Void> attempt =
+  public void rebuildData(RebuildCause cause, Engine engine, Listener listener) {
+    LOG.warn("rebuilding: {}", cause.reason());
+    setDetail(cause, () -> "looking for a source");
+    runAttempt(cause, engine, listener);
+  }
+
+  private void runAttempt(RebuildCause cause, Engine engine, Listener listener) {
+    CompletableFuture<Copy> attempt =
         disk.perform(() -> files.writeCause(cause))
             .thenCompose(ignored -> engine.stop())
             .thenCompose(ignored -> disk.supply(files::openImage))
             .thenCompose(
                 image ->
                     image.filter(ImageDirectory::isComplete).isPresent()
-                        ? CompletableFuture.completedFuture(image)
+                        ? CompletableFuture.completedFuture(new Copy(image, false))
                         : ImageClient.collectOffers(reactor, listSourceIds())
-                            .thenCompose(offers -> obtainImage(cause, image, offers)))
-            .thenCompose(image -> disk.perform(() -> files.installImage(image, cause)));
+                            .thenCompose(offers -> obtainImage(cause, image, offers, listener)))
+            .thenCompose(
+                copy ->
+                    disk.perform(() -> files.installImage(copy.image(), cause))
+                        .thenApply(installed -> copy));
     Futures.continueOn(
         reactor,
         attempt,
         () -> {
           detail = () -> "";
-          onCompletion.run();
+          Copy copy = attempt.join();
+          if (!copy.isPeerCopy()) {
+            selector.recordReplay(
+                copy.image()
+                    .map(ImageDirectory::getManifest)
+                    .map(SourceSelector::getVersion)
+                    .orElse(0L));
+          }
+          listener.onCompletion(copy.isPeerCopy());
         },
         failure -> {
           String problem = ImageTransferException.describeFailure(failure);
           LOG.warn("the rebuild was interrupted: {}", problem);
           setDetail(cause, () -> problem);
-          reactor.schedule(RETRY_DELAY, () -> runAttempt(cause, engine, onCompletion));
+          reactor.schedule(RETRY_DELAY, () -> runAttempt(cause, engine, listener));
         });
   }
 
@@ -135,113 +164,149 @@ public final class Rebuilder {
     return ids;
   }
 
-  /** Completes with nothing if the engine should start empty. */
-  private CompletableFuture<Optional<ImageDirectory>> obtainImage(
-      RebuildCause cause, Optional<ImageDirectory> partial, Map<String, Offer> offers) {
+  private List<String> listNodeIds(Role role) {
+    List<String> ids = new ArrayList<>(listSourceIds());
+    ids.retainAll(cluster.get().getNodes(role).stream().map(NodeConfig::id).toList());
+    return ids;
+  }
+
+  private CompletableFuture<Copy> obtainImage(
+      RebuildCause cause,
+      Optional<ImageDirectory> partial,
+      Map<String, Offer> offers,
+      Listener listener) {
+    List<Source> sources = selector.listSources(offers, listNodeIds(Role.CERTIFIER), cause.kind());
+    boolean needsWitness =
+        sources.stream().noneMatch(source -> source instanceof Peer peer && !peer.needsWitness());
     if (partial.isPresent()) {
       String imageId = partial.get().getManifest().id();
-      Optional<String> holderId =
-          selectSource(offers, offer -> offer.holdsImage(imageId), offer -> 0);
+      List<String> holderIds =
+          offers.entrySet().stream()
+              .filter(entry -> entry.getValue().holdsImage(imageId))
+              .map(Map.Entry::getKey)
+              .toList();
+      Optional<String> holderId = holderIds.stream().filter(selector::canResume).findFirst();
       if (holderId.isPresent()) {
         LOG.info("resuming the copy at {}", ImageDownload.describeProgress(partial.get()));
-        return copyImage(
-            cause, holderId.get(), source -> CompletableFuture.completedFuture(partial.get()));
-      } else if (++sourceAbsences <= MAX_SOURCE_ABSENCES) {
+        return new Transfer(cause, holderId.get(), needsWitness, listener)
+            .resumeCopy(partial.get());
+      } else if (holderIds.isEmpty() && ++sourceAbsences <= MAX_SOURCE_ABSENCES) {
         throw new ImageTransferException("waiting for the source of the incomplete copy");
       }
     }
-    Optional<String> peerId =
-        selectSource(offers, Offer::canOpen, offer -> offer.openImageIds().size());
-    if (peerId.isPresent()) {
-      return copyImage(
-          cause,
-          peerId.get(),
-          source ->
-              source
-                  .fetchManifest(new ImageRequest.Open(true))
-                  .thenCompose(manifest -> disk.supply(() -> files.createImage(manifest, cause))));
-    }
-    Optional<String> certifierId =
-        selectSource(
-            offers,
-            offer -> !offer.backups().isEmpty(),
-            offer -> -getVersion(getLatestBackup(offer)));
-    if (certifierId.isPresent()) {
-      ImageManifest backup = getLatestBackup(Objects.requireNonNull(offers.get(certifierId.get())));
-      return copyImage(
-          cause, certifierId.get(), source -> disk.supply(() -> files.createImage(backup, cause)));
-    }
-    if (cause.kind() == RebuildCause.Kind.TRUNCATED) {
+    if (sources.isEmpty()) {
       throw new ImageTransferException(
-          "no replica is in service, and no certifier offers a backup");
+          "no two replicas are in service, and "
+              + (cause.kind() == RebuildCause.Kind.TRUNCATED
+                  ? "no certifier offers a backup"
+                  : "no majority of certifiers responds"));
+    } else if (sources.get(0) instanceof Peer peer) {
+      return new Transfer(cause, peer.nodeId(), peer.needsWitness(), listener).copyPeer();
+    } else if (sources.get(0) instanceof Backup backup) {
+      return new Transfer(cause, backup.nodeId(), false, listener).copyBackup(backup.manifest());
     }
-    List<NodeConfig> certifiers = cluster.get().getNodes(Role.CERTIFIER);
-    if (certifiers.stream().filter(node -> offers.containsKey(node.id())).count()
-        <= certifiers.size() / 2) {
-      throw new ImageTransferException(
-          "no replica in service and no majority of certifiers responds");
-    }
-    return CompletableFuture.completedFuture(Optional.empty());
+    return CompletableFuture.completedFuture(new Copy(Optional.empty(), false));
   }
 
-  private CompletableFuture<Optional<ImageDirectory>> copyImage(
-      RebuildCause cause,
-      String sourceId,
-      Function<ImageClient, CompletableFuture<ImageDirectory>> opener) {
-    LOG.info("copying the data from {}", sourceId);
-    sourceAbsences = 0;
-    ImageClient source = new ImageClient(reactor, sourceId);
-    return opener
-        .apply(source)
-        .thenCompose(
-            image -> {
-              setDetail(
-                  cause,
-                  () -> "copied " + ImageDownload.describeProgress(image) + " from " + sourceId);
-              return copyBlocks(source, image)
-                  .thenCompose(ignored -> copyFinalFiles(source, image))
-                  .thenCompose(
-                      ignored -> source.call(new ImageRequest.Close(image.getManifest().id())))
-                  .thenApply(
-                      ignored -> {
-                        LOG.info("the copy holds version {}", getVersion(image.getManifest()));
-                        return Optional.of(image);
-                      });
-            })
-        .whenComplete((image, failure) -> source.close());
-  }
+  /** One attempt to copy an image from one node. */
+  private final class Transfer {
+    private final RebuildCause cause;
+    private final ImageClient source;
+    private final boolean needsWitness;
+    private final Listener listener;
 
-  private CompletableFuture<Void> copyFinalFiles(ImageClient source, ImageDirectory image) {
-    if (image.isComplete()) {
-      return CompletableFuture.completedFuture(null);
+    Transfer(RebuildCause cause, String sourceId, boolean needsWitness, Listener listener) {
+      LOG.info("copying the data from {}", sourceId);
+      sourceAbsences = 0;
+      this.cause = cause;
+      this.source = new ImageClient(reactor, sourceId);
+      this.needsWitness = needsWitness;
+      this.listener = listener;
     }
-    String imageId = image.getManifest().id();
-    return source
-        .call(new ImageRequest.EndBaseCopy(imageId))
-        .thenCompose(ignored -> source.call(new ImageRequest.Capture(imageId, null)))
-        .thenCompose(ignored -> source.fetchManifest(new ImageRequest.CompleteManifest(imageId)))
-        .thenCompose(manifest -> disk.perform(() -> image.extendManifest(manifest)))
-        .thenCompose(ignored -> copyBlocks(source, image));
+
+    CompletableFuture<Copy> copyPeer() {
+      return endTransfer(
+          source.fetchManifest(new ImageRequest.Open(true)).thenCompose(this::createCopy),
+          () -> false);
+    }
+
+    CompletableFuture<Copy> copyBackup(ImageManifest manifest) {
+      return endTransfer(createCopy(manifest), () -> false);
+    }
+
+    CompletableFuture<Copy> resumeCopy(ImageDirectory image) {
+      long blockCount = image.getDurableBlocks();
+      return endTransfer(copyImage(image), () -> image.getDurableBlocks() > blockCount);
+    }
+
+    private CompletableFuture<Copy> endTransfer(
+        CompletableFuture<Copy> copy, BooleanSupplier hasResumed) {
+      return copy.whenComplete(
+          (result, failure) -> {
+            source.close();
+            if (failure != null) {
+              selector.recordFailure(source.getNodeId(), hasResumed.getAsBoolean());
+            }
+          });
+    }
+
+    private CompletableFuture<Copy> createCopy(ImageManifest manifest) {
+      return disk.supply(() -> files.createImage(manifest, cause)).thenCompose(this::copyImage);
+    }
+
+    private CompletableFuture<Copy> copyImage(ImageDirectory image) {
+      String sourceId = source.getNodeId();
+      setDetail(
+          cause, () -> "copied " + ImageDownload.describeProgress(image) + " from " + sourceId);
+      return copyBlocks(source, image)
+          .thenCompose(ignored -> copyFinalFiles(image))
+          .thenCompose(ignored -> source.call(new ImageRequest.Close(image.getManifest().id())))
+          .thenApply(
+              ignored -> {
+                LOG.info(
+                    "the copy holds version {}", SourceSelector.getVersion(image.getManifest()));
+                return new Copy(
+                    Optional.of(image), !listNodeIds(Role.CERTIFIER).contains(sourceId));
+              });
+    }
+
+    /** Only a checked image gets a position, without which it is never complete. */
+    private CompletableFuture<Void> copyFinalFiles(ImageDirectory image) {
+      if (image.isComplete()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      String imageId = image.getManifest().id();
+      return source
+          .call(new ImageRequest.EndBaseCopy(imageId))
+          .thenCompose(ignored -> captureImage(imageId))
+          .thenCompose(
+              ignored ->
+                  selector.hasReplayFailed()
+                      ? listener.reportFailedReplay()
+                      : CompletableFuture.<Void>completedFuture(null))
+          .thenCompose(ignored -> source.fetchManifest(new ImageRequest.CompleteManifest(imageId)))
+          .thenCompose(manifest -> disk.perform(() -> image.extendManifest(manifest)))
+          .thenCompose(ignored -> copyBlocks(source, image));
+    }
+
+    /** Closes an image that fails its comparison, so that its copy is not resumed. */
+    private CompletableFuture<Void> captureImage(String imageId) {
+      if (!needsWitness) {
+        LOG.warn("the data of {} is the only usable copy, and is not compared", source.getNodeId());
+        return source.call(new ImageRequest.Capture(imageId, null)).thenRun(() -> {});
+      }
+      return ImageVerifier.verifyImage(
+              reactor, source, imageId, listNodeIds(Role.REPLICA), listener::fetchCommittedVersion)
+          .exceptionallyCompose(
+              failure ->
+                  source
+                      .call(new ImageRequest.Close(imageId))
+                      .thenCompose(closed -> CompletableFuture.failedFuture(failure)));
+    }
   }
 
   private CompletableFuture<Void> copyBlocks(ImageClient source, ImageDirectory image) {
     return ImageDownload.copyBlocks(reactor, disk, source, image, ImageDownload.Pace.UNLIMITED);
-  }
-
-  private static Optional<String> selectSource(
-      Map<String, Offer> offers, Predicate<Offer> isEligible, ToLongFunction<Offer> cost) {
-    return offers.entrySet().stream()
-        .filter(entry -> isEligible.test(entry.getValue()))
-        .min(Comparator.comparingLong(entry -> cost.applyAsLong(entry.getValue())))
-        .map(Map.Entry::getKey);
-  }
-
-  private static ImageManifest getLatestBackup(Offer offer) {
-    return Collections.max(offer.backups(), Comparator.comparingLong(Rebuilder::getVersion));
-  }
-
-  private static long getVersion(ImageManifest manifest) {
-    return Objects.requireNonNull(manifest.position()).version();
   }
 
   private void setDetail(RebuildCause cause, Supplier<String> progress) {

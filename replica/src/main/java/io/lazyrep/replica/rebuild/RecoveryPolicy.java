@@ -39,8 +39,11 @@ public final class RecoveryPolicy {
     return restart;
   }
 
-  public void recordRebuild() {
-    isFreshlyRebuilt = true;
+  /** After a replay of the log, unlike after {@code isPeerCopy}, a peer's data can still help. */
+  public void recordRebuild(boolean isPeerCopy) {
+    isFreshlyRebuilt = isPeerCopy;
+    failureCount = 0;
+    restartDelay = MIN_RESTART_DELAY;
   }
 
   /** Called when the replica enters service. */

@@ -1,0 +1,24 @@
+package io.lazyrep.core.backup;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of reading one replica's tables in one snapshot, while it applies later versions.
+ *
+ * @param checksums by table name
+ * @param unreadTables those whose rows a later version has made unreadable for the snapshot
+ * @param unstableTables those whose checksum a later schema change can have affected. It proves
+ *     that two replicas are equal, but not that they differ.
+ */
+public record TableChecksums(
+    Map<String, String> checksums, List<String> unreadTables, List<String> unstableTables) {
+  public static TableChecksums ofExact(Map<String, String> checksums) {
+    return new TableChecksums(checksums, List.of(), List.of());
+  }
+
+  /** Whether later versions have had no effect on the result. */
+  public boolean isExact() {
+    return unreadTables.isEmpty() && unstableTables.isEmpty();
+  }
+}

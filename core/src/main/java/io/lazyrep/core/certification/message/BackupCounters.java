@@ -1,0 +1,25 @@
+package io.lazyrep.core.certification.message;
+
+import java.util.Set;
+
+/**
+ * The names of the certifier counters that tell from which versions the log cannot be restored. The
+ * value of each is a version, which the base of a restore must include. No sequence has a zero byte
+ * in its name.
+ */
+public final class BackupCounters {
+  /** The last version that a replica could not apply to a base backup and the log after it. */
+  public static final String UNREPLAYABLE_VERSION = "\0unreplayable";
+
+  /** The last version before which a sequence existed whose counter has been deleted. */
+  public static final String EVICTED_VERSION = "\0evicted";
+
+  /** A base backup of this version allows the deletion of many dropped counters. */
+  public static final String EVICTABLE_VERSION = "\0evictable";
+
+  /** They describe the log of one cluster, so a restore does not copy them. */
+  public static final Set<String> NAMES =
+      Set.of(UNREPLAYABLE_VERSION, EVICTED_VERSION, EVICTABLE_VERSION);
+
+  private BackupCounters() {}
+}

@@ -1,0 +1,58 @@
+package io.lazyrep.replica.rebuild;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.backup.ImageResponse.Offer;
+import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.rebuild.SourceSelector.Backup;
+import io.lazyrep.replica.rebuild.SourceSelector.EmptyDatabase;
+import io.lazyrep.replica.rebuild.SourceSelector.Peer;
+import io.lazyrep.replica.rebuild.SourceSelector.Source;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class SourceSelectorTest {
+  private static final ImageManifest IMAGE =
+      new ImageManifest("image", List.of(), new LogPosition(7, 0));
+  private static final Offer REPLICA = new Offer(true, true, List.of(), List.of());
+  private static final Offer WITH_BACKUP = new Offer(false, false, List.of(), List.of(IMAGE));
+  private static final Offer WITHOUT_BACKUP = new Offer(false, false, List.of(), List.of());
+
+  private final SourceSelector selector = new SourceSelector();
+
+  @Test
+  void prefersComparedPeersAndThenTheSourceWithFewestFailures() {
+    Map<String, Offer> offers =
+        Map.of("certifier-1", WITH_BACKUP, "replica-1", REPLICA, "replica-2", REPLICA);
+    selector.recordFailure("replica-1", false);
+
+    assertThat(listSources(offers))
+        .containsExactly(
+            new Peer("replica-2", true),
+            new Backup("certifier-1", IMAGE),
+            new Peer("replica-1", true));
+  }
+
+  @Test
+  void copiesTheOnlyPeerOnlyAfterTheReplayHasFailed() {
+    Map<String, Offer> offers = Map.of("certifier-1", WITH_BACKUP, "replica-1", REPLICA);
+    assertThat(listSources(Map.of("replica-1", REPLICA))).isEmpty();
+    assertThat(listSources(Map.of("certifier-1", WITHOUT_BACKUP, "replica-1", REPLICA)))
+        .containsExactly(new EmptyDatabase());
+    assertThat(listSources(offers)).containsExactly(new Backup("certifier-1", IMAGE));
+
+    selector.recordReplay(7);
+    assertThat(listSources(offers)).containsExactly(new Peer("replica-1", false));
+
+    selector.recordRecovery();
+    assertThat(listSources(offers)).containsExactly(new Backup("certifier-1", IMAGE));
+  }
+
+  private List<Source> listSources(Map<String, Offer> offers) {
+    return selector.listSources(
+        new TreeMap<>(offers), List.of("certifier-1"), RebuildCause.Kind.DAMAGED);
+  }
+}
