@@ -42,7 +42,9 @@ final class BackupSchedule {
         Math.max(
             config.get(CertifierSettings.BACKUP_INTERVAL_KB) * 1024L,
             sizeBytes / 100 * config.get(CertifierSettings.BACKUP_INTERVAL_PERCENT));
-    return nowNanos - nextBackupNanoTime >= 0 && grownBytes >= (isUrgent ? 1 : intervalBytes);
+    long version = latest == null ? 0 : latest.position().version();
+    return nowNanos - nextBackupNanoTime >= 0
+        && (grownBytes >= (isUrgent ? 1 : intervalBytes) || version < view.requiredBackupVersion());
   }
 
   /** Returns null for the leader itself, whose turn comes after each follower has failed. */

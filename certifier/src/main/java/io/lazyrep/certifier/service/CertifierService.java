@@ -35,7 +35,11 @@ import java.util.function.Function;
 public final class CertifierService implements StateMachine {
   /** What other threads may read of the state. */
   public record View(
-      long committedVersion, long logBytes, StorageState storage, boolean isLeader) {}
+      long committedVersion,
+      long logBytes,
+      long requiredBackupVersion,
+      StorageState storage,
+      boolean isLeader) {}
 
   private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
 
@@ -61,7 +65,7 @@ public final class CertifierService implements StateMachine {
   private long excessEntryBytes;
   private boolean isSnapshotRequested;
   private boolean isDeliveryPaused;
-  private volatile View view = new View(0, 0, StorageState.INITIAL, false);
+  private volatile View view = new View(0, 0, 0, StorageState.INITIAL, false);
 
   /** Must be called on {@code reactor}. {@code consensusFactory} calls back in later tasks only. */
   public CertifierService(
@@ -171,7 +175,13 @@ public final class CertifierService implements StateMachine {
     if (!storage.equals(view.storage())) {
       stream.setRetention(storage.getRetainedVersion(), storage.lowDiskNodes().contains(node.id()));
     }
-    view = new View(state.getPosition().version(), state.getLogBytes(), storage, isLeader);
+    view =
+        new View(
+            state.getPosition().version(),
+            state.getLogBytes(),
+            state.getRequiredBackupVersion(),
+            storage,
+            isLeader);
   }
 
   @Override

@@ -149,7 +149,11 @@ public final class CertifierState {
     } else if (command instanceof Command.ResumeCounters) {
       counters.resumeCounters();
     } else if (command instanceof Command.DropCounters drop) {
-      counters.dropCounters(drop.counterNames());
+      BackupInfo backup = storage.backup();
+      counters.dropCounters(
+          drop.counterNames(),
+          position.version(),
+          backup == null ? 0 : backup.position().version());
     } else if (command instanceof Command.Seed seed) {
       return new CommandResult.Value(adoptBackup(seed.backup()) ? 1 : 0);
     } else if (command instanceof Command.RecordTime time) {
@@ -374,6 +378,11 @@ public final class CertifierState {
   /** The approximate size of all writesets that the cluster has ever committed. */
   public long getLogBytes() {
     return logBytes;
+  }
+
+  /** Returns the least version that the base backup should have. */
+  public long getRequiredBackupVersion() {
+    return counters.getRequiredBackupVersion();
   }
 
   public boolean hasUploads() {

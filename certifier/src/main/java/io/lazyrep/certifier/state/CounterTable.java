@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.state;
 
+import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SequenceDefinition;
@@ -16,10 +17,13 @@ import java.util.Map;
  */
 final class CounterTable {
   /**
-   * A dropped counter stays until this many later ones are dropped, because older transactions and
-   * a running backup can still read it.
+   * A dropped counter stays until this many later ones are dropped, because older transactions can
+   * still read it. It also stays while the log can be restored to a version before its drop.
    */
   static final int RETAINED_DROP_COUNT = 1024;
+
+  /** A base backup is due once this many dropped counters wait for one. */
+  static final int BACKUP_DROP_COUNT = 8 * RETAINED_DROP_COUNT;
 
   /** One grant takes at most this fraction of the remaining values, so that none runs out early. */
   private static final BigInteger MAX_GRANT_DIVISOR = BigInteger.valueOf(16);
@@ -40,7 +44,9 @@ final class CounterTable {
     /** Set from {@link Command.ResumeCounters} until the next change of the position. */
     IS_RESUMED("resumed:"),
     HAS_CACHES("cached:"),
-    DROP_NUMBER("dropped:");
+    DROP_NUMBER("dropped:"),
+    /** At least the version that has dropped the counter. Formats 1 to 3 lack it. */
+    DROP_VERSION("dropped at:");
 
     final String prefix;
 
@@ -66,7 +72,7 @@ final class CounterTable {
 
   /** A backup can end before the drop of a counter, so a restore keeps every counter. */
   void raiseField(String key, long value) {
-    if (!key.startsWith(Field.DROP_NUMBER.prefix)) {
+    if (!key.startsWith(Field.DROP_NUMBER.prefix) && !key.startsWith(Field.DROP_VERSION.prefix)) {
       fields.merge(key, value, Math::max);
     }
   }
@@ -174,7 +180,18 @@ final class CounterTable {
     }
   }
 
-  void dropCounters(List<String> names) {
+  /** Returns the least version that the certifiers' base backup should have. */
+  long getRequiredBackupVersion() {
+    return Math.max(
+        fields.getOrDefault(BackupCounters.UNREPLAYABLE_VERSION, 0L),
+        fields.getOrDefault(BackupCounters.EVICTABLE_VERSION, 0L));
+  }
+
+  /** {@code backupVersion} is that of the certifiers' base backup, or 0. */
+  void dropCounters(List<String> names, long committedVersion, long backupVersion) {
+    if (names.isEmpty()) {
+      return;
+    }
     String prefix = Field.DROP_NUMBER.prefix;
     List<Map.Entry<String, Long>> earlierDrops =
         fields.entrySet().stream()
@@ -183,15 +200,31 @@ final class CounterTable {
             .sorted(Map.Entry.comparingByValue())
             .toList();
     long number = earlierDrops.isEmpty() ? 0 : earlierDrops.get(earlierDrops.size() - 1).getValue();
-    for (int index = 0; index < earlierDrops.size() - RETAINED_DROP_COUNT; index++) {
+    int waitingCount = names.size();
+    for (int index = 0; index < earlierDrops.size(); index++) {
       String name = earlierDrops.get(index).getKey().substring(prefix.length());
-      lastDraws.remove(name);
-      for (Field field : Field.values()) {
-        fields.remove(field.prefix + name);
+      long dropVersion =
+          fields.computeIfAbsent(Field.DROP_VERSION.prefix + name, key -> committedVersion);
+      if (dropVersion > backupVersion) {
+        waitingCount++;
+      } else if (index < earlierDrops.size() - RETAINED_DROP_COUNT) {
+        evictCounter(name, dropVersion);
       }
     }
     for (String name : names) {
       fields.putIfAbsent(prefix + name, ++number);
+      fields.putIfAbsent(Field.DROP_VERSION.prefix + name, committedVersion);
+    }
+    if (waitingCount >= BACKUP_DROP_COUNT && getRequiredBackupVersion() <= backupVersion) {
+      raiseField(BackupCounters.EVICTABLE_VERSION, committedVersion);
+    }
+  }
+
+  private void evictCounter(String name, long dropVersion) {
+    raiseField(BackupCounters.EVICTED_VERSION, dropVersion);
+    lastDraws.remove(name);
+    for (Field field : Field.values()) {
+      fields.remove(field.prefix + name);
     }
   }
 

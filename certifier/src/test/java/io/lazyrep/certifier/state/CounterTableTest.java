@@ -2,12 +2,14 @@ package io.lazyrep.certifier.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CounterTableTest {
@@ -69,10 +71,30 @@ class CounterTableTest {
     for (int index = 0; index < CounterTable.RETAINED_DROP_COUNT + 20; index++) {
       size = table.exportImage().size();
       draw(createSequence("dropped-" + index, 1, 10, false), 1);
-      table.dropCounters(List.of("dropped-" + index));
+      table.dropCounters(List.of("dropped-" + index), index + 1, index);
     }
     assertThat(table.exportImage()).hasSize(size);
     assertThat(draw(SERIAL, 1).firstValue()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsDroppedCountersUntilABaseBackupFollowsTheirDrop() {
+    draw(SERIAL, 5);
+    table.dropCounters(List.of("s"), 10, 9);
+    table.dropCounters(
+        IntStream.range(0, CounterTable.BACKUP_DROP_COUNT)
+            .mapToObj(index -> "dropped-" + index)
+            .toList(),
+        11,
+        9);
+    table.dropCounters(List.of("before-backup"), 12, 9);
+    assertThat(table.readPosition(SERIAL).value()).isEqualTo(5);
+    assertThat(table.getRequiredBackupVersion()).isEqualTo(11);
+
+    table.dropCounters(List.of("after-backup"), 13, 12);
+    assertThat(table.exportImage())
+        .containsEntry(BackupCounters.EVICTED_VERSION, 11L)
+        .hasSizeLessThan(3 * CounterTable.RETAINED_DROP_COUNT);
   }
 
   private CommandResult.Grant draw(SequenceDefinition sequence, long count) {

@@ -8,6 +8,7 @@ import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageDownload;
 import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.WritesetList;
@@ -156,9 +157,11 @@ public final class BackupWriter {
     var counters =
         (CommandResult.Counters)
             BlockingReactor.waitForResult(loop.submitCommand(new Command.ReadCounters()));
+    requireRestorable(earlier, counters.values());
     // An earlier version of this backup can need a counter that has since been dropped.
     Map<String, Long> allCounters = new LinkedHashMap<>(earlier.counters());
     allCounters.putAll(counters.values());
+    allCounters.keySet().removeAll(BackupCounters.NAMES);
     return new Manifest(
         earlier.clusterId(),
         earlier.engine(),
@@ -168,6 +171,22 @@ public final class BackupWriter {
         copy.position,
         copy.fileNames,
         allCounters);
+  }
+
+  /** Throws if the versions after {@code earlier} could not be restored from this directory. */
+  private void requireRestorable(Manifest earlier, Map<String, Long> counters) {
+    long unreplayableVersion = counters.getOrDefault(BackupCounters.UNREPLAYABLE_VERSION, 0L);
+    if (earlier.base().version() < unreplayableVersion) {
+      throw new CommandException(
+          "version %d cannot be replayed, and the base of %s is version %d; back up to a new directory once the certifiers have stored the base backup that is now due"
+              .formatted(unreplayableVersion, directory.path(), earlier.base().version()));
+    }
+    long evictedVersion = counters.getOrDefault(BackupCounters.EVICTED_VERSION, 0L);
+    if (earlier.end().version() < evictedVersion) {
+      throw new CommandException(
+          "cannot extend %s, because the certifiers no longer have the sequences that were dropped up to version %d; back up to a new directory"
+              .formatted(directory.path(), evictedVersion));
+    }
   }
 
   private void appendTimes(long firstVersion) throws IOException {
