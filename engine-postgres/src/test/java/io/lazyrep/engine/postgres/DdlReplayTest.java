@@ -3,6 +3,8 @@ package io.lazyrep.engine.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -160,6 +162,36 @@ class DdlReplayTest {
             PAIR.queryRows(
                 "SELECT attrelid::regclass::text FROM pg_attribute WHERE attname = 'cents' AND attnotnull ORDER BY 1"))
         .containsExactly("a", "b");
+  }
+
+  @Test
+  void usesFinalNamesOfTransactionThatEndsReadOnly() {
+    PAIR.commit("CREATE TABLE t (id int)");
+    PAIR.commit(
+        "ALTER TABLE t RENAME TO old",
+        "CREATE TABLE t (id int)",
+        "INSERT INTO old VALUES (1)",
+        "SET TRANSACTION READ ONLY");
+    assertThat(PAIR.queryRows("TABLE old")).containsExactly("1");
+    assertThat(PAIR.queryRows("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void refusesDanglingReferenceOfTransactionThatEndsReadOnly() {
+    PAIR.commit("CREATE TABLE t ()", "CREATE TABLE links AS SELECT 't'::regclass AS target");
+    assertThat(PAIR.getSqlState("DROP TABLE t", "SET TRANSACTION READ ONLY")).isEqualTo("0A000");
+  }
+
+  @Test
+  void abortsForeignKeyToPendingIndex() {
+    PAIR.commit("CREATE TABLE t (code int)");
+    BackendConnection agent =
+        PAIR.first.server.await(
+            () -> PAIR.first.connector.connectAsSuperuser(SessionSettings.createAgentSettings()));
+    PAIR.first.server.await(
+        () -> agent.executeScript("CREATE UNIQUE INDEX lazyrep_pending_1 ON public.t (code)"));
+    assertThat(PAIR.getSqlState("CREATE TABLE scans (code int REFERENCES t (code))"))
+        .isEqualTo("40001");
   }
 
   @Test

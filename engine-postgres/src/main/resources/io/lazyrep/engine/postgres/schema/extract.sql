@@ -44,10 +44,11 @@ BEGIN
         IF current_setting('lazyrep_internal.transaction_tables', true) <> '' THEN
             PERFORM lazyrep_internal.drop_transaction_tables();
         END IF;
-        IF NOT current_setting('transaction_read_only')::boolean THEN
-            PERFORM lazyrep_internal.check_dropped_references();
-            PERFORM lazyrep_internal.record_table_names();
-        END IF;
+        PERFORM lazyrep_internal.check_dropped_references();
+        -- The transaction can have become read-only, so these events are not stored.
+        RETURN QUERY SELECT 'N'::"char", t.oid, last_command,
+            lazyrep_internal.encode_fields(nspname, relname), NULL::bytea
+        FROM lazyrep_internal.own_tables t WHERE relkind IN ('r', 'p', 'm');
         PERFORM pg_stat_force_next_flush();
         RETURN QUERY SELECT f.kind, f.relation_id, last_command, f.first_value, NULL::bytea
         FROM lazyrep_internal.describe_footprint() f;

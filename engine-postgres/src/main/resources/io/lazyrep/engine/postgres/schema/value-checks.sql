@@ -68,7 +68,6 @@ BEGIN
         CONTINUE WHEN candidate.condition IS NULL;
         IF candidate.relkind = 'r' THEN
             EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', candidate.table_id);
-            PERFORM lazyrep_internal.record_table_locks('');
         END IF;
         IF lazyrep_internal.has_matching_row(candidate.table_id, candidate.condition) THEN
             PERFORM lazyrep_internal.refuse(
