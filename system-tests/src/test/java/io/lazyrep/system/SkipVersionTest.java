@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -35,8 +36,10 @@ class SkipVersionTest {
       cluster.runOnDirectory("skip-version", "4").requireFailure("not every replica fails");
       List<CommittedWriteset> log = readLog(cluster, backup);
       // The first is a duplicate key, and the second is valid.
-      commitAgain(cluster, log.get(1));
-      commitAgain(cluster, log.get(2));
+      String skippedId = createTransactionId(cluster);
+      String appliedId = createTransactionId(cluster);
+      commitAgain(cluster, log.get(1), skippedId);
+      commitAgain(cluster, log.get(2), appliedId);
 
       assertThat(cluster.runOnDirectory("skip-version", "5", "--dry-run").requireSuccess())
           .contains("INSERT public.fans: 1 row", "INSERT public.fans (1, 'Ann', -10000.50)");
@@ -53,6 +56,8 @@ class SkipVersionTest {
       cluster.waitUntilUp();
       cluster.assertReplicasIdentical();
       assertThat(readNames(cluster)).containsExactly("Ann", "Bob");
+      assertThat(queryStatus(cluster, skippedId)).isEqualTo("aborted");
+      assertThat(queryStatus(cluster, appliedId)).isEqualTo("committed");
       readLog(cluster, backup);
     }
     try (TestCluster restored = startCluster(engine, 1)) {
@@ -82,17 +87,35 @@ class SkipVersionTest {
   }
 
   /** Commits the changes of {@code original} without the checks of a replica. */
-  private static void commitAgain(TestCluster cluster, CommittedWriteset original) {
+  private static void commitAgain(TestCluster cluster, CommittedWriteset original, String id) {
+    long[] fields =
+        Stream.of(id.split("-", -1))
+            .limit(3)
+            .mapToLong(field -> Long.parseUnsignedLong(field, 16))
+            .toArray();
     long version = cluster.getClient().requestCommittedVersion().join();
     cluster
         .getClient()
         .submitCommand(
             new Command.Certify(
-                new TransactionId(version, 1, version),
+                new TransactionId(fields[0], fields[1], fields[2]),
                 new Writeset(version, false, List.of(), List.of(), original.changes()),
                 new SessionId(1, 1),
                 List.of()))
         .join();
+  }
+
+  private static String createTransactionId(TestCluster cluster) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      Sql.execute(connection, "BEGIN");
+      return Sql.queryValue(connection, "SELECT lazyrep.transaction_id()");
+    }
+  }
+
+  private static String queryStatus(TestCluster cluster, String id) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      return Sql.queryValue(connection, "SELECT lazyrep.transaction_status('" + id + "')");
+    }
   }
 
   private static List<String> readNames(TestCluster cluster) throws SQLException {

@@ -60,7 +60,10 @@ public final class BackupRestorer {
                   engine.applyWritesets(writesets.stream().map(skipped::filterWriteset).toList()));
         }
         Roles.resetOwnerPassword(engineDirectory, cluster);
-        seeder.seedCluster(engine, manifest.counters(), version < manifest.end().version());
+        seeder.seedCluster(
+            engine,
+            SkippedVersions.removeDecisionsAfter(manifest.counters(), version),
+            version < manifest.end().version());
       }
     }
   }

@@ -6,6 +6,7 @@ import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -20,10 +21,12 @@ import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.ConcurrentStatement;
 import io.lazyrep.sql.StatementKind;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -294,7 +297,7 @@ final class StatementRunner {
   private void resolveTransaction(@Nullable String idText) {
     TransactionId id = cluster.ids().parse(Objects.requireNonNullElse(idText, ""));
     pipeline.<Verdict>awaitCertifiers(
-        callback -> cluster.certifier().resolve(id, callback),
+        callback -> requestEffectiveVerdict(id, callback),
         verdict -> {
           if (verdict instanceof Verdict.Expired) {
             throw new SqlErrorException(
@@ -304,6 +307,28 @@ final class StatementRunner {
           replyWithValue(
               verdict instanceof Verdict.Committed ? "committed" : "aborted", "SELECT 1");
         });
+  }
+
+  /** A commit whose version an operator has skipped has no effect, and so counts as aborted. */
+  private Cancellable requestEffectiveVerdict(TransactionId id, Consumer<Verdict> callback) {
+    List<Cancellable> requests = new ArrayList<>();
+    Consumer<Verdict> verdictListener =
+        verdict -> {
+          if (verdict instanceof Verdict.Committed commit) {
+            Verdict abort = new Verdict.Aborted(Verdict.Cause.RESOLVED, commit.version(), "", 0);
+            requests.add(
+                cluster
+                    .certifier()
+                    .readSkippedVersions(
+                        skipped ->
+                            callback.accept(
+                                skipped.containsVersion(commit.version()) ? abort : commit)));
+          } else {
+            callback.accept(verdict);
+          }
+        };
+    requests.add(cluster.certifier().resolve(id, verdictListener));
+    return () -> requests.forEach(Cancellable::cancel);
   }
 
   private void awaitBarrier(Runnable next) {

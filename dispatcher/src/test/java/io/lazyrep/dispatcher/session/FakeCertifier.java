@@ -211,7 +211,7 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Cancellable readSkippedVersions(Consumer<SkippedVersions> callback) {
-    throw new UnsupportedOperationException();
+    return answer(() -> SkippedVersions.NONE, callback);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.lazyrep.core.certification.message;
 
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,22 @@ public record SkippedVersions(Set<String> counterNames) {
   /** The hash is needed because a cluster that is restored to an earlier version reuses numbers. */
   private static String formatName(LogPosition position) {
     return PREFIX + position.version() + " " + position.hash();
+  }
+
+  /** Returns {@code counters} without the decisions for the versions after {@code lastVersion}. */
+  public static Map<String, Long> removeDecisionsAfter(
+      Map<String, Long> counters, long lastVersion) {
+    Map<String, Long> retained = new HashMap<>(counters);
+    retained.keySet().removeIf(name -> name.startsWith(PREFIX) && parseVersion(name) > lastVersion);
+    return retained;
+  }
+
+  private static long parseVersion(String name) {
+    return Long.parseLong(name, PREFIX.length(), name.lastIndexOf(' '), 10);
+  }
+
+  public boolean containsVersion(long version) {
+    return counterNames.stream().anyMatch(name -> parseVersion(name) == version);
   }
 
   public boolean contains(CommittedWriteset writeset) {
