@@ -82,7 +82,12 @@ final class TransactionEffects {
         && ColumnAddition.matches(executedText)) {
       backend.columnAdditionNanos = executor.getScheduler().getNanoTime();
     }
-    boolean hasUnreportedLocks = facts.mayLockRows() && (clause == null || !clause.isLock());
+    // At READ COMMITTED, a row that fails its recheck stays locked and is not returned. The search
+    // for pruned FOR KEY SHARE locks also needs the WAL record of every foreign key check.
+    boolean hasUnreportedLocks =
+        start.isReadCommitted()
+            ? facts.mayLockRows() || facts.mayWriteRows()
+            : facts.mayLockRows() && (clause == null || !clause.isLock());
     if (facts.isOpaque() && mayReleaseLocks(profile)) {
       onSubtransactionRollback();
     }

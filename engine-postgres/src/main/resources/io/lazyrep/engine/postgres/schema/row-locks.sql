@@ -1,5 +1,6 @@
 -- The rows that a transaction has locked, read from the WAL: each row lock is a heap record of type
--- LOCK. WalTracker.java supplies the ranges to read, and retains and flushes them.
+-- LOCK, or LOCK_UPDATED for a version that was reached through a concurrent update. WalTracker.java
+-- supplies the ranges to read, and retains and flushes them.
 
 -- The function of the contrib module pg_walinspect. CREATE EXTENSION would show in pg_dump.
 CREATE OR REPLACE FUNCTION lazyrep_internal.read_wal_records(
@@ -22,10 +23,12 @@ END $$;
 -- Whether the transaction can have locked a row without a locking clause on its table. A BEFORE
 -- trigger can skip the write of a locked row, and so can ON CONFLICT, which fetches that row through
 -- a unique index. The fetch counters can only be too high: they include recent transactions.
+-- At READ COMMITTED, any write skips a locked row that fails its recheck.
 CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_skipped_rows(table_id oid) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgtype & 3 = 3 AND tgtype & 24 <> 0)
+    RETURN current_setting('transaction_isolation') <> 'repeatable read'
+        OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgtype & 3 = 3 AND tgtype & 24 <> 0)
         OR EXISTS (SELECT FROM pg_index
             WHERE indrelid = table_id AND indisunique AND pg_stat_get_xact_tuples_fetched(indexrelid) > 0);
 END $$;
@@ -116,14 +119,15 @@ BEGIN
     RETURN QUERY
     WITH lock_records AS MATERIALIZED (
         -- block_ref is like "blkref #0: rel 1663/5/16384 fork main blk 7".
-        SELECT locker, description, block_ref, (locker::text::bigint - own_number) & 4294967295 AS distance,
+        SELECT start_lsn, record_type, locker, description, block_ref,
+            (locker::text::bigint - own_number) & 4294967295 AS distance,
             pg_filenode_relation(split_part(split_part(block_ref, ' ', 4), '/', 1)::oid,
                 split_part(split_part(block_ref, ' ', 4), '/', 3)::oid)::oid AS id
         FROM generate_series(1, cardinality(range_bounds), 2) i,
             LATERAL (SELECT range_bounds[i], range_bounds[i + 1]
                 WHERE range_bounds[i] < range_bounds[i + 1] OFFSET 0) bounds (range_start, range_end),
             lazyrep_internal.read_wal_records(range_start, range_end)
-        WHERE record_type = 'LOCK' AND resource_manager = 'Heap'
+        WHERE (resource_manager, record_type) IN (('Heap', 'LOCK'), ('Heap2', 'LOCK_UPDATED'))
             -- A subtransaction has a higher id than its parent. The status is read after the list of
             -- other transactions, which lacks those that have just ended.
             AND CASE WHEN locker = own_id::xid THEN true
@@ -133,14 +137,24 @@ BEGIN
                     WHERE locktype = 'transactionid' AND granted AND pid <> lazyrep_pg_backend_pid())) THEN false
                 ELSE true END),
     candidates AS MATERIALIZED (
-        SELECT *, (own_number + distance)::text::xid8 AS full_id FROM lock_records
+        SELECT *, (own_number + distance)::text::xid8 AS full_id,
+            lead(CASE record_type WHEN 'LOCK' THEN description END)
+                OVER (PARTITION BY distance, id ORDER BY start_lsn) AS next_lock_description
+        FROM lock_records
         WHERE CASE WHEN id IS NULL OR id <> ALL (table_ids) THEN false
             WHEN distance = 0 THEN true
             ELSE pg_xact_status((own_number + distance)::text::xid8) = 'in progress' END)
     SELECT id,
         format('(%s,%s)', substring(block_ref FROM 'blk (\d+)'), substring(description FROM 'off:? (\d+)'))::tid,
         lazyrep_internal.parse_lock_kind(description, locker), nullif(full_id, own_id)
-    FROM candidates;
+    FROM candidates
+    -- FOR KEY SHARE locks the successor of a version, and then that version beside its updater. The
+    -- second record leads to the same row, which extract_row_locks must count once.
+    WHERE CASE WHEN record_type = 'LOCK_UPDATED' AND strpos(next_lock_description, 'IS_MULTI') > 0
+        THEN lazyrep_internal.parse_lock_kind(description, locker) <> 'k' OR NOT EXISTS (
+            SELECT FROM pg_get_multixact_members(substring(next_lock_description FROM '(?:xid|xmax):? (\d+)')::xid)
+            WHERE mode = 'nokeyupd')
+        ELSE true END;
 EXCEPTION WHEN undefined_file THEN
     RAISE serialization_failure
         USING MESSAGE = 'could not serialize access: the replica has removed the WAL with the row locks of the transaction',

@@ -75,10 +75,18 @@ class PrunedKeyShareTest extends SharedReplica {
   @ValueSource(ints = {0, 2})
   void lockKeepsItsKeyIfAnotherRowReusesItsTupleId(int otherLockedId) {
     lockAndPrune(LOCK_ROW.formatted(otherLockedId));
-    for (int count = 0; count < 10 && !getTupleId(2).equals(lockedTupleId); count++) {
-      executeScript(BEGIN_UNCAPTURED + "UPDATE public.parents SET value = 1 WHERE id = 2; COMMIT");
-    }
-    assertThat(getTupleId(2)).isEqualTo(lockedTupleId);
+    reuseTupleId();
+
+    assertThat(finishAndListSharedKeys()).contains(expectedKey);
+  }
+
+  @Test
+  void lockKeepsItsKeyIfAReferencedRowReusesItsTupleId() {
+    String reference = "INSERT INTO children VALUES (2)";
+    session.analyze(reference);
+
+    lockAndPrune(reference);
+    reuseTupleId();
 
     assertThat(finishAndListSharedKeys()).contains(expectedKey);
   }
@@ -103,6 +111,13 @@ class PrunedKeyShareTest extends SharedReplica {
     executeScript("COMMIT");
     locker.query("SELECT 1");
     executeScript("VACUUM (TRUNCATE false) public.parents");
+  }
+
+  private void reuseTupleId() {
+    for (int count = 0; count < 10 && !getTupleId(2).equals(lockedTupleId); count++) {
+      executeScript(BEGIN_UNCAPTURED + "UPDATE public.parents SET value = 1 WHERE id = 2; COMMIT");
+    }
+    assertThat(getTupleId(2)).isEqualTo(lockedTupleId);
   }
 
   private List<Long> finishAndListSharedKeys() {
