@@ -8,12 +8,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions at READ COMMITTED beside applied writesets, a lagging replica and migrations. */
 class ReadCommittedTest {
@@ -52,6 +54,102 @@ class ReadCommittedTest {
     for (Connection connection : connections) {
       connection.abort(Runnable::run);
     }
+  }
+
+  /** The commit conflicts if both transactions have the row's key, as after any applied update. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id int PRIMARY KEY, code int UNIQUE | code = 9 | 40001 | UPDATE seats SET price = 1
+          id int PRIMARY KEY, code int        | id = 9   | ''    | UPDATE seats SET price = 1
+          id int, code int                    | code = 9 | ''    | UPDATE seats SET price = 1
+          id int PRIMARY KEY, code int UNIQUE | code = 9 | 40001 | DELETE FROM shows
+          id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, code int UNIQUE | code = 9 | 40001 | DELETE FROM seats
+          id int PRIMARY KEY, code int UNIQUE | code = 9 | 40001 | DO 'BEGIN ASSERT (SELECT count(*) FROM (SELECT FROM seats FOR UPDATE) locked) = 3; DELETE FROM seats; END'
+          """)
+  void statementFollowsAnAppliedKeyUpdate(
+      String columns, String assignment, String expectedCommitSqlState, String statement)
+      throws Exception {
+    createSeats(columns, "");
+
+    assertThat(runAcrossUpdate("UPDATE seats SET " + assignment + " WHERE id = 2", statement))
+        .isEmpty();
+
+    assertThat(Sql.queryColumn(local, "SELECT id FROM seats WHERE price = 0")).isEmpty();
+    assertThat(Sql.startStatement(local, "COMMIT").get()).isEqualTo(expectedCommitSqlState);
+    cluster.assertReplicasIdentical();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PARTITION BY LIST (code) | UPDATE seats SET code = 9 WHERE id = 2        | UPDATE seats SET price = 1
+                                   | UPDATE seats SET code = 5 - code WHERE id > 1 | UPDATE seats SET price = 1
+                                   | UPDATE seats SET code = 5 - code WHERE id > 1 | DELETE FROM shows
+                                   | UPDATE seats SET code = 5 - code WHERE id > 1 | DO 'BEGIN DELETE FROM seats; END'
+          | UPDATE seats SET code = 9 WHERE id = 2; CREATE TABLE fans (id int)       | UPDATE seats SET price = 1
+          | UPDATE seats SET code = 9 WHERE id = 2; INSERT INTO visits SELECT generate_series(1, 20000) | UPDATE seats SET price = 1
+          """)
+  void statementThatCannotFollowAnAppliedUpdateFails(
+      String partitioning, String update, String statement) throws Exception {
+    createSeats(
+        "id int, code int",
+        partitioning == null
+            ? ""
+            : partitioning
+                + "; CREATE TABLE moved PARTITION OF seats FOR VALUES IN (9)"
+                + "; CREATE TABLE unmoved PARTITION OF seats DEFAULT");
+
+    assertThat(runAcrossUpdate(update, statement)).isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE seats SET price = 1",
+        "DO 'BEGIN PERFORM FROM visits; DELETE FROM seats; END'"
+      })
+  void replacedRowsOfAnotherTableAbortNoStatement(String statement) throws Exception {
+    createSeats("id int, code int", "");
+    cluster.execute("INSERT INTO visits VALUES (1), (2)");
+
+    assertThat(runAcrossUpdate("UPDATE visits SET id = id + 2", statement)).isEmpty();
+    executeEach(local, "COMMIT");
+  }
+
+  @Test
+  void lockingCursorSkipsNoReplacedRow() throws SQLException {
+    createSeats("id int, code int", "");
+    executeEach(local, BEGIN, PREVENT_REPLAY, "DECLARE locker CURSOR FOR TABLE seats FOR UPDATE");
+    executeEach(remote, "UPDATE seats SET code = 5 - code WHERE id > 1");
+
+    Sql.assertFails(local, "FETCH ALL locker", "40001");
+  }
+
+  private void createSeats(String columns, String suffix) throws SQLException {
+    cluster.execute(
+        "CREATE TABLE shows (id int PRIMARY KEY); INSERT INTO shows VALUES (1)",
+        "CREATE TABLE seats (%s, price int, show_id int REFERENCES shows ON DELETE CASCADE) %s"
+            .formatted(columns, suffix),
+        "INSERT INTO seats OVERRIDING SYSTEM VALUE VALUES (1, 1, 0, 1), (2, 2, 0, 1), (3, 3, 0, 1)");
+  }
+
+  /**
+   * Applies {@code update} while {@code statement} waits for the first seat. Returns the SQLSTATE
+   * of the statement, or an empty string.
+   */
+  private String runAcrossUpdate(String update, String statement) throws Exception {
+    executeEach(otherLocal, BEGIN, "SELECT FROM seats WHERE id = 1 FOR UPDATE");
+    executeEach(local, BEGIN, PREVENT_REPLAY);
+    CompletableFuture<String> result = Sql.startStatement(local, statement);
+    waitForLockWaiter();
+    executeEach(remote, update);
+    executeEach(otherLocal, "SELECT FROM seats, visits LIMIT 1", "ROLLBACK");
+    return result.get();
   }
 
   /** The last statement commits in place with a key of the first, and does not wait for it. */
@@ -133,6 +231,38 @@ class ReadCommittedTest {
 
     executeEach(job, "ROLLBACK", "CREATE TABLE IF NOT EXISTS scans (id int)");
     assertThat(Sql.queryColumn(writer, "TABLE scans UNION TABLE visits")).contains("-1");
+  }
+
+  @Test
+  void rowThatFailsItsRecheckKeepsItsConflictKey() throws Exception {
+    createSeats("id int PRIMARY KEY, code int", "");
+    String update = "UPDATE seats SET price = 1 WHERE id = 1 AND price = 0";
+    for (int count = 0; count < 20; count++) {
+      executeEach(local, BEGIN, update, "ROLLBACK");
+    }
+    executeEach(otherLocal, BEGIN, update);
+    executeEach(local, BEGIN);
+    CompletableFuture<String> waiter = Sql.startStatement(local, update);
+    waitForLockWaiter();
+    executeEach(otherLocal, "COMMIT");
+    assertThat(waiter.get()).isEmpty();
+    String sale =
+        """
+        DO 'BEGIN PERFORM FROM seats WHERE id = 1 FOR NO KEY UPDATE;
+          INSERT INTO visits SELECT 1 WHERE NOT EXISTS (TABLE visits); END'""";
+
+    executeEach(local, sale);
+    executeEach(remote, sale);
+    Sql.startStatement(local, "COMMIT").join();
+
+    assertThat(Sql.queryValue(remote, "SELECT count(*) FROM visits")).isEqualTo("1");
+  }
+
+  private void waitForLockWaiter() throws SQLException {
+    Connection observer = connectTo("replica-1");
+    String query = "SELECT 1 / count(*) FROM pg_locks WHERE NOT granted";
+    cluster.waitUntil(
+        "a statement waits for a lock", () -> Sql.startStatement(observer, query).join().isEmpty());
   }
 
   /** With an empty {@code replicaId}, the dispatcher chooses the replica. */

@@ -8,6 +8,7 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.ChecksumSnapshot;
 import io.lazyrep.engine.postgres.apply.EarlyApplier;
+import io.lazyrep.engine.postgres.apply.ReplacementHistory;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.IndexKeyVerifier;
@@ -163,6 +164,10 @@ public final class ReplicatedDatabase {
   /** Implements {@code Engine.getIncompleteBatchEnd}. */
   public @Nullable LogPosition getIncompleteBatchEnd() {
     return applier.getIncompleteBatchEnd();
+  }
+
+  public ReplacementHistory getReplacements() {
+    return applier.getReplacements();
   }
 
   public SnapshotGate getSnapshotGate() {

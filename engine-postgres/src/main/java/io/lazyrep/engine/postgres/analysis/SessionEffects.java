@@ -29,6 +29,7 @@ public final class SessionEffects {
   private enum Flag {
     AFFECTS_PARSING,
     MAY_PREPARE,
+    MAY_OPEN_CURSOR,
     SEEDS_RANDOM,
     HAS_DYNAMIC_SQL,
     HAS_RELATIVE_TIME,
@@ -91,6 +92,11 @@ public final class SessionEffects {
   /** Whether a routine body can leave a prepared statement in its backend. */
   public boolean mayPrepare() {
     return flags.contains(Flag.MAY_PREPARE);
+  }
+
+  /** Whether it can leave a cursor open for a later statement. */
+  public boolean mayOpenCursor() {
+    return flags.contains(Flag.MAY_OPEN_CURSOR) || hasDynamicSql();
   }
 
   /** Whether it can make the results of {@code random()} in its backend predictable. */
@@ -188,6 +194,7 @@ public final class SessionEffects {
     String word = tokens.get(index).value();
     String previous = index == 0 ? ";" : tokens.get(index - 1).value();
     addFlag(Flag.HAS_RULE, hasCode && word.equals("rule"));
+    addFlag(Flag.MAY_OPEN_CURSOR, word.equals("cursor") || (depth > 0 && word.equals("open")));
     if (word.equals("set") || word.equals("reset")) {
       boolean startsStatement =
           previous.equals(";") || (depth > 0 && WORDS_BEFORE_STATEMENT.contains(previous));

@@ -28,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class Applier {
   private final BackendConnection connection;
   private final Executor eventLoop;
   private final RewriteHistory rewrites = new RewriteHistory();
+  private final ReplacementHistory replacements = new ReplacementHistory();
   private final NameHashHistory nameHashes = new NameHashHistory();
   private final PositionWriter positions = new PositionWriter();
   private final ParallelApplier parallelApplier;
@@ -159,6 +161,10 @@ public final class Applier {
     return rewrites;
   }
 
+  public ReplacementHistory getReplacements() {
+    return replacements;
+  }
+
   public int getProcessId() {
     return connection.getProcessId();
   }
@@ -248,6 +254,7 @@ public final class Applier {
                         .thenCompose(completed -> earlyApplier.recoverTransactions(connection)))
                 .thenRun(
                     () -> {
+                      replacements.recordUnlessInspected(batch);
                       position = target;
                       incompleteEpoch = null;
                       getGate().open();
@@ -262,6 +269,7 @@ public final class Applier {
         .beginCommit(commit.largeId())
         .thenCompose(
             early -> {
+              replacements.recordTables(List.of(writeset));
               StepRunner runner = early.getRunner();
               runner.setBasePlanner(planner);
               return runner
@@ -296,12 +304,17 @@ public final class Applier {
     boolean changesSchema = batch.get(0).changesSchema();
     return Changes.computeInlineIfSmall(batchBytes, eventLoop, () -> decodeSteps(batch))
         .thenCompose(
-            steps ->
-                changesSchema
-                        || batchBytes > Changes.MAX_INLINE_BYTES
-                        || steps.stream().anyMatch(Step.Truncate.class::isInstance)
-                    ? applyStepwise(steps, batchBytes, changesSchema, target, mode)
-                    : applyPipelined(steps, target, mode));
+            steps -> {
+              if (changesSchema
+                  || batchBytes > Changes.MAX_INLINE_BYTES
+                  || steps.stream().anyMatch(Step.Truncate.class::isInstance)) {
+                replacements.recordSteps(batch, steps, step -> false, getCatalog());
+                return applyStepwise(steps, batchBytes, changesSchema, target, mode);
+              }
+              Predicate<Step> isKeyUpdate = planner.findKeyUpdates(steps, mode);
+              replacements.recordSteps(batch, steps, isKeyUpdate, getCatalog());
+              return applyPipelined(planner.planSteps(steps, mode, isKeyUpdate), target);
+            });
   }
 
   /** Applies the lanes that a crash has lost, in one transaction. */
@@ -552,9 +565,8 @@ public final class Applier {
   }
 
   /** The hot path: one round trip, whose statements form one implicit transaction. */
-  private CompletableFuture<Void> applyPipelined(
-      List<Step> steps, LogPosition target, ApplyMode mode) {
-    for (Supplier<Call> supplier : planner.planSteps(steps, mode)) {
+  private CompletableFuture<Void> applyPipelined(List<Supplier<Call>> calls, LogPosition target) {
+    for (Supplier<Call> supplier : calls) {
       Call call = supplier.get();
       connection.enqueue(call.sql(), call.parameters());
     }
@@ -617,7 +629,10 @@ public final class Applier {
     for (Table table : newCatalog.getTables()) {
       Table oldTable = getCatalog().findTable(table.oid());
       Table namesake = getCatalog().findTable(table.name());
-      boolean isRewritten = oldTable != null && oldTable.fileNode() != table.fileNode();
+      boolean isRewritten =
+          oldTable != null
+              && (oldTable.fileNode() != table.fileNode()
+                  || newCatalog.hasReplacedColumn(getCatalog(), table.oid()));
       boolean isReplaced = namesake != null && namesake.oid() != table.oid();
       if (isRewritten || isReplaced || truncatedNames.contains(table.name())) {
         rewrites.recordRewrite(table, version);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,24 @@ public final class Catalog {
       }
     }
     return names;
+  }
+
+  /**
+   * Whether a column name that the table {@code oid} had in {@code older} now denotes another
+   * column, whose values an older snapshot can lack. Both catalogs must have the table.
+   */
+  public boolean hasReplacedColumn(Catalog older, long oid) {
+    List<CatalogRows.Attribute> oldAttributes = older.relations.get(oid).attributes();
+    List<CatalogRows.Attribute> attributes = relations.get(oid).attributes();
+    if (attributes.equals(oldAttributes)) {
+      return false;
+    }
+    Map<String, Integer> oldNumbers =
+        oldAttributes.stream()
+            .collect(Collectors.toMap(CatalogRows.Attribute::name, CatalogRows.Attribute::number));
+    return attributes.stream()
+        .anyMatch(
+            column -> oldNumbers.getOrDefault(column.name(), column.number()) != column.number());
   }
 
   private boolean hasRemovedNames(Catalog newer) {

@@ -134,6 +134,7 @@ public record Table(
       String name,
       boolean isGenerated,
       boolean isVirtual,
+      boolean isAlwaysIdentity,
       boolean isArray,
       boolean hasObjectReferences,
       String imageCast) {
@@ -143,7 +144,8 @@ public record Table(
     }
 
     private Column toCopied() {
-      return new Column(name, isVirtual, isVirtual, isArray, hasObjectReferences, imageCast);
+      return new Column(
+          name, isVirtual, isVirtual, isAlwaysIdentity, isArray, hasObjectReferences, imageCast);
     }
   }
 

@@ -115,6 +115,7 @@ final class TableBuilder {
         attribute.name(),
         attribute.isGenerated(),
         attribute.isVirtual(),
+        attribute.isAlwaysIdentity(),
         BinaryValues.isArray((int) attribute.typeOid()),
         keyTypes.hasObjectReferences(attribute.typeOid()),
         IMAGE_CASTS.getOrDefault(keyTypes.getBaseType(attribute.typeOid()).oid(), ""));

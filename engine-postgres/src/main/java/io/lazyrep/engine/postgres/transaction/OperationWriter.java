@@ -81,6 +81,9 @@ public final class OperationWriter {
   /** Null unless the transaction runs at READ COMMITTED. */
   private @Nullable StatementVersions statementVersions;
 
+  /** Null unless the transaction runs at READ COMMITTED, and can lock rows. */
+  private @Nullable ReplacedRowCheck replacedRowCheck;
+
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
   private ReplyCollector.@Nullable OperationHandler copyHandler;
@@ -123,6 +126,9 @@ public final class OperationWriter {
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
       statementVersions = new StatementVersions(executor, context, connection, Map.of());
+      if (start.isAtHome() || !start.isReadOnly()) {
+        replacedRowCheck = new ReplacedRowCheck(executor, backend, start.isPinned());
+      }
     } else if (context.settings().hasDefaultIsolation()) {
       command += " ISOLATION LEVEL REPEATABLE READ";
     }
@@ -147,6 +153,9 @@ public final class OperationWriter {
     alteringIndex = -1;
     signatures.beginRun();
     snapshotCheck.beginRun();
+    if (replacedRowCheck != null && !isCopying()) {
+      replacedRowCheck.beginRun();
+    }
     effects.getDrawPlanner().beginRun();
     unnamedStatement = null;
     if (backend.schemaEpoch < executor.getDefinitionChanges().getGlobalEpoch()) {
@@ -290,12 +299,12 @@ public final class OperationWriter {
       connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));
     }
     if (operation instanceof Operation.Bind bind) {
-      portals.addPortal(bind.portal(), profile, clause);
+      addPortal(bind.portal(), profile, facts, clause);
       connection.writeBind(
           bind.portal(), name, Portals.adaptArguments(bind.arguments(), clause), handler);
     } else if (isRuleQuery(operation, profile, facts)) {
       unnamedStatement = null;
-      portals.addPortal("", profile, null);
+      addPortal("", profile, facts, null);
       RuleQuery.write(profile.statement().text(), connection, handler, createHiddenHandler(index));
     } else {
       // The dispatcher sends these as a Query also for a named portal, which keeps the unnamed one.
@@ -308,7 +317,7 @@ public final class OperationWriter {
         // It remains after a failure inside a savepoint.
         connection.writeClose('P', portal, handler);
       }
-      portals.addPortal(portal, profile, clause);
+      addPortal(portal, profile, facts, clause);
       byte[] arguments =
           profile.kind() == StatementKind.FETCH
               ? BinaryCursors.getBindArguments(profile.statement().text(), variables)
@@ -319,6 +328,17 @@ public final class OperationWriter {
       if (copyHandler == null) {
         connection.writeClose('P', portal, handler);
       }
+    }
+  }
+
+  private void addPortal(
+      String portal,
+      StatementProfile profile,
+      StatementFacts facts,
+      @Nullable ReturningClause clause) {
+    portals.addPortal(portal, profile, clause);
+    if (replacedRowCheck != null) {
+      replacedRowCheck.addStatement(portal, profile, facts);
     }
   }
 
@@ -335,6 +355,9 @@ public final class OperationWriter {
           'P', describe.portal(), portals.filterReplies(describe.portal(), handler));
     } else if (operation instanceof Operation.ClosePortal close) {
       portals.removePortal(close.portal());
+      if (replacedRowCheck != null) {
+        replacedRowCheck.removePortal(close.portal());
+      }
       connection.writeClose('P', close.portal(), handler);
     } else if (operation instanceof Operation.Echo echo) {
       replies.addLocalReply(index, echo.messages());
@@ -409,6 +432,9 @@ public final class OperationWriter {
       int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
     TransactionCapture capture = effects.getCapture();
     StatementProfile profile = portals.findSpecialStatement(portal);
+    if (replacedRowCheck != null) {
+      replacedRowCheck.addExecution(portal, maxRows);
+    }
     if (profile == null && !portal.isEmpty()) {
       effects.getTrace().resume();
     } else if (profile != null && profile.readsStandardInput()) {
@@ -531,6 +557,10 @@ public final class OperationWriter {
     return statementVersions == null
         ? changes.buildWriteset(snapshotVersion, holderFilter)
         : statementVersions.buildWriteset(changes, holderFilter);
+  }
+
+  @Nullable ReplacedRowCheck getReplacedRowCheck() {
+    return replacedRowCheck;
   }
 
   TransactionEffects getEffects() {

@@ -321,6 +321,10 @@ public final class PostgresTransaction
         continueWhenUncancelled(this::onSegmentEnd);
         return;
       }
+      ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
+      if (replacedRowCheck != null) {
+        replacedRowCheck.addDeferredChecks();
+      }
       finisher.writeStatements(operations.size());
     }
     connection.writeSync(
@@ -377,12 +381,22 @@ public final class PostgresTransaction
           getWriter().getSnapshotCheck().readLocks(start.isPinned()), read -> onSegmentEnd());
       return;
     }
+    ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
+    if (replacedRowCheck != null && replacedRowCheck.needsLocks()) {
+      continueAfter(replacedRowCheck.readLocks(), read -> onSegmentEnd());
+      return;
+    }
     BackendConnection connection = getBackend().connection;
     recordCost();
     PostgresException error = replies.getError();
     if (!getWriter().getEffects().checkCaptureAfterRun()
         || !getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else if (replacedRowCheck != null && replacedRowCheck.mayHaveSkippedRow(error)) {
+      abortWith(
+          error != null && error.getSqlState().equals(SqlError.QUERY_CANCELED)
+              ? error.toSqlError()
+              : ExecutionErrors.BLOCKED_APPLIER);
     } else if (error != null && ExecutionErrors.isStaleStatement(error, connection)) {
       connection.clearStatementCache();
       abortWith(ExecutionErrors.SCHEMA_CHANGED);

@@ -84,3 +84,13 @@ BEGIN
         UNION SELECT oid::bigint FROM lazyrep_internal.user_relations WHERE has_rolled_back AND relkind = 'r'
         EXCEPT SELECT relation_id::bigint FROM lazyrep_internal.own_locks WHERE blocks_writers;
 END $$;
+
+-- The relations in which the statements so far can have written or locked rows, or one row with 0 if
+-- they are unknown. has_handlers is as in list_read_relations.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_row_lock_relations(has_handlers boolean)
+RETURNS SETOF bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT lazyrep_internal.list_read_relations(has_handlers)
+        EXCEPT SELECT relation_id::bigint FROM lazyrep_internal.own_locks
+            WHERE NOT may_lock_rows AND NOT may_write_rows;
+END $$;
