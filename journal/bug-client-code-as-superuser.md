@@ -29,7 +29,7 @@ boolean.
 
 Reading the scripts showed one more way. PL/pgSQL resolves the types of variables once for each backend, so a client that
 called `encode_fields` first, with its own domain `text` in the search path, had that domain's check run for the superuser.
-`activate.sql` now revokes every function with such a variable from `PUBLIC`.
+`function-guards.sql` now revokes every function with such a variable from `PUBLIC`.
 
 ## Cost and test
 
@@ -38,4 +38,4 @@ table. A table with client functions in statistics loses parallel apply and pref
 read-only after it has locked rows gets `0A000` if its scan needs the view.
 
 `AgentIsolationTest` puts a function that reports its role and context into 14 kinds of definitions, and runs DML, locks,
-`COPY`, DDL, `verify` and a backup in a seeded order.
+`COPY`, DDL, `verify` and a backup in a seeded order. Both of its tests fail without the fix.

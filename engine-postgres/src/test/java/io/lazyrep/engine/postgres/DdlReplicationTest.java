@@ -133,6 +133,71 @@ class DdlReplicationTest {
   }
 
   @Test
+  void keepsTheGrantorOfADatabasePrivilege() {
+    String lead = "\"lead=c/\"\"\"";
+    String grant = "GRANT CREATE, TEMP ON DATABASE lazyrep TO direct, cascaded";
+    String listHolders =
+        "SELECT rolname FROM pg_roles WHERE rolname IN ('direct', 'cascaded')"
+            + " AND has_database_privilege(oid, 'lazyrep', 'CREATE') ORDER BY 1";
+    PAIR.commit(
+        "CREATE ROLE direct; CREATE ROLE cascaded; CREATE ROLE " + lead,
+        "GRANT " + lead + " TO lazyrep",
+        "GRANT ALL ON DATABASE lazyrep TO " + lead + " WITH GRANT OPTION");
+    PAIR.commit("SET LOCAL ROLE " + lead, grant);
+    assertThat(PAIR.queryRows(listHolders)).containsExactly("cascaded", "direct");
+    assertThat(PAIR.getSqlState("DROP ROLE direct")).isEqualTo("2BP01");
+    PAIR.commit("SET LOCAL ROLE " + lead, "REVOKE ALL ON DATABASE lazyrep FROM direct");
+    assertThat(PAIR.queryRows(listHolders)).containsExactly("cascaded");
+    PAIR.commit("REVOKE ALL ON DATABASE lazyrep FROM PUBLIC, lazyrep, " + lead + " CASCADE");
+    assertThat(PAIR.queryRows("SELECT datacl FROM pg_database WHERE datname = 'lazyrep'"))
+        .containsExactly("{}");
+    PAIR.commit(
+        "DROP ROLE direct, cascaded, " + lead,
+        "GRANT ALL ON DATABASE lazyrep TO lazyrep",
+        "GRANT CONNECT, TEMP ON DATABASE lazyrep TO PUBLIC");
+  }
+
+  @Test
+  void swapsTheNamesOfRoles() {
+    PAIR.commit(
+        "CREATE ROLE blue LOGIN; CREATE ROLE green", "GRANT CREATE ON DATABASE lazyrep TO blue");
+    PAIR.commit(
+        "ALTER ROLE blue RENAME TO other",
+        "ALTER ROLE green RENAME TO blue",
+        "ALTER ROLE other RENAME TO green");
+    assertThat(
+            PAIR.queryRows(
+                "SELECT rolname, rolcanlogin, has_database_privilege(oid, 'lazyrep', 'CREATE')"
+                    + " FROM pg_roles WHERE rolname IN ('blue', 'green') ORDER BY 1"))
+        .containsExactly("blue|f|f", "green|t|t");
+  }
+
+  @Test
+  void neverRepeatsDdlOnTheTableThatATemporaryOneHides() {
+    String hide = "CREATE TEMP TABLE payments (id text) ON COMMIT DROP";
+    PAIR.commit("CREATE TABLE payments (id int)", "CREATE TABLE other (id int)");
+    assertThat(PAIR.first.capture(hide, "GRANT SELECT ON payments TO PUBLIC")).isNull();
+    assertThat(PAIR.first.capture(hide, "GRANT SELECT (id) ON payments TO PUBLIC")).isNull();
+    for (String statement :
+        List.of(
+            "GRANT SELECT ON payments, other TO PUBLIC",
+            "CREATE TABLE export (LIKE \"payments\")",
+            "CREATE TABLE export (payment payments[])",
+            "CREATE DOMAIN export AS payments",
+            "CREATE FUNCTION export() RETURNS payments.id%TYPE LANGUAGE plpgsql AS 'BEGIN END'")) {
+      assertThat(PAIR.getSqlState(hide, statement)).as(statement).isEqualTo("0A000");
+    }
+    PAIR.commit(
+        hide,
+        "CREATE TABLE export (LIKE public.payments)",
+        "ALTER TABLE export ADD payments int",
+        "GRANT SELECT ON public.payments TO PUBLIC",
+        "CREATE TABLE copied AS TABLE payments");
+    assertThat(PAIR.queryRows("SELECT has_table_privilege('public', 'payments', 'SELECT')"))
+        .containsExactly("t");
+  }
+
+  @Test
   void replicatesRolesWithoutPasswords() {
     Writeset writeset =
         PAIR.commit(

@@ -12,21 +12,30 @@ import io.netty.channel.unix.DomainSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one run of a server, and closes all of them when that run ends. */
 public final class Connector {
   /** The superuser that initdb creates. Only the agent connects as this role. */
   public static final String SUPERUSER = "lazyrep_agent";
+
+  private static final String LIST_DEFAULTS =
+      """
+      LOAD 'plpgsql';
+      SELECT name, setting FROM pg_settings WHERE context = 'user' AND name NOT IN (
+        'transaction_isolation', 'transaction_read_only', 'transaction_deferrable',
+        'default_transaction_read_only')""";
 
   private final Bootstrap bootstrap;
   private final SocketAddress address;
@@ -35,6 +44,7 @@ public final class Connector {
   private final Set<Channel> channels = new HashSet<>();
   private IntConsumer clientBackendListener = processId -> {};
   private Consumer<PostgresException> corruptionListener = error -> {};
+  private @Nullable CompletableFuture<Map<String, String>> serverDefaults;
   private boolean isClosed;
 
   /** Connections belong to {@code eventLoop}, on which every method must be called. */
@@ -76,10 +86,38 @@ public final class Connector {
     return socketDirectory;
   }
 
-  /** Connects to the replicated database as {@link #SUPERUSER}. */
+  /**
+   * Connects to the replicated database as {@link #SUPERUSER}. Every parameter that a client can
+   * store with {@code ALTER DATABASE} is a startup parameter, which takes precedence and survives
+   * {@code RESET ALL}.
+   */
   public CompletableFuture<BackendConnection> connectAsSuperuser(Map<String, String> settings) {
-    Map<String, String> parameters = new HashMap<>();
-    // Settings that the database's owner has stored for it must not affect the agent.
+    if (serverDefaults == null || serverDefaults.isCompletedExceptionally()) {
+      serverDefaults = fetchServerDefaults();
+    }
+    return serverDefaults.thenCompose(defaults -> connectWithDefaults(defaults, settings));
+  }
+
+  private CompletableFuture<Map<String, String>> fetchServerDefaults() {
+    return connectWithDefaults(Map.of(), Map.of("database", "postgres"))
+        .thenCompose(
+            connection ->
+                connection
+                    .executeScript(LIST_DEFAULTS)
+                    .whenComplete((result, failure) -> connection.close()))
+        .thenApply(
+            result ->
+                result.rows().stream()
+                    .collect(
+                        Collectors.toMap(
+                            row -> row.getString(0),
+                            row -> WireFormat.encodeUtf8(row.getString(1)))));
+  }
+
+  private CompletableFuture<BackendConnection> connectWithDefaults(
+      Map<String, String> defaults, Map<String, String> settings) {
+    Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    parameters.putAll(defaults);
     parameters.put("client_encoding", "UTF8");
     parameters.put("search_path", "pg_catalog,pg_temp");
     parameters.put("standard_conforming_strings", "on");

@@ -37,6 +37,7 @@ public final class SchemaInstaller {
           "repeatability.sql",
           "value-checks.sql",
           "ddl-replay.sql",
+          "temporary-names.sql",
           "ddl-capture.sql",
           "row-locks.sql",
           "extract.sql",
@@ -54,6 +55,7 @@ public final class SchemaInstaller {
           "transaction-ids.sql",
           "activity.sql",
           "in-place.sql",
+          "function-guards.sql",
           "activate.sql");
 
   /**

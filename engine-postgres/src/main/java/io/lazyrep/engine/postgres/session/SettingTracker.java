@@ -94,13 +94,13 @@ public final class SettingTracker {
   /** Whether {@code notice} reports a top-level {@code SET} or a call of {@code set_config}. */
   public static boolean isAssignment(ErrorFields notice) {
     return notice.getSqlState().equals(ASSIGNMENT_SQL_STATE)
-        && notice.fields().getOrDefault('W', "").contains("lazyrep_record_setting(");
+        && notice.fields().getOrDefault('W', "").contains("lazyrep_record_setting");
   }
 
   /** Whether {@code notice} reports a call of {@code set_config} without a value. */
   public static boolean isReset(ErrorFields notice) {
     return notice.getSqlState().equals(ASSIGNMENT_SQL_STATE)
-        && notice.fields().getOrDefault('W', "").contains("lazyrep_report_reset(");
+        && notice.fields().getOrDefault('W', "").contains("lazyrep_report_reset");
   }
 
   /** Returns null if a routine can reset the parameter {@code name}. */

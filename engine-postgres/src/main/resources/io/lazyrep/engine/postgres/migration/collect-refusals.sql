@@ -27,3 +27,10 @@ JOIN pg_language l ON l.oid = prolang
 JOIN lazyrep_internal.user_schemas n ON n.oid = pronamespace
 WHERE NOT lanpltrusted AND prokind <> 'a' AND NOT EXISTS (
   SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'));
+
+-- Such a cast would also apply to the agent's SQL, and no client could drop it.
+SELECT lazyrep_internal.refuse(
+  format('the cast from %s to %s changes built-in types', castsource::regtype, casttarget::regtype),
+  'Drop it, and convert the values in the statements that rely on it.')
+FROM pg_cast WHERE oid >= 16384 AND castsource < 16384 AND casttarget < 16384
+  AND (castcontext = 'i' OR castmethod = 'f');

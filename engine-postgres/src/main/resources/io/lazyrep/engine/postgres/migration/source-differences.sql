@@ -13,6 +13,15 @@ FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) 
 WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
   AND NOT @IS_IMPORTED_SETTING@
 UNION ALL
+SELECT DISTINCT format('the changed privileges on pg_catalog.%I are left out', object_name)
+FROM (
+  SELECT tableoid, oid, relnamespace, relname, relacl, acldefault('r', relowner) FROM pg_class
+  UNION ALL SELECT tableoid, oid, pronamespace, proname, proacl, acldefault('f', proowner) FROM pg_proc
+) objects (class_id, object_id, schema_id, object_name, acl, default_acl)
+LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class_id, object_id, 0)
+WHERE schema_id = 'pg_catalog'::regnamespace AND acl <> coalesce(initprivs, default_acl)
+  AND object_name !~ '^lazyrep_'
+UNION ALL
 SELECT format('publication %I is left out', pubname) FROM pg_publication
 UNION ALL
 SELECT format('subscription %I is left out', subname) FROM pg_subscription

@@ -8,22 +8,6 @@ REVOKE ALL ON FUNCTION
     lazyrep_internal.refuse_ddl_in_row_expression
 FROM PUBLIC;
 
--- PL/pgSQL resolves the types of variables once for each backend, under the search_path of the first
--- caller. A client could substitute a domain, whose checks would then run for the superuser's calls.
-DO $$
-DECLARE
-    signature regprocedure;
-BEGIN
-    FOR signature IN
-        SELECT oid FROM pg_proc WHERE pronamespace = 'lazyrep_internal'::regnamespace
-            AND concat(proconfig) !~ 'search_path='
-            AND prosrc ~ '\mDECLARE\M(?!(\s+\w+ pg_catalog\.[^;]*;)+\s+BEGIN\M)'
-            AND has_function_privilege('public', oid, 'EXECUTE')
-    LOOP
-        EXECUTE format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', signature);
-    END LOOP;
-END $$;
-
 -- Event triggers fire in the order of their names.
 DO $$
 DECLARE

@@ -224,7 +224,8 @@ BEGIN
     INTO has_temporary, has_permanent
     FROM (
         SELECT coalesce(schema_name = 'pg_temp', object_identity ~ ' on pg_temp(_\d+)?\.', false)
-        FROM pg_event_trigger_ddl_commands()
+        FROM pg_event_trigger_ddl_commands() WHERE TG_TAG NOT IN ('GRANT', 'REVOKE')
+        UNION ALL SELECT lazyrep_internal.classify_granted_objects(start_id) WHERE TG_TAG IN ('GRANT', 'REVOKE')
         UNION ALL SELECT convert_from(first_value, 'UTF8')::boolean
         FROM lazyrep_internal.own_events WHERE kind = 'D' AND command_id > start_id
     ) objects (is_temporary);
@@ -241,6 +242,7 @@ BEGIN
         PERFORM lazyrep_internal.refuse('the statement changes temporary and permanent objects',
             'Use one statement for each.');
     END IF;
+    PERFORM lazyrep_internal.check_temporary_names(TG_TAG, start_id, source);
 
     -- Replicas do not run the functions that such a command calls for its rows.
     IF TG_TAG IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'ALTER TABLE')

@@ -14,6 +14,58 @@ BEGIN
     SELECT database_id, role_id, settings WHERE settings IS NOT NULL;
 END $$;
 
+-- Adds an entry to the database's privileges, or removes it if is_grantable is null. The superuser's
+-- GRANT would record the owner as the grantor, and the real grantor's REVOKE would then have no effect.
+CREATE OR REPLACE FUNCTION lazyrep_internal.store_database_privilege(
+    grantee_id regrole, grantor_id regrole, privilege text, is_grantable boolean)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    target pg_database := (SELECT d FROM pg_database d WHERE datname = current_database());
+BEGIN
+    target.datacl := ARRAY(
+        -- An item has the form grantee=privileges/grantor, and makeaclitem takes only one privilege.
+        SELECT concat(left(item, -length(grantor_part) - 1), letters, grantor_part)::aclitem
+        FROM (
+            SELECT grantee, grantor, min(ordinality) AS ordinal, string_agg(
+                concat(CASE privilege_type WHEN 'CONNECT' THEN 'c' ELSE left(privilege_type, 1) END,
+                    CASE WHEN entries.is_grantable THEN '*' END), '') AS letters
+            FROM (
+                SELECT * FROM aclexplode(coalesce(target.datacl, acldefault('d', target.datdba))) WITH ORDINALITY
+                WHERE (grantee, grantor, privilege_type) <> (grantee_id, grantor_id, privilege)
+                UNION ALL SELECT grantor_id, grantee_id, privilege, is_grantable, NULL
+                WHERE is_grantable IS NOT NULL) entries
+            GROUP BY grantee, grantor) items,
+            concat(makeaclitem(grantee, grantor, 'CONNECT', false)) item,
+            substr(makeaclitem(0, grantor, 'CONNECT', false)::text, 3) grantor_part
+        ORDER BY ordinal);
+    -- An empty list must have one dimension, like the default of a column.
+    target.datacl := coalesce(nullif(target.datacl, '{}'), acldefault('c', target.datdba));
+    UPDATE pg_database SET datacl = target.datacl WHERE oid = target.oid;
+    DELETE FROM pg_shdepend
+    WHERE dbid = 0 AND classid = 'pg_database'::regclass AND objid = target.oid AND deptype = 'a';
+    INSERT INTO pg_shdepend
+    SELECT DISTINCT 0, 'pg_database'::regclass, target.oid, 0, 'pg_authid'::regclass, role_id, 'a'::"char"
+    FROM aclexplode(target.datacl), unnest(ARRAY[grantee, grantor]) role_id
+    WHERE role_id >= 16384 AND role_id <> target.datdba;
+END $$;
+
+-- A session identifies its role by a key, which is the same on every replica and is never reused. A
+-- role that was not created through the log has its first name as its key.
+CREATE TABLE IF NOT EXISTS lazyrep_internal.assigned_role_keys (role_id oid PRIMARY KEY, role_key text NOT NULL);
+
+CREATE OR REPLACE VIEW lazyrep_internal.role_keys AS
+    SELECT oid, coalesce(role_key, rolname::text) AS role_key
+    FROM pg_authid LEFT JOIN lazyrep_internal.assigned_role_keys ON role_id = oid;
+
+-- Follows CREATE ROLE. With a null new_key, it precedes a renaming, and keeps the current key.
+CREATE OR REPLACE FUNCTION lazyrep_internal.assign_role_key(role_name name, new_key text) RETURNS void
+LANGUAGE sql AS $$
+    DELETE FROM lazyrep_internal.assigned_role_keys WHERE role_id NOT IN (SELECT oid FROM pg_authid);
+    INSERT INTO lazyrep_internal.assigned_role_keys
+    SELECT oid, coalesce(new_key, role_key) FROM lazyrep_internal.role_keys WHERE oid = quote_ident(role_name)::regrole
+    ON CONFLICT (role_id) DO UPDATE SET role_key = excluded.role_key
+$$;
+
 -- One row for each object, with the statements that establish and remove it. An object without
 -- apply_sql must not change.
 CREATE OR REPLACE VIEW lazyrep_internal.shared_objects
@@ -49,13 +101,11 @@ FROM pg_db_role_setting,
     format('SELECT lazyrep_internal.store_role_settings(%L::regrole, %L, ', setrole::regrole,
         setdatabase <> 0) call_prefix
 UNION ALL
-SELECT 4, concat_ws(' ', grantee, privilege_type, bool_or(is_grantable)), NULL,
-    format('GRANT %s ON DATABASE %I TO %s%s', privilege_type, datname, grantee_name,
-        CASE WHEN bool_or(is_grantable) THEN ' WITH GRANT OPTION' END),
-    format('REVOKE %s ON DATABASE %I FROM %s', privilege_type, datname, grantee_name)
+SELECT 4, concat_ws(' ', grantee::regrole, grantor::regrole, privilege_type, grantee, grantor), NULL,
+    format('%s%L)', call_prefix, is_grantable), call_prefix || 'NULL)'
 FROM this_database, aclexplode(coalesce(datacl, acldefault('d', datdba))),
-    coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') grantee_name
-GROUP BY datname, grantee, grantee_name, privilege_type
+    format('SELECT lazyrep_internal.store_database_privilege(%L, %L, %L, ', grantee::regrole,
+        grantor::regrole, privilege_type) call_prefix
 UNION ALL
 SELECT 5, concat_ws(' ', classoid, objoid), NULL,
     format('COMMENT ON %s %s IS %L', object.type, object.identity, description),
@@ -122,6 +172,7 @@ DECLARE
     old_state jsonb;
     new_state jsonb;
     statement text;
+    interim_prefix text;
 BEGIN
     IF NOT lazyrep_internal.may_have_written(
         'pg_authid', 'pg_auth_members', 'pg_db_role_setting', 'pg_database', 'pg_shdescription')
@@ -144,21 +195,30 @@ BEGIN
         OR (setrole = 0 AND setting_name IN ('transaction_timeout', 'default_table_access_method'));
     PERFORM lazyrep_internal.check_stored_defaults();
     PERFORM lazyrep_internal.record_table_names();
+    interim_prefix := gen_random_uuid();
     FOR statement IN
         SELECT CASE
             WHEN later.rank IS NULL THEN earlier.drop_sql
+            -- The key is longer than any name.
             WHEN later.rank = 1 AND earlier.rank IS NULL
-                THEN format('CREATE ROLE %I; ', later.role_name) || later.apply_sql
+                THEN format('CREATE ROLE %1$I; SELECT lazyrep_internal.assign_role_key(%1$L, %2$L); ',
+                    later.role_name, encode(sha256(uuid_send(gen_random_uuid())), 'hex')) || later.apply_sql
+            WHEN releases_name
+                THEN format('SELECT lazyrep_internal.assign_role_key(%1$L, NULL); ALTER ROLE %1$I RENAME TO %2$I',
+                    earlier.role_name, interim_prefix || earlier.identity)
             WHEN later.role_name <> earlier.role_name
-                THEN format('ALTER ROLE %I RENAME TO %I; ', earlier.role_name, later.role_name)
+                THEN format('ALTER ROLE %I RENAME TO %I; ', interim_prefix || earlier.identity, later.role_name)
                     || later.apply_sql
             ELSE later.apply_sql END
         FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state) earlier
         FULL JOIN jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, new_state) later
             ON later.rank = earlier.rank AND later.identity = earlier.identity
+        -- Another role can take the name of a renamed one, so all of those names are released first.
+        JOIN (VALUES (true), (false)) phases (releases_name)
+            ON NOT releases_name OR later.role_name <> earlier.role_name
         WHERE later.rank IS NULL OR earlier.rank IS NULL
             OR later.apply_sql IS DISTINCT FROM earlier.apply_sql
-        ORDER BY later.rank NULLS FIRST, later.identity, earlier.rank DESC, earlier.identity DESC
+        ORDER BY later.rank NULLS FIRST, releases_name DESC, later.identity, earlier.rank DESC, earlier.identity DESC
     LOOP
         IF statement IS NULL THEN
             PERFORM lazyrep_internal.refuse(

@@ -176,7 +176,8 @@ BEGIN
   EXECUTE format('ALTER SEQUENCE %s RESTART', sequence);
 END $$;
 
-CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_sequence(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_sequence(regclass, bigint, boolean) RETURNS bigint
+LANGUAGE sql @ALLOW_VIEWS@
 BEGIN ATOMIC
   INSERT INTO lazyrep_internal.sequence_calls (sequence, value, is_called) VALUES ($1, $2, $3)
   RETURNING value;
