@@ -19,6 +19,7 @@ import io.lazyrep.replica.apply.AppliedVersion;
 import io.lazyrep.replica.apply.ApplyFailures;
 import io.lazyrep.replica.apply.ApplyLag;
 import io.lazyrep.replica.apply.ApplyPacing;
+import io.lazyrep.replica.apply.StallDetector;
 import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.contention.SemaphoreTable;
@@ -68,6 +69,7 @@ public final class ReplicaAgent {
   private final RecoveryPolicy recovery;
   private final ImageService images = new ImageService(this);
   private final ApplyFailures applyFailures = new ApplyFailures();
+  private final StallDetector stallDetector = new StallDetector();
   private final SemaphoreTable semaphores;
   private final HomeAdmission homeAdmission;
   private final ApplyPacing pacing;
@@ -149,15 +151,16 @@ public final class ReplicaAgent {
 
   /** May be called from any thread. */
   public NodeStatus getStatus() {
-    boolean isUp = isServing;
+    String problem = isServing ? describeStall() : lastFailure;
+    boolean isUp = isServing && problem.isEmpty();
     long applied = appliedVersion.get();
     String progress = "applied version " + applied + " of " + Math.max(applied, committedVersion);
     String detail =
         isUp
             ? ""
-            : lastFailure.isEmpty()
+            : problem.isEmpty()
                 ? progress
-                : progress + "; " + applyFailures.describeFailure() + lastFailure;
+                : progress + "; " + applyFailures.describeFailure() + problem;
     String rebuildDetail = rebuilder.getDetail();
     return new NodeStatus(
         isUp,
@@ -165,6 +168,16 @@ public final class ReplicaAgent {
         false,
         applied,
         engine.getProcessId());
+  }
+
+  /** Returns why a serving replica cannot advance, or an empty string. */
+  private String describeStall() {
+    if (!certifier.hasLeaderContact()) {
+      return "no certifier leader answers";
+    }
+    return stallDetector.isStalled()
+        ? "no version was applied for " + StallDetector.TIMEOUT.toSeconds() + " s"
+        : "";
   }
 
   /**
@@ -306,6 +319,10 @@ public final class ReplicaAgent {
 
   private void onHeartbeatTimer() {
     dispatchers.forEach(DispatcherConnection::checkSilence);
+    if (!certifier.hasLeaderContact()) {
+      dispatchers.forEach(DispatcherConnection::checkWithoutLeader);
+    }
+    stallDetector.recordCheck(appliedVersion.get(), heldTables.isEmpty() ? committedVersion : 0);
     ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
     if (heartbeat != null) {
       dispatchers.forEach(dispatcher -> dispatcher.sendPeriodicHeartbeat(heartbeat));
@@ -339,7 +356,8 @@ public final class ReplicaAgent {
         isServing && engine.isFull(),
         oldestSnapshotVersion,
         isServing && engine.isDiskBound(),
-        images.hasOpenImage());
+        images.hasOpenImage(),
+        certifier.hasLeaderContact());
   }
 
   private void advanceApply() {

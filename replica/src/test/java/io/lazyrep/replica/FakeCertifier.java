@@ -29,6 +29,7 @@ final class FakeCertifier implements CertifierClient {
   private final List<CommittedWriteset> log = new ArrayList<>();
   private StreamListener listener;
   private int deliveredCount;
+  boolean hasLeaderContact = true;
 
   FakeCertifier(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -72,6 +73,11 @@ final class FakeCertifier implements CertifierClient {
         listener = null;
       }
     };
+  }
+
+  @Override
+  public boolean hasLeaderContact() {
+    return hasLeaderContact;
   }
 
   @Override

@@ -30,6 +30,7 @@ final class FakeEngine implements Engine {
   LogPosition position = LogPosition.START;
   LogPosition incompleteBatchEnd;
   boolean failsApply;
+  boolean stallsApply;
   boolean hasAbortedTransactions;
   int imageBytes;
   long imageBytesRead;
@@ -91,6 +92,9 @@ final class FakeEngine implements Engine {
 
   @Override
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    if (stallsApply) {
+      return new CompletableFuture<>();
+    }
     return CompletableFuture.runAsync(
         () -> {
           if (failsApply) {

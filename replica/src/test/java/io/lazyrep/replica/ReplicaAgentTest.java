@@ -143,6 +143,29 @@ class ReplicaAgentTest {
   }
 
   @Test
+  void isNotUpWhileApplyMakesNoProgress() {
+    engine.stallsApply = true;
+    IntStream.range(0, 11).forEach(second -> runOneSecond());
+    assertThat(agent.getStatus().isUp()).isTrue();
+    certifier.commit("seats", false);
+    IntStream.range(0, 11).forEach(second -> runOneSecond());
+    assertThat(agent.getStatus().isUp()).isFalse();
+    assertThat(agent.getStatus().detail()).contains("no version was applied");
+  }
+
+  @Test
+  void abortsWaitingAttemptWithoutLeaderContact() {
+    certifier.hasLeaderContact = false;
+    startAttempt(1, 1);
+    IntStream.range(0, 4).forEach(second -> runOneSecond());
+    assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
+        .isEqualTo("40001");
+    assertThat(agent.getStatus().isUp()).isFalse();
+    certifier.hasLeaderContact = true;
+    assertThat(agent.getStatus().isUp()).isTrue();
+  }
+
+  @Test
   void staysOutOfServiceWhileAWritesetCannotBeApplied() {
     engine.failsApply = true;
     certifier.commit("seats", false);

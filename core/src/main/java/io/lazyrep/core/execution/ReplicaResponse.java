@@ -26,6 +26,7 @@ public sealed interface ReplicaResponse {
    *     or {@code Long.MAX_VALUE} without one
    * @param isDiskBound whether the engine has recently read many pages from disk
    * @param hasOpenImage whether it is being copied or checksummed, for a backup or a rebuild
+   * @param hasLeaderContact false if no certifier leader answers it, so that it cannot advance
    */
   record Heartbeat(
       boolean isServing,
@@ -36,7 +37,8 @@ public sealed interface ReplicaResponse {
       boolean isFull,
       long oldestSnapshotVersion,
       boolean isDiskBound,
-      boolean hasOpenImage)
+      boolean hasOpenImage,
+      boolean hasLeaderContact)
       implements ReplicaResponse {}
 
   /** The first parts of a large result, as whole backend messages. */

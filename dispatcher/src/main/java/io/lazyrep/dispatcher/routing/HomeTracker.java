@@ -209,6 +209,7 @@ public final class HomeTracker {
       return nowNanos - startNanos > replicaTimeoutNanos;
     }
     return replica.getOverdueNanos(nowNanos) > replicaTimeoutNanos
-        || (replica.getLagNanos() > MAX_LAG_NANOS && findHealthy() != null);
+        || ((replica.getLagNanos() > MAX_LAG_NANOS || !replica.hasLeaderContact())
+            && findHealthy() != null);
   }
 }

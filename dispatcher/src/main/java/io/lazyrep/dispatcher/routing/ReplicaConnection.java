@@ -40,6 +40,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** The expected wait for a connection of a full replica. */
   private static final long FULL_WAIT_NANOS = 250_000_000;
 
+  /** The expected wait on a replica that cannot reach the certifiers. */
+  private static final long PARTITION_WAIT_NANOS = 5_000_000_000L;
+
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
   private static final long MAX_LONG_WAIT_NANOS = 1_000_000_000;
@@ -63,6 +66,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean isReserved;
   private boolean isDiskBound;
   private boolean hasOpenImage;
+  private boolean hasLeaderContact;
   private long oldestSnapshotVersion = Long.MAX_VALUE;
   private long servingSinceNanos;
   private long appliedVersion;
@@ -156,6 +160,10 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return hasOpenImage;
   }
 
+  boolean hasLeaderContact() {
+    return hasLeaderContact;
+  }
+
   boolean isDiskBound() {
     return isDiskBound;
   }
@@ -163,6 +171,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Whether a long transaction would start after a wait that is small beside its duration. */
   boolean canStartLong(long nowNanos) {
     return isServing
+        && hasLeaderContact
         && !isFull
         && inFlightCount <= MAX_LONG_IN_FLIGHT_COUNT
         && getOverdueNanos(nowNanos) + lagNanos <= MAX_LONG_WAIT_NANOS;
@@ -176,6 +185,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Whether work that must meet on one replica should stay on this one. */
   public boolean isHealthy(long nowNanos) {
     return isServing
+        && hasLeaderContact
         && getOverdueNanos(nowNanos) <= MAX_HEALTHY_OVERDUE_NANOS
         && lagNanos <= MAX_HEALTHY_LAG_NANOS;
   }
@@ -220,6 +230,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
         (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS
             + penaltyNanos
             + (isFull ? FULL_WAIT_NANOS : 0)
+            + (hasLeaderContact ? 0 : PARTITION_WAIT_NANOS)
             + getOverdueNanos(nowNanos);
     if (inFlightCount > 0) {
       waitNanos += Math.min(MAX_STALL_NANOS, (nowNanos - lastProgressNanos) / 4);
@@ -353,6 +364,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     isFull = heartbeat.isFull();
     isDiskBound = heartbeat.isDiskBound();
     hasOpenImage = heartbeat.hasOpenImage();
+    hasLeaderContact = heartbeat.hasLeaderContact();
     oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
     long sampleNanos =

@@ -156,7 +156,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   .min()
                   .orElse(Long.MAX_VALUE),
               isDiskBound,
-              hasOpenImage));
+              hasOpenImage,
+              true));
     }
   }
 }

@@ -13,6 +13,7 @@ import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class AgentAttempt implements TransactionListener {
   private static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
+
+  private static final SqlError NO_LEADER =
+      SqlError.of(
+          SqlError.SERIALIZATION_FAILURE,
+          "the transaction was aborted because its replica cannot reach the certifiers");
+
+  private static final long MAX_CHECKS_WITHOUT_LEADER =
+      Duration.ofSeconds(3).dividedBy(ReplicaResponse.HEARTBEAT_INTERVAL);
 
   private final long id;
   private final TransactionStart start;
@@ -43,6 +52,7 @@ final class AgentAttempt implements TransactionListener {
   private @Nullable Consumer<Boolean> lockCallback;
   private Cancellable lockResultDelay = () -> {};
   private long beginVersion;
+  private long checksWithoutLeader;
   private long unacknowledgedBytes;
   private boolean isOutputPaused;
   private boolean isAtHome;
@@ -156,6 +166,16 @@ final class AgentAttempt implements TransactionListener {
   void abortBlockers() {
     if (isRunning && transaction != null) {
       transaction.abortBlockers();
+    }
+  }
+
+  /**
+   * Must be called once per heartbeat interval while no certifier leader answers. It ends a Run
+   * that may be waiting for a sequence value, a version or an upload.
+   */
+  void checkWithoutLeader() {
+    if (isRunning && ++checksWithoutLeader >= MAX_CHECKS_WITHOUT_LEADER) {
+      fail(NO_LEADER);
     }
   }
 
@@ -283,6 +303,7 @@ final class AgentAttempt implements TransactionListener {
   private void setRunning(boolean running) {
     if (isRunning != running) {
       isRunning = running;
+      checksWithoutLeader = 0;
       connection.changeQueueLength(running ? 1 : -1);
     }
   }

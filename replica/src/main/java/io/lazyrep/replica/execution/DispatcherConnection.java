@@ -238,6 +238,11 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     }
   }
 
+  /** As {@link AgentAttempt#checkWithoutLeader}. */
+  public void checkWithoutLeader() {
+    List.copyOf(attempts.values()).forEach(AgentAttempt::checkWithoutLeader);
+  }
+
   /** Ends all work of this link, because the link or the engine failed. */
   public void failAll() {
     List.copyOf(attempts.values()).forEach(attempt -> attempt.fail(ATTEMPT_LOST));
