@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,9 @@ class ReadCommittedTest {
 
   /** A replay gives another result, so the client gets every conflict. */
   private static final String PREVENT_REPLAY = "SELECT clock_timestamp()";
+
+  /** A statement that takes longer to start proves less, but cannot fail for that reason. */
+  private static final long LAG_MS = 300;
 
   private final TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
   private final List<Connection> connections = new ArrayList<>();
@@ -210,6 +214,9 @@ class ReadCommittedTest {
           INSERT INTO visits SELECT id FROM scans            | TRUNCATE all_scans
           INSERT INTO visits SELECT id FROM scans            | LOCK TABLE scans; DELETE FROM scans
           DO 'BEGIN INSERT INTO visits TABLE scans; END'     | DO 'BEGIN TRUNCATE scans; END'
+          SELECT id FROM scans                               | DROP TABLE scans
+          SELECT id FROM scans                               | TRUNCATE all_scans
+          SELECT id FROM scans                               | INSERT INTO visits SELECT generate_series(1, 20000); TRUNCATE scans
           INSERT INTO visits VALUES (0); SELECT id FROM scans | DROP TABLE scans
           """)
   void jobThatReadsAndThenEmptiesATableLosesNoRow(String reads, String removal)
@@ -256,6 +263,99 @@ class ReadCommittedTest {
     Sql.startStatement(local, "COMMIT").join();
 
     assertThat(Sql.queryValue(remote, "SELECT count(*) FROM visits")).isEqualTo("1");
+  }
+
+  @Test
+  void statementIsFreshIfTheSearchPathWasSetBeforeTheLevel() throws Exception {
+    cluster.execute("CREATE SCHEMA tenant; CREATE TABLE tenant.visits (id int)");
+    String query = "SELECT 1 / (count(*) + %d) FROM visits";
+    for (int count = 0; count < 20; count++) {
+      executeEach(local, query.formatted(1));
+    }
+    executeEach(local, "BEGIN", "SET LOCAL search_path = tenant");
+    executeEach(local, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", query.formatted(1));
+
+    assertThat(runAfterUnappliedInsertion("tenant.visits", query.formatted(0))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "SET CONSTRAINTS ALL IMMEDIATE", "RELEASE start; COMMIT"})
+  void deferredCheckIsFresh(String statement) throws Exception {
+    createDeferrableConstraints();
+    String insertion = "INSERT INTO orders VALUES (1, 3)";
+    for (int count = 0; count < 20; count++) {
+      executeEach(local, BEGIN, insertion, "ROLLBACK");
+    }
+    executeEach(local, BEGIN, insertion, "SAVEPOINT start");
+
+    // A stale check gives 23503. The applied parent can still conflict in certification.
+    assertThat(runAfterUnappliedInsertion("public.shows", statement)).isIn("", "40001");
+  }
+
+  @Test
+  void constraintTriggerIsFresh() throws Exception {
+    cluster.execute(
+        """
+        CREATE TABLE sales (id int);
+        CREATE FUNCTION check_sale() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN ASSERT NOT EXISTS (TABLE visits); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER check_sale AFTER INSERT ON sales INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION check_sale()""");
+    executeEach(local, BEGIN, "INSERT INTO sales VALUES (1)");
+
+    assertThat(runAfterUnappliedInsertion("public.visits", "SET CONSTRAINTS ALL IMMEDIATE"))
+        .isEqualTo("P0004");
+  }
+
+  /** Returns the SQLSTATE of {@code statement}, whose replica lacks the row 3 of {@code table}. */
+  private String runAfterUnappliedInsertion(String table, String statement) throws Exception {
+    CompletableFuture<String> result;
+    try (AutoCloseable hold = cluster.holdApply("replica-1", table)) {
+      executeEach(remote, "INSERT INTO " + table + " VALUES (3)");
+      result = Sql.startStatement(local, statement);
+      result.copy().completeOnTimeout("", LAG_MS, TimeUnit.MILLISECONDS).get();
+    }
+    return result.get();
+  }
+
+  /** The read takes its snapshot, and waits for the lock of {@code visits} during the migration. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SET default_transaction_isolation = 'read committed' | false | 1
+          BEGIN ISOLATION LEVEL READ COMMITTED                 | false | 1
+          BEGIN ISOLATION LEVEL READ COMMITTED                 | false | 50000
+          SET default_transaction_isolation = 'read committed' | true  | 1
+          RESET default_transaction_isolation                  | true  | 1
+          """)
+  void readSeesTheRowsOfTheDefinitionThatItUses(String setup, boolean replacesColumn, int rowCount)
+      throws Exception {
+    cluster.execute(
+        "CREATE TABLE seats (id int PRIMARY KEY, holder int); INSERT INTO seats VALUES (1, 1)",
+        "INSERT INTO visits SELECT generate_series(1, " + rowCount + ")",
+        "CREATE VIEW holders AS SELECT holder FROM seats");
+    String query =
+        "SELECT 1 / coalesce(holder, 0) FROM visits, " + (replacesColumn ? "seats" : "holders");
+    executeEach(local, setup);
+    for (int count = 0; count < 10; count++) {
+      executeEach(local, query, "ROLLBACK", setup);
+    }
+    executeEach(otherLocal, BEGIN, "DO 'BEGIN LOCK TABLE visits; END'");
+    CompletableFuture<String> result = Sql.startStatement(local, query);
+    waitForLockWaiter();
+
+    executeEach(
+        remote,
+        "ALTER TABLE seats ADD replacement int",
+        "UPDATE seats SET replacement = holder",
+        replacesColumn
+            ? "ALTER TABLE seats DROP holder CASCADE; ALTER TABLE seats RENAME replacement TO holder"
+            : "CREATE OR REPLACE VIEW holders AS SELECT replacement AS holder FROM seats");
+    executeEach(otherLocal, "TABLE seats", "ROLLBACK");
+
+    assertThat(result.get()).isEmpty();
   }
 
   private void waitForLockWaiter() throws SQLException {

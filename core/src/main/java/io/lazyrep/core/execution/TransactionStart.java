@@ -1,6 +1,7 @@
 package io.lazyrep.core.execution;
 
 import io.lazyrep.core.certification.message.SessionId;
+import java.util.Map;
 
 /**
  * The context of a transaction attempt.
@@ -13,6 +14,8 @@ import io.lazyrep.core.certification.message.SessionId;
  *     own required version. The embedded engine ignores it.
  * @param isAtHome whether the transaction keeps its locks after it has returned a writeset, and
  *     commits in place when the stream reaches that. The embedded engine ignores it.
+ * @param readVersions at READ COMMITTED, the version at which the transaction has first read each
+ *     table before this attempt, on any replica. {@code Homing.ALL_TABLES} stands for every table.
  */
 public record TransactionStart(
     SessionId session,
@@ -23,7 +26,8 @@ public record TransactionStart(
     boolean isPinned,
     Mode mode,
     boolean isReadCommitted,
-    boolean isAtHome) {
+    boolean isAtHome,
+    Map<String, Long> readVersions) {
 
   /** Creates the start of a transaction at snapshot isolation that ends with a rollback. */
   public TransactionStart(
@@ -34,7 +38,17 @@ public record TransactionStart(
       boolean isReadOnly,
       boolean isPinned,
       Mode mode) {
-    this(session, state, requiredVersion, isExplicit, isReadOnly, isPinned, mode, false, false);
+    this(
+        session,
+        state,
+        requiredVersion,
+        isExplicit,
+        isReadOnly,
+        isPinned,
+        mode,
+        false,
+        false,
+        Map.of());
   }
 
   /** The treatment of a transaction whose kind keeps conflicting. */

@@ -241,6 +241,15 @@ public final class Freshness {
             && !hasDefinitionAfter(batch, barrierSchemaVersion));
   }
 
+  /**
+   * Whether {@code attempt} has run {@code batch} under the definitions of its snapshot. Snapshot
+   * isolation takes the snapshot before the table locks, so it can precede a schema change.
+   */
+  public boolean hasSnapshotDefinitions(Attempt attempt, Batch batch) {
+    return attempt.getReplica().getSchemaVersion() <= snapshotVersion
+        || hasAnalyzedSchema(attempt, batch);
+  }
+
   private boolean hasDefinitionAfter(Batch batch, long version) {
     if (versions.getSchemaVersion() <= version) {
       return false;

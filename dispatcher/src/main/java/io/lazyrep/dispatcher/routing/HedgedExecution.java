@@ -13,6 +13,7 @@ import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -372,7 +373,8 @@ public final class HedgedExecution implements Attempt.Listener {
             session.getPinnedReplica() != null,
             transaction.contention.getMode(),
             transaction.runsAtReadCommitted(),
-            transaction.home.isAtHome());
+            transaction.home.isAtHome(),
+            Map.copyOf(transaction.detachedReadVersions));
     if (!finish && transaction.firstStart == null) {
       cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
     }

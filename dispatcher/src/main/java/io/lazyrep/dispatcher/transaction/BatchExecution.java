@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
@@ -74,7 +75,6 @@ public final class BatchExecution
   /** Present once the batch has lost a conflict. */
   private @Nullable ConflictRecovery recovery;
 
-  private @Nullable StatementSpeculation statementSpeculation;
   private @Nullable CacheableRead cacheableRead;
   private @Nullable ReplicaConnection avoidedReplica;
   private @Nullable LockCallHandler lockCalls;
@@ -113,6 +113,7 @@ public final class BatchExecution
             session,
             transaction,
             batch,
+            finish,
             arrivalNanos,
             machine,
             this::tryQueue,
@@ -138,7 +139,7 @@ public final class BatchExecution
     } else if (isFirstBatch && (batch.isUpdate() || batch.locksRows())) {
       machine.transitionTo(Phase.AWAITING_ADMISSION);
       preconditions.awaitAdmission(preconditions::await);
-    } else if (finish || !trySpeculateStatement()) {
+    } else {
       preconditions.await();
     }
   }
@@ -222,8 +223,6 @@ public final class BatchExecution
       if (attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), transaction.runNanos)) {
         attempt.abort();
         onDone(attempt, new byte[0], attempt.getReplica().createFailure());
-      } else if (isLate && statementSpeculation != null && statementSpeculation.awaitsBarrier()) {
-        fail(ClusterErrors.NO_QUORUM);
       } else if (isLate && attempt.isHeldBack()) {
         fail(ClusterErrors.NO_FRESH_REPLICA);
       }
@@ -312,19 +311,6 @@ public final class BatchExecution
     }
   }
 
-  private boolean trySpeculateStatement() {
-    statementSpeculation =
-        transaction.runsAtReadCommitted()
-            ? StatementSpeculation.tryCreate(cluster, session, transaction, batch, this)
-            : null;
-    if (statementSpeculation == null) {
-      return false;
-    }
-    machine.transitionTo(new Running(Objects.requireNonNull(transaction.attempt)));
-    statementSpeculation.start();
-    return true;
-  }
-
   private void startSpeculation() {
     Speculation speculation =
         hasRetried || hasRouted
@@ -357,7 +343,14 @@ public final class BatchExecution
     }
     Freshness freshness =
         new Freshness(cluster, session, finish || transaction.runsAtReadCommitted());
-    recordTables(freshness);
+    if (transaction.isDetachedRead()) {
+      List<String> tables =
+          freshness.hasKnownTables(batch)
+              ? freshness.findKnownTables(batch)
+              : List.of(Homing.ALL_TABLES);
+      long version = cluster.versions().getCommittedVersion();
+      tables.forEach(table -> transaction.detachedReadVersions.putIfAbsent(table, version));
+    }
     // Contended transactions would often have to move, and their moves would fail.
     freshness.planSnapshot(
         batch,
@@ -405,12 +398,6 @@ public final class BatchExecution
             this);
     machine.transitionTo(new Starting(race));
     race.start(avoidedReplica);
-  }
-
-  private void recordTables(Freshness freshness) {
-    if (transaction.runsAtReadCommitted()) {
-      transaction.hasUnknownTables |= batch.resumesPortal() || !freshness.hasKnownTables(batch);
-    }
   }
 
   private void renewSnapshot() {
@@ -536,16 +523,10 @@ public final class BatchExecution
   /** Runs a later batch at READ COMMITTED, once the replica has what its barrier requires. */
   private void runStatement(Attempt open) {
     long version = Math.max(preconditions.getMinimumVersion(), transaction.lockHolderVersion);
-    Freshness freshness = new Freshness(cluster, session, true);
-    recordTables(freshness);
     if (preconditions.needsStatementBarrier()) {
-      transaction.freshness = freshness;
-      version =
-          Math.max(
-              version,
-              transaction.hasUnknownTables
-                  ? cluster.versions().getCommittedVersion()
-                  : freshness.computeRequiredVersion(batch));
+      // No analysis applies: earlier statements can change name resolution and defer triggers.
+      transaction.freshness = new Freshness(cluster, session, true);
+      version = Math.max(version, cluster.versions().getCommittedVersion());
     }
     machine.transitionTo(new Running(open));
     open.run(
@@ -555,8 +536,8 @@ public final class BatchExecution
   @Override
   public void onOutput(Attempt source, byte[] messages) {
     adoptAttempt(source);
-    if (batch.isUpdate() && canRetry() && transaction.leaveOptimisticLevel(session)) {
-      // A conflict could not be hidden once the result streams.
+    if (canRetry() && transaction.leaveOptimisticLevel(session)) {
+      // Neither a conflict nor a schema change could be hidden once the result streams.
       retry(Duration.ZERO);
       return;
     }
@@ -598,6 +579,9 @@ public final class BatchExecution
       } else {
         onReplicaAbort(source, ClusterErrors.SCHEMA_CHANGED);
       }
+    } else if (transaction.isOptimistic(session)
+        && !getFreshness().hasSnapshotDefinitions(source, batch)) {
+      onReplicaAbort(source, ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Open
         && !transaction.history.hasCapacity(batch, messages)
         && getFreshness().recordUnrepeatableStep()) {
@@ -873,10 +857,6 @@ public final class BatchExecution
 
   /** Ends every wait and attempt of {@code state}, and drops the output that is held. */
   private void discardWork(ExecutionState state) {
-    if (statementSpeculation != null) {
-      statementSpeculation.cancel();
-      statementSpeculation = null;
-    }
     stopWaiting();
     Attempt attempt = state.findAttempt();
     if (state instanceof Starting starting) {

@@ -114,10 +114,21 @@ final class ConflictRecovery {
     error = ClusterErrors.describeAbort(abort);
     return tryRecovery(
         transaction.getRevealedId() == null
+            && !hasLockAfterDetachedRead(writeset)
             && (!transaction.hasStarted()
                 || ((isConflict || transaction.runsAtReadCommitted())
                     && !hasObservedLoss(List.of(table)))),
         writeset);
+  }
+
+  /** Whether the conflict can concern a detached read, which a replay would not repeat. */
+  private boolean hasLockAfterDetachedRead(@Nullable Writeset writeset) {
+    return writeset != null
+        && transaction.detachedReadVersions.containsKey(table)
+        && writeset.tables().stream()
+            .anyMatch(
+                access ->
+                    access.mode() == TableAccess.Mode.EXCLUSIVE && access.table().equals(table));
   }
 
   /** Follows a conflict of a replay. The transaction keeps the permit that it holds. */

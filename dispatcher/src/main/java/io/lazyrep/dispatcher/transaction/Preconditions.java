@@ -6,6 +6,7 @@ import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.FenceRequest;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ final class Preconditions {
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
   private final Batch batch;
+  private final boolean finish;
   private final boolean locksTablesAtHome;
   private FenceRequest fences;
   private FenceRequest deferredFences = FenceRequest.NONE;
@@ -53,6 +55,7 @@ final class Preconditions {
       SessionContext session,
       Transaction transaction,
       Batch batch,
+      boolean finish,
       long arrivalNanos,
       ExecutionStateMachine machine,
       BooleanSupplier queueHook,
@@ -63,6 +66,7 @@ final class Preconditions {
     this.session = session;
     this.transaction = transaction;
     this.batch = batch;
+    this.finish = finish;
     locksTablesAtHome = HomeRouting.locksTablesAtHome(cluster, session, transaction, batch);
     fences = locksTablesAtHome ? FenceRequest.NONE : batch.getFences();
     if (transaction.hasStarted() && SnapshotRenewal.isApplicable(transaction, batch)) {
@@ -170,18 +174,17 @@ final class Preconditions {
   }
 
   /**
-   * Whether a later batch must see the commits that precede it. A commit runs deferred triggers.
+   * Whether a later batch must see the commits that precede it. At READ COMMITTED it must, unless
+   * it can run neither a query nor a trigger. A commit runs deferred triggers.
    */
   boolean needsStatementBarrier() {
-    if (!transaction.runsAtReadCommitted() || batch.continuesCopy()) {
+    if (!transaction.runsAtReadCommitted()) {
       return false;
     }
-    return batch.isEmpty()
-        ? transaction.hasUnknownTables
-        : locksTablesAtHome
-            || batch.takesSnapshot()
-            || batch.getStatementCount() == 0
-            || batch.resumesPortal();
+    return finish
+        || batch.getStatementCount() == 0
+        || batch.resumesPortal()
+        || !batch.getStatements().stream().allMatch(ParsedStatement::touchesNoTable);
   }
 
   private void awaitBarrier() {

@@ -24,6 +24,7 @@ public final class ReadCommitted {
         || transaction.hasStarted()
         || !transaction.isExplicit()
         || !transaction.isReadCommitted(session)
+        || session.hasUnrepeatableState()
         || statement.usesObjectIds()
         || batch.hasRelativeTime()
         || !completesPortals(batch)) {
@@ -47,7 +48,7 @@ public final class ReadCommitted {
   }
 
   /** Whether {@code batch} uses only the unnamed portal, and runs it to its end. */
-  static boolean completesPortals(Batch batch) {
+  private static boolean completesPortals(Batch batch) {
     boolean isOpen = false;
     for (Operation operation : batch.getOperations()) {
       if (operation instanceof Operation.Bind) {

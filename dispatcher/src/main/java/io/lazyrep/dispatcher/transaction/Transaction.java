@@ -12,7 +12,9 @@ import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.ReadAddresses;
 import io.lazyrep.dispatcher.statement.RowAddressUse;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +59,8 @@ public final class Transaction {
   /** The level of its next attempt. See {@link ReadCommitted} for why it can be stronger. */
   boolean runsAtReadCommitted;
 
-  /** Whether a statement may have changed the meaning of names, so that no analysis applies. */
-  boolean hasUnknownTables;
+  /** See {@link TransactionStart#readVersions}. Its detached reads share this map. */
+  public Map<String, Long> detachedReadVersions = new HashMap<>(0);
 
   /** Whether it has lost a conflict or must move home, and its attempt has ended. */
   boolean needsReplay;
@@ -136,9 +138,14 @@ public final class Transaction {
     return runsAtReadCommitted;
   }
 
+  /** Whether the client gets READ COMMITTED from an attempt at snapshot isolation. */
+  boolean isOptimistic(SessionContext session) {
+    return !runsAtReadCommitted && (isDetachedRead || isReadCommitted(session));
+  }
+
   /** Returns whether the next attempt runs at READ COMMITTED, and the last one did not. */
   boolean leaveOptimisticLevel(SessionContext session) {
-    boolean wasOptimistic = !runsAtReadCommitted && isReadCommitted(session);
+    boolean wasOptimistic = isOptimistic(session);
     runsAtReadCommitted |= wasOptimistic;
     return wasOptimistic;
   }
@@ -174,6 +181,7 @@ public final class Transaction {
     Transaction read = new Transaction();
     read.isReadCommitted = false;
     read.isDetachedRead = true;
+    read.detachedReadVersions = detachedReadVersions;
     return read;
   }
 

@@ -218,25 +218,28 @@ class HomeReplicaTest {
     assertThat(cluster.getCount("moves")).isZero();
   }
 
-  @Test
-  void aLaterQueryRunsDuringItsBarrierAndAgainIfItsResultIsStale() {
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT venues FOR UPDATE, Z:T",
+    "SELECT fans, Z:T",
+    "SET CONSTRAINTS ALL IMMEDIATE, Z:T",
+    "COMMIT, C:COMMIT Z:I"
+  })
+  void aLaterBatchAtReadCommittedWaitsForAllTables(String statement, String expectedEnd) {
+    client.query("SELECT fans");
     client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
-    client.query("SELECT venues FOR UPDATE");
-    client.query("COMMIT; " + BEGIN_READ_COMMITTED + "; UPDATE seats");
     FakeReplica home = cluster.getLastReplica(client);
     home.executedStatements.clear();
-    double speculationCount = cluster.getCount("speculations");
-    client.query("SELECT venues FOR UPDATE");
-    assertThat(cluster.getCount("speculations")).isEqualTo(speculationCount + 1);
-    assertThat(home.executedStatements).hasSize(1);
-
     home.holdApply();
     cluster.certifier.commitForeignWrite("venues");
-    client.startQuery("SELECT venues FOR UPDATE");
+
+    client.startQuery(statement);
+
     assertThat(client.receiveForMillis(100)).isEmpty();
+    assertThat(home.executedStatements).isEmpty();
     home.resumeApply();
-    assertThat(client.awaitReady()).isEqualTo("D:" + cluster.certifier.committedVersion + " Z:T");
-    assertThat(home.executedStatements).hasSize(3);
+    String expectedRow = statement.startsWith("SELECT") ? "D:1 " : "";
+    assertThat(client.awaitReady()).doesNotContain("E:").endsWith(expectedRow + expectedEnd);
   }
 
   @Test

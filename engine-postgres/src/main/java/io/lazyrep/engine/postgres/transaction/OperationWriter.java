@@ -33,7 +33,6 @@ import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -125,7 +124,8 @@ public final class OperationWriter {
     String command = start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode;
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
-      statementVersions = new StatementVersions(executor, context, connection, Map.of());
+      statementVersions =
+          new StatementVersions(executor, context, connection, start.readVersions());
       if (start.isAtHome() || !start.isReadOnly()) {
         replacedRowCheck = new ReplacedRowCheck(executor, backend, start.isPinned());
       }

@@ -21,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +110,8 @@ final class TestSession {
               isPinned,
               TransactionStart.Mode.NORMAL,
               isReadCommitted,
-              isAtHome);
+              isAtHome,
+              Map.of());
       transaction =
           replica.await(() -> CompletableFuture.completedFuture(replica.engine.begin(start, this)));
     }

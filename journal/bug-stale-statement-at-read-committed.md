@@ -1,0 +1,11 @@
+# READ COMMITTED statements and deferred checks ran on a stale replica
+
+Found by a model that tested isolation.
+
+| | |
+|---|---|
+| Symptom | On a lagging replica, a query saw a sold seat as free if `SET LOCAL search_path` preceded `SET TRANSACTION`. A constraint trigger under `SET CONSTRAINTS` missed an acknowledged row, and a deferred foreign key gave a false `23503` at `COMMIT`. |
+| Cause | A later statement waited only for the tables of its analysis, unless a flag said that names had changed. The flag was kept only at READ COMMITTED. `SET CONSTRAINTS` had no barrier, and `COMMIT` had one only with that flag. |
+| Fix | Every later batch has a barrier and waits for all tables. The exceptions are `COPY` data and commands that can run neither a query nor a trigger. The flag is deleted, and so is `StatementSpeculation`, which ran later statements during their barrier: with all tables required, it would nearly always fail under load. |
+| Cost (reasoned) | Each later statement, and the `COMMIT` of an update, waits for a round trip to the certifiers and for the replica's whole backlog, while the transaction holds its locks. |
+| Tests | `ReadCommittedTest` (five cases with `IsFresh` in their names, which failed before the fix), and `HomeReplicaTest.aLaterBatchAtReadCommittedWaitsForAllTables`, which replaces the test of the deleted speculation. |
