@@ -183,6 +183,8 @@ final class ReplyRouter extends ByteToMessageDecoder {
       segmentError = error;
       requests.remove();
       handlers.remove().onError(error);
+      // The segment that starts a COPY has no Sync, so no further message may arrive.
+      skipFailedRequests();
     }
   }
 

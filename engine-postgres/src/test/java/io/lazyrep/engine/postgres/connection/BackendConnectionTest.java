@@ -77,4 +77,18 @@ class BackendConnectionTest {
         .hasMessageStartingWith("57P01");
     assertThatThrownBy(() -> queryRow("SELECT 1")).isInstanceOf(PostgresException.class);
   }
+
+  @Test
+  void failsSkippedRequestsWithoutASync() {
+    assertThatThrownBy(
+            () ->
+                postgres.await(
+                    () -> {
+                      connection.enqueue("SELECT 1 / 0");
+                      var skipped = connection.enqueue("SELECT 7");
+                      connection.flush();
+                      return skipped;
+                    }))
+        .hasMessageStartingWith("22012");
+  }
 }
