@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,13 +192,15 @@ public final class ReplicatedDatabase {
         .thenCompose(connection -> ChecksumSnapshot.open(connection, applier));
   }
 
-  /**
-   * Commits the extracted transaction on {@code client} instead of applying its {@code writeset},
-   * which must be the next version and must not change the schema.
-   */
-  public CompletableFuture<Void> commitInPlace(
-      BackendConnection client, CommittedWriteset writeset) {
-    return applier.adoptCommit(writeset, () -> sealAndCommit(client, writeset.getPosition()));
+  /** See {@link Applier#adoptCommit}. */
+  public CompletableFuture<Void> adoptCommit(
+      CommittedWriteset writeset, Supplier<CompletableFuture<Boolean>> commit) {
+    return applier.adoptCommit(writeset, commit);
+  }
+
+  /** See {@link Applier#hasStoredVersion}. */
+  public CompletableFuture<Boolean> hasStoredVersion(long version) {
+    return applier.hasStoredVersion(version);
   }
 
   public InPlaceCommitter createInPlaceCommitter(Scheduler scheduler, MeterRegistry metrics) {
@@ -214,7 +217,8 @@ public final class ReplicatedDatabase {
     return sealAndCommit(client, null);
   }
 
-  private CompletableFuture<Void> sealAndCommit(
+  /** Commits an extracted transaction, with the {@code position} of its writeset if it has one. */
+  public CompletableFuture<Void> sealAndCommit(
       BackendConnection client, @Nullable LogPosition position) {
     client.enqueue(
         "SELECT lazyrep_internal.seal_transaction("

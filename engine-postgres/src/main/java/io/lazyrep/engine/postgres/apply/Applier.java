@@ -356,10 +356,11 @@ public final class Applier {
   /**
    * Takes the place of {@link #apply} for a writeset without DDL whose own transaction commits.
    *
-   * @param commit commits that transaction with the writeset's position
+   * @param commit commits that transaction with the writeset's position, and returns a future of
+   *     whether it has succeeded
    */
   public CompletableFuture<Void> adoptCommit(
-      CommittedWriteset writeset, Supplier<CompletableFuture<Void>> commit) {
+      CommittedWriteset writeset, Supplier<CompletableFuture<Boolean>> commit) {
     if (writeset.changesSchema() || writeset.version() != position.version() + 1) {
       throw new IllegalArgumentException(
           "version " + writeset.version() + " cannot commit in place at " + position.version());
@@ -374,12 +375,14 @@ public final class Applier {
             steps -> {
               recordRewrites(steps, getCatalog(), writeset.version());
               List<Step> bounds = steps.stream().filter(SequencePositions::isPosition).toList();
-              return commit
-                  .get()
-                  .thenCompose(
-                      committed -> createRunner(false, ApplyMode.DIRECT).runSteps(bounds, 0));
-            })
-        .thenRun(() -> position = writeset.getPosition());
+              return adoptCommits(
+                  bounds,
+                  () ->
+                      commit
+                          .get()
+                          .thenApply(
+                              hasCommitted -> hasCommitted ? writeset.getPosition() : position));
+            });
   }
 
   /**
@@ -405,6 +408,13 @@ public final class Applier {
                           ? connection.sync()
                           : CompletableFuture.completedFuture(null);
                     }));
+  }
+
+  /** Returns a future of whether an ended transaction of {@link #adoptCommit} has committed. */
+  public CompletableFuture<Boolean> hasStoredVersion(long version) {
+    return connection
+        .query("SELECT lazyrep_internal.has_applied_version($1::int8)", version)
+        .thenApply(result -> result.getOnlyRow().getBoolean(0));
   }
 
   /** Returns a future of whether a transaction of {@link #adoptCommits} has committed. */
@@ -570,7 +580,7 @@ public final class Applier {
       Call call = supplier.get();
       connection.enqueue(call.sql(), call.parameters());
     }
-    positions.enqueuePosition(connection, target);
+    positions.enqueuePosition(connection, position, target);
     return connection.sync();
   }
 
@@ -602,7 +612,7 @@ public final class Applier {
                 schemaVersion = target.version();
                 globalSchemaVersion = runner.isConfined() ? globalSchemaVersion : schemaVersion;
               }
-              positions.enqueuePosition(transaction, target);
+              positions.enqueuePosition(transaction, position, target);
               transaction.enqueue("COMMIT");
               return transaction.sync();
             });

@@ -10,9 +10,11 @@ final class PositionWriter {
 
   private long rowsUntilCleanup;
 
-  void enqueuePosition(BackendConnection connection, LogPosition target) {
+  /** The statement fails if the database has a version after {@code base}. */
+  void enqueuePosition(BackendConnection connection, LogPosition base, LogPosition target) {
     connection.enqueue(
-        "INSERT INTO lazyrep_internal.applied_positions VALUES ($1::int8, $2::int8)",
+        "SELECT lazyrep_internal.advance_position($1::int8, $2::int8, $3::int8)",
+        base.version() + 1,
         target.version(),
         target.hash());
     enqueueCleanupIfDue(connection, target, 1);
@@ -42,7 +44,7 @@ final class PositionWriter {
     }
     epoch.enqueueLaneRow(connection, lane);
     if (lane == 0) {
-      enqueuePosition(connection, epoch.end());
+      enqueuePosition(connection, epoch.base(), epoch.end());
     }
   }
 }

@@ -114,27 +114,41 @@ public final class ApplyCoordinator {
         .thenComposeAsync(
             version -> {
               timeout.cancel();
-              if (version != writeset.version() || pendingCommits.remove(transaction) == null) {
-                return commitOrApply(writeset, candidates);
-              }
-              return committer
-                  .recordCommit(
-                      pending.writeset(),
-                      version,
-                      () ->
-                          transaction.commit(
-                              connection -> database.commitInPlace(connection, writeset)))
-                  .exceptionallyCompose(failure -> applyAfterFailedCommit(writeset, failure));
+              return version == writeset.version()
+                  ? database.adoptCommit(writeset, () -> commitInPlace(transaction, writeset))
+                  : CompletableFuture.<Void>completedFuture(null);
             },
-            scheduler);
+            scheduler)
+        .thenCompose(
+            ended ->
+                database.getPosition().version() == writeset.version()
+                    ? CompletableFuture.completedFuture(null)
+                    : commitOrApply(writeset, candidates));
   }
 
-  /** An ordinary error has rolled the transaction back. After any other, its fate is unknown. */
-  private CompletableFuture<Void> applyAfterFailedCommit(
-      CommittedWriteset writeset, Throwable failure) {
-    Throwable cause = Futures.unwrap(failure);
-    return cause instanceof PostgresException error && !error.isConnectionFailure()
-        ? database.apply(List.of(writeset))
-        : CompletableFuture.failedFuture(failure);
+  /**
+   * Returns a future of whether it has committed. It can have ended during the applier's last job.
+   */
+  private CompletableFuture<Boolean> commitInPlace(
+      PostgresTransaction transaction, CommittedWriteset writeset) {
+    PendingCommit pending = pendingCommits.remove(transaction);
+    if (pending == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return committer
+        .recordCommit(
+            pending.writeset(),
+            writeset.version(),
+            () ->
+                transaction.commit(
+                    client -> database.sealAndCommit(client, writeset.getPosition())))
+        .thenApply(committed -> true)
+        .exceptionallyCompose(
+            // After the loss of its connection, the backend can still commit.
+            failure ->
+                Futures.unwrap(failure) instanceof PostgresException error
+                        && !error.isConnectionFailure()
+                    ? database.hasStoredVersion(writeset.version())
+                    : CompletableFuture.failedFuture(failure));
   }
 }

@@ -21,6 +21,24 @@ CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_positions (
     version bigint NOT NULL,
     hash    bigint NOT NULL
 );
+CREATE INDEX IF NOT EXISTS applied_positions_index ON lazyrep_internal.applied_positions (version);
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_applied_version(first_version bigint) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM lazyrep_internal.applied_positions WHERE version >= first_version);
+END $$;
+
+-- Fails the transaction that applies first_version to last_version if one of them is already applied.
+CREATE OR REPLACE FUNCTION lazyrep_internal.advance_position(
+    first_version bigint, last_version bigint, last_hash bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF lazyrep_internal.has_applied_version(first_version) THEN
+        RAISE internal_error USING MESSAGE = pg_catalog.format('version %s is already applied', first_version);
+    END IF;
+    INSERT INTO lazyrep_internal.applied_positions VALUES (last_version, last_hash);
+END $$;
 
 -- What open client transactions have done. A savepoint rollback removes its events, and the cmin
 -- column orders them. CaptureEvent.java lists the kinds.
