@@ -28,7 +28,7 @@ class AgentSettingsTest {
       SELECT name || ',' || array_to_string(array_remove(CASE vartype
           WHEN 'bool' THEN '{on,off}' WHEN 'enum' THEN enumvals
           ELSE ARRAY[min_val, least(setting::numeric + 1, max_val::numeric)::text] END, setting), ',')
-      FROM pg_settings WHERE context = 'user' AND vartype <> 'string'
+      FROM pg_settings WHERE context = 'user' AND vartype <> 'string' AND (cardinality(enumvals) = 1) IS NOT TRUE
         AND name !~ 'timeout|transaction_|^tcp_|^debug_print|^trace_|standard_conforming_strings'
       ORDER BY name""";
 

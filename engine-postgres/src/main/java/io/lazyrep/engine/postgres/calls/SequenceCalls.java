@@ -183,7 +183,11 @@ final class SequenceCalls {
   }
 
   String getLastValue() {
-    return getCurrentValue(getVariable(LAST_SEQUENCE_VARIABLE));
+    return getCurrentValue(getLastSequenceKey());
+  }
+
+  String getLastSequenceKey() {
+    return getVariable(LAST_SEQUENCE_VARIABLE);
   }
 
   Map<String, String> takeNewVariables() {

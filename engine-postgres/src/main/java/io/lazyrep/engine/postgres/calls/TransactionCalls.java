@@ -122,6 +122,7 @@ public final class TransactionCalls {
       case "current" -> sequences.setCurrentValue(fields[1], Long.parseLong(fields[2]));
       case "assigned" -> sequences.setAssignedValue(fields[1], Long.parseLong(fields[2]));
       case "currval" -> reply.accept(sequences.getCurrentValue(fields[1]));
+      case "last_sequence" -> reply.accept(sequences.getLastSequenceKey());
       case "lastval" -> reply.accept(sequences.getLastValue());
       case "transaction_id" -> replyWithTransactionId(reply);
       case "session" -> new SessionCalls(shared, session, listener).handleCall(fields, reply);

@@ -47,8 +47,8 @@ public final class RowSizeVerifier {
       """;
 
   private static final String TRIAL =
-      "CREATE TEMP TABLE trial (LIKE %s INCLUDING INDEXES INCLUDING STORAGE INCLUDING COMPRESSION);"
-          + " INSERT INTO pg_temp.trial SELECT * FROM unnest(%s)";
+      "CREATE TABLE trial (LIKE %s INCLUDING INDEXES INCLUDING STORAGE INCLUDING COMPRESSION);"
+          + " INSERT INTO trial SELECT * FROM unnest(%s)";
 
   private final BackendConnection connection;
   private final Map<Long, int[]> limitedFields = new HashMap<>();

@@ -74,12 +74,11 @@ public final class ImageArrays {
   }
 
   /**
-   * Like {@link #bindImages} for several statements, which run as the table's owner. Temporary
-   * tables that they create are dropped afterwards.
+   * Like {@link #bindImages} for several statements, which run as the table's owner and are rolled
+   * back.
    */
   public static Call bindImagesToScript(Table table, String script, List<byte[]> images) {
-    String call =
-        "SELECT lazyrep_internal.run_as(relowner, '{}', $2::text, %s, false) FROM pg_class WHERE oid = $1::oid";
+    String call = "SELECT lazyrep_internal.try_as_owner($1::oid, $2::text, %s)";
     if (table.hasTextImages()) {
       String sql = script.replace(PLACEHOLDER, SqlText.quoteLiteral(encodeTextArray(images)));
       return new Call(call.formatted("0"), new Object[] {table.oid(), sql});

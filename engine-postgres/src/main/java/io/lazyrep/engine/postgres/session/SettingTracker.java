@@ -46,6 +46,13 @@ public final class SettingTracker {
 
   private static final String CUSTOM_SETTING_PREFIX = "setting:";
   private static final String ASSIGNMENT_SQL_STATE = "LZ101";
+
+  /** The index in {@link #probesBeforeReset} of the last {@code RESET ALL} that is in effect. */
+  private static final String RESET_INDEX = "lazyrep_internal.reset_index";
+
+  /** The server reports its assignment when the backend may allocate its temporary buffers. */
+  private static final String LOCAL_BUFFERS = "lazyrep_internal.local_buffers";
+
   private static final String GET_STATE = "SELECT * FROM pg_catalog.lazyrep_get_session_state($1)";
   private static final String RECORD_SETTING =
       "SELECT pg_catalog.lazyrep_record_setting(pg_catalog.convert_from($1, 'UTF8'), $2, $3)";
@@ -62,6 +69,8 @@ public final class SettingTracker {
 
   private final Set<String> nestedLocalNames = new HashSet<>();
 
+  private final List<CompletableFuture<QueryResult>> probesBeforeReset = new ArrayList<>(0);
+
   /** The effects of the statements' own text, such as DO blocks. */
   private SessionEffects statementEffects = SessionEffects.NONE;
 
@@ -76,6 +85,7 @@ public final class SettingTracker {
   private final Set<String> uncertainNames = new HashSet<>();
 
   private boolean mayDefineAnyName;
+  private boolean mayCreateTable;
   private boolean isProbed;
 
   public SettingTracker(SessionState state, SessionVariables variables, PooledBackend backend) {
@@ -122,6 +132,12 @@ public final class SettingTracker {
   /** Prepares for a statement that is not known to be safe. */
   public void beforeStatement(StatementProfile profile, RoutineFacts currentRoutines) {
     watchNestedChanges(profile.effects());
+    if (profile.settingChange() != null
+        && profile.settingChange().name().equals(SettingChange.ALL)) {
+      beforeResetAll(ReplyHandler.IGNORE);
+    }
+    mayCreateTable |=
+        profile.kind() == StatementKind.DDL || profile.kind() == StatementKind.PROCEDURAL;
     if (profile.kind() == StatementKind.DDL) {
       backend.customSettingNames.addAll(profile.effects().getCustomSettingNames());
     } else {
@@ -160,6 +176,8 @@ public final class SettingTracker {
 
   /** Takes the server's report that the parameter {@code name} is assigned. */
   public void onAssignment(String name) {
+    // No later session could change temp_buffers.
+    backend.isRetired |= name.equals(LOCAL_BUFFERS);
     if (name.equals("seed")) {
       backend.isSeeded = true;
       backend.isRetired = true;
@@ -190,7 +208,7 @@ public final class SettingTracker {
   /** Keeps the backend from the sessions that would notice a parameter which was not reported. */
   public void close() {
     boolean hasUnreadNotices = !backend.connection.isIdle();
-    backend.isRetired |= hasUnreadNotices && mayDefineAnyName;
+    backend.isRetired |= hasUnreadNotices && (mayDefineAnyName || mayCreateTable);
     if (hasUnreadNotices) {
       backend.customSettingNames.addAll(uncertainNames);
     } else if (!isProbed) {
@@ -198,6 +216,12 @@ public final class SettingTracker {
           .filter(SettingChange::isCustom)
           .forEach(backend.customSettingNames::add);
     }
+  }
+
+  /** Must directly precede {@code RESET ALL}, which keeps the role but erases its journal entry. */
+  public void beforeResetAll(ReplyHandler handler) {
+    backend.connection.writeInternalStatement("SELECT lazyrep_internal.check_reset_all()", handler);
+    probesBeforeReset.add(enqueueProbe(List.of(RESET_INDEX)));
   }
 
   /** Writes the statements that journal {@code change}, right behind its command. */
@@ -220,8 +244,10 @@ public final class SettingTracker {
             });
     writeCall(RECORD_SETTING, handler, change.name(), change.isLocal(), change.isReset());
     if (resetsAll) {
-      // RESET ALL keeps the role, but it has erased the journal.
-      writeCall(RECORD_SETTING, handler, ClientSettings.ROLE, false, false);
+      byte[] index = PooledBackend.toBytes(Integer.toString(probesBeforeReset.size() - 1));
+      writeCall(RESTORE_SETTING, handler, RESET_INDEX, index, true);
+      // A routine's later SET ROLE is detected as a difference from this value.
+      writeCall(RECORD_SETTING, handler, ClientSettings.ROLE, true, false);
     }
   }
 
@@ -238,6 +264,9 @@ public final class SettingTracker {
     }
     Set<String> names = new HashSet<>(baselines.keySet());
     names.addAll(nestedLocalNames);
+    if (!probesBeforeReset.isEmpty()) {
+      names.add(RESET_INDEX);
+    }
     return enqueueProbe(names);
   }
 
@@ -268,7 +297,8 @@ public final class SettingTracker {
     Set<String> assignedNames = listNestedAssignments();
     Map<String, String> settings = new HashMap<>(state.settings());
     if (entries.containsKey("S" + SettingChange.ALL)) {
-      settings.clear();
+      settings.keySet().retainAll(Set.of(ClientSettings.ROLE));
+      applyRoleBeforeReset(entries, settings);
     }
     entries.forEach(
         (key, value) -> {
@@ -290,8 +320,9 @@ public final class SettingTracker {
         throw createScopeError(name);
       }
     }
-    settings.remove(
-        ClientSettings.ROLE, state.startupParameters().getOrDefault(ClientSettings.ROLE, "none"));
+    if (state.findResetValue(ClientSettings.ROLE) == null) {
+      settings.remove(ClientSettings.ROLE, "none");
+    }
     if (SessionState.countBytes(settings) > MAX_SETTINGS_BYTES) {
       throw new SqlErrorException(
           SqlError.PROGRAM_LIMIT_EXCEEDED,
@@ -301,6 +332,22 @@ public final class SettingTracker {
         settings.equals(state.settings()) ? null : settings,
         listLocalObjects(entries),
         entries.containsKey("T"));
+  }
+
+  /** Applies the last session-level assignment of the role that {@code RESET ALL} has erased. */
+  private void applyRoleBeforeReset(
+      Map<String, @Nullable String> lastEntries, Map<String, String> settings) {
+    Map<String, @Nullable String> entries = lastEntries;
+    String roleKey = "S" + ClientSettings.ROLE;
+    for (int index = probesBeforeReset.size() - 1; index >= 0; index--) {
+      if (Integer.toString(index).equals(entries.get("C" + RESET_INDEX))) {
+        entries = readEntries(probesBeforeReset.get(index).join());
+        if (entries.containsKey(roleKey)) {
+          assign(settings, ClientSettings.ROLE, entries.get(roleKey));
+          return;
+        }
+      }
+    }
   }
 
   /** Returns the parameters that the code which has run can assign with a session-level SET. */

@@ -90,12 +90,25 @@ END $$;
 
 -- Notifications ---------------------------------------------------------------------------------
 
+-- A read-only transaction cannot insert events, so it keeps its notifications in a setting, as a list of
+-- hexadecimal values. After seal_transaction the insertion fails instead.
 SELECT lazyrep_internal.rename_built_in('pg_notify');
 CREATE OR REPLACE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  pending text := coalesce(current_setting('lazyrep_internal.notifications', true), '');
 BEGIN
   -- The original validates the arguments. No backend listens.
   PERFORM lazyrep_pg_notify($1, $2);
-  INSERT INTO lazyrep_internal.events (kind, first_value)
-  VALUES ('n', lazyrep_internal.encode_fields($1, $2));
+  IF current_setting('transaction_read_only')::boolean AND pending <> 'sealed' THEN
+    PERFORM lazyrep_set_config('lazyrep_internal.notifications',
+      concat_ws(' ', nullif(pending, ''), encode(lazyrep_internal.encode_fields($1, $2), 'hex')), true);
+  ELSE
+    INSERT INTO lazyrep_internal.events (kind, first_value)
+    VALUES ('n', lazyrep_internal.encode_fields($1, $2));
+  END IF;
 END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_reset_all() RETURNS void LANGUAGE sql
+RETURN CASE WHEN current_setting('lazyrep_internal.notifications', true) <> '' THEN lazyrep_internal.refuse(
+  'RESET ALL would discard the notifications of a read-only transaction', 'Send it after COMMIT.') END;

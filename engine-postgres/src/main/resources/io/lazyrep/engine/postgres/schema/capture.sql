@@ -155,7 +155,7 @@ DECLARE
     trigger_id oid;
     when_clause text := CASE WHEN trigger_function = 'lazyrep_internal.capture_binary_row'::regproc
         THEN $when$WHEN (pg_catalog.starts_with(
-            pg_catalog.current_setting('log_replication_commands'), 'off'))$when$ END;
+            pg_catalog.lazyrep_current_setting('log_replication_commands', false), 'off'))$when$ END;
 BEGIN
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgname = trigger_name
         AND tgfoid = trigger_function AND tgisinternal AND tgenabled = 'O'

@@ -63,6 +63,10 @@ BEGIN
         PERFORM lazyrep_internal.check_final_definitions(changed_ids);
     END IF;
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
+    IF current_setting('lazyrep_internal.notifications', true) <> '' THEN
+        RETURN QUERY SELECT 'n'::"char", 0::oid, last_command, decode(fields, 'hex'), NULL::bytea
+        FROM string_to_table(current_setting('lazyrep_internal.notifications'), ' ') fields;
+    END IF;
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, NULL::bytea, NULL::bytea
     FROM lazyrep_internal.list_table_locks(is_writer) l;
     -- A query that uses the snapshot locks its tables in one of these modes.
@@ -108,6 +112,7 @@ BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can commit a transaction';
     END IF;
+    PERFORM lazyrep_set_config('lazyrep_internal.notifications', 'sealed', true);
     IF version IS NOT NULL THEN
         INSERT INTO lazyrep_internal.applied_positions VALUES (version, hash);
     END IF;

@@ -176,12 +176,38 @@ BEGIN
   EXECUTE format('ALTER SEQUENCE %s RESTART', sequence);
 END $$;
 
-CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_sequence(regclass, bigint, boolean) RETURNS bigint
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_insert_sequence_call(regclass, bigint, boolean) RETURNS bigint
 LANGUAGE sql @ALLOW_VIEWS@
 BEGIN ATOMIC
   INSERT INTO lazyrep_internal.sequence_calls (sequence, value, is_called) VALUES ($1, $2, $3)
   RETURNING value;
 END;
+
+-- Only the calling session can access a temporary sequence, and it gains nothing from a false report.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_report_temporary_value(sequence regclass, value bigint, is_drawn boolean)
+RETURNS void LANGUAGE sql SECURITY DEFINER
+BEGIN ATOMIC
+  SELECT lazyrep_internal.send_to_agent(concat_ws(' ', CASE WHEN is_drawn THEN 'current' ELSE 'assigned' END,
+    lazyrep_internal.get_sequence_key(sequence), value))
+  FROM pg_class WHERE oid = sequence AND relnamespace = pg_my_temp_schema() AND value IS NOT NULL;
+END;
+
+-- A read-only transaction cannot insert into the view. The originals then accept only a temporary sequence.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_native_sequence(sequence regclass, value bigint, is_called boolean)
+RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  result bigint := CASE WHEN value IS NULL THEN lazyrep_nextval(sequence)
+    ELSE lazyrep_setval(sequence, value, is_called) END;
+BEGIN
+  IF is_called IS NOT FALSE THEN
+    PERFORM lazyrep_report_temporary_value(sequence, result, value IS NULL);
+  END IF;
+  RETURN result;
+END $$;
+
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_sequence(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql
+RETURN CASE WHEN current_setting('transaction_read_only') = 'on' THEN lazyrep_call_native_sequence($1, $2, $3)
+  ELSE lazyrep_insert_sequence_call($1, $2, $3) END;
 
 -- DrawPlanner.java sets planned_draw to "sequence:identity column:first value" around an INSERT. The
 -- agent aborts a transaction that reports a plan which it has not made.
@@ -234,14 +260,37 @@ BEGIN
   RETURN reply;
 END $$;
 
-CREATE OR REPLACE FUNCTION pg_catalog.currval(regclass) RETURNS bigint LANGUAGE sql STRICT SECURITY DEFINER
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_drawn_value(regclass) RETURNS bigint
+LANGUAGE sql STRICT SECURITY DEFINER
 RETURN lazyrep_internal.get_current_value(
   concat('currval ', lazyrep_internal.get_sequence_key($1)),
   format('currval of sequence "%s" is not yet defined in this session',
          (SELECT relname FROM pg_class WHERE oid = $1)));
 
-CREATE OR REPLACE FUNCTION pg_catalog.lastval() RETURNS bigint LANGUAGE sql SECURITY DEFINER
-RETURN lazyrep_internal.get_current_value('lastval', 'lastval is not yet defined in this session');
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_check_sequence_access(sequence regclass) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT has_sequence_privilege(sequence, 'SELECT, USAGE') THEN
+    RAISE insufficient_privilege USING MESSAGE = format(
+      'permission denied for sequence %s', (SELECT relname FROM pg_class WHERE oid = sequence));
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION pg_catalog.currval(regclass) RETURNS bigint LANGUAGE sql STRICT
+RETURN CASE WHEN lazyrep_check_sequence_access($1) THEN lazyrep_get_drawn_value($1) END;
+
+-- The sequence is null unless it is a committed and permanent one.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_last_draw(OUT value bigint, OUT sequence regclass)
+LANGUAGE sql SECURITY DEFINER
+BEGIN ATOMIC
+  SELECT lazyrep_internal.get_current_value('lastval', 'lastval is not yet defined in this session'),
+    (SELECT sequence_id::regclass FROM lazyrep_internal.sequences
+     WHERE sequence_key = (SELECT lazyrep_internal.call_agent('last_sequence')));
+END;
+
+CREATE OR REPLACE FUNCTION pg_catalog.lastval() RETURNS bigint LANGUAGE sql
+RETURN (SELECT value FROM lazyrep_get_last_draw() WHERE lazyrep_check_sequence_access(sequence));
 
 -- Moves the storage of a shared sequence to the position of its counter.
 CREATE OR REPLACE FUNCTION lazyrep_internal.align_storage(sequence regclass) RETURNS void

@@ -101,6 +101,28 @@ BEGIN
   PERFORM pg_catalog.lazyrep_setseed($1), pg_catalog.lazyrep_record_setting('seed', true, false);
 END $$;
 
+-- Tells the agent that the backend can have accessed a temporary relation, which fixes its temp_buffers.
+-- A command that fills its new table can fail before its end.
+CREATE OR REPLACE FUNCTION lazyrep_internal.report_local_buffers() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pg_my_temp_schema() <> 0 OR TG_TAG IN ('CREATE TABLE AS', 'SELECT INTO') THEN
+    PERFORM lazyrep_record_setting('lazyrep_internal.local_buffers', true, false);
+  END IF;
+END $$;
+
+DO $$
+DECLARE
+  event text;
+BEGIN
+  FOREACH event IN ARRAY ARRAY['ddl_command_start', 'ddl_command_end'] LOOP
+    CONTINUE WHEN 'lazyrep_buffers_' || event IN (SELECT evtname FROM pg_event_trigger);
+    EXECUTE format($sql$CREATE EVENT TRIGGER %I ON %I
+      WHEN TAG IN ('CREATE TABLE', 'CREATE SEQUENCE', 'CREATE TABLE AS', 'SELECT INTO')
+      EXECUTE FUNCTION lazyrep_internal.report_local_buffers()$sql$, 'lazyrep_buffers_' || event, event);
+  END LOOP;
+END $$;
+
 -- The built-in rule still calls the renamed function.
 CREATE OR REPLACE RULE pg_settings_u AS ON UPDATE TO pg_catalog.pg_settings
 WHERE new.name = old.name DO SELECT set_config(old.name, new.setting, false);

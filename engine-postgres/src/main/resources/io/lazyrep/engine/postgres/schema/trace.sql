@@ -1,11 +1,31 @@
 -- Makes the server send a LOG message for each statement that a routine parses, with the statement's
 -- text as its context. See NestedStatementTrace.java.
 
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_current_setting(text, boolean) RETURNS text
+LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
+
+-- Hides the trace's message level. For another constant name, the planner reduces it to the original.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_client_setting(name text, missing_ok boolean) RETURNS text
+LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE WHEN lower(name COLLATE "C") = 'client_min_messages'
+        AND lazyrep_current_setting('log_parser_stats', false) = 'on'
+        AND lazyrep_current_setting(name, missing_ok) = 'log'
+    THEN coalesce(nullif(lazyrep_current_setting('lazyrep_internal.client_level', true), ''), 'log')
+    ELSE lazyrep_current_setting(name, missing_ok) END;
+
+-- The executor would call the built-in code of these object ids, but the planner inlines their bodies
+-- first. It always does, because they are not strict and use each argument once.
+CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN lazyrep_get_client_setting($1, false);
+CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text
+LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN lazyrep_get_client_setting($1, $2);
+
 -- Returns the value of client_min_messages that the client expects.
 CREATE OR REPLACE FUNCTION lazyrep_internal.start_trace() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    client_level text := current_setting('client_min_messages');
+    client_level text := lazyrep_current_setting('client_min_messages', false);
 BEGIN
     IF client_level ~ '^(log|debug)' THEN
         IF current_setting('log_parser_stats')::boolean THEN
@@ -28,7 +48,7 @@ BEGIN
         PERFORM lazyrep_internal.check_sequence_reads();
         SET LOCAL log_min_messages TO DEFAULT;
         -- Any other value is an assignment of the client.
-        IF current_setting('client_min_messages') = 'log' THEN
+        IF lazyrep_current_setting('client_min_messages', false) = 'log' THEN
             PERFORM lazyrep_set_config('client_min_messages',
                 current_setting('lazyrep_internal.client_level'), true);
         END IF;

@@ -95,3 +95,27 @@ BEGIN
             WHERE (attrelid, attnum) IN ((indexrelid, key_number), (indrelid, indkey[key_number - 1]))
                 AND (typcategory = 'G' OR typname IN ('numeric', 'float4', 'float8'))));
 END $$;
+
+-- Runs a script as the table's owner, and rolls it back. It can create tables without a schema, which are
+-- temporary unless the owner lacks that privilege.
+CREATE OR REPLACE FUNCTION lazyrep_internal.try_as_owner(table_id oid, script text, argument anyelement)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    owner_id regrole := (SELECT relowner FROM pg_class WHERE oid = table_id);
+    schema_name text := 'pg_temp';
+    is_complete boolean := false;
+BEGIN
+    IF NOT has_database_privilege(owner_id, current_database(), 'TEMP') THEN
+        schema_name := gen_random_uuid();
+        EXECUTE format('CREATE SCHEMA %I AUTHORIZATION %s', schema_name, owner_id);
+    END IF;
+    PERFORM lazyrep_internal.run_as(
+        owner_id, jsonb_build_object('search_path', quote_ident(schema_name)), script, argument, false)
+    WHERE owner_id IS NOT NULL;
+    is_complete := true;
+    RAISE SQLSTATE 'LZ002';
+EXCEPTION WHEN SQLSTATE 'LZ002' THEN
+    IF NOT is_complete THEN
+        RAISE;
+    END IF;
+END $$;

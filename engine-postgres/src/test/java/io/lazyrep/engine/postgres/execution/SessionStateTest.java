@@ -95,6 +95,39 @@ class SessionStateTest extends SharedReplica {
   }
 
   @Test
+  void keepsOnlyTheSessionLevelRoleAcrossResetAll() {
+    session.query("CREATE ROLE manager", "GRANT manager TO lazyrep");
+    session.query("SET LOCAL ROLE manager", "RESET ALL");
+    assertThat(session.query("SELECT current_user")).containsExactly("lazyrep");
+    session.query(
+        "SET ROLE manager",
+        "RESET ALL",
+        "SAVEPOINT s",
+        "RESET ROLE",
+        "RESET ALL",
+        "ROLLBACK TO s",
+        "SET LOCAL ROLE NONE",
+        "RESET ALL");
+    assertThat(session.query("SELECT current_user")).containsExactly("manager");
+    session.query("RESET ROLE", "SET LOCAL ROLE manager", "RESET ALL");
+    assertThat(session.query("SELECT current_user")).containsExactly("lazyrep");
+  }
+
+  @Test
+  void showsItsOwnMessageLevelToDynamicSql() {
+    session.query(
+        "CREATE TABLE audited AS SELECT 'client_min_' || 'messages' AS name",
+        """
+        CREATE FUNCTION read_setting(OUT result text) LANGUAGE plpgsql AS $$ BEGIN
+          EXECUTE 'SELECT current_setting(name) || current_setting((TABLE audited), true) FROM audited'
+          INTO result;
+        END $$""");
+    session.query("SET client_min_messages = error");
+    assertThat(session.query("SELECT read_setting()")).containsExactly("errorerror");
+    session.query("DROP FUNCTION read_setting");
+  }
+
+  @Test
   void takesARoleThatItsOwnTransactionCreates() {
     session.query(
         "CREATE ROLE fresh",

@@ -1,0 +1,10 @@
+# A routine read a wrong client_min_messages
+
+The project's own records named it, and a model that tested applications reproduced it. A routine that computed the
+parameter's name got `log`, to which the trace of dynamic SQL lowers the level.
+
+Readers were detected only by the name in their text. `current_setting` now has an SQL body, which the planner inlines, and
+which returns the client's level during the trace. Refusing computed names would have broken ordinary helper functions.
+
+Reasoned, not measured: planning a call costs two inlinings. With a constant name, execution costs the same as before. The
+test is `SessionStateTest.showsItsOwnMessageLevelToDynamicSql`.

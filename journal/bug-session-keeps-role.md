@@ -1,0 +1,12 @@
+# A session kept a role that it had given up
+
+Found by a model that tested the clients. `SET ROLE NONE` had no lasting effect for a login with a default role, and
+`SET LOCAL ROLE` outlived a transaction that also ran `RESET ALL`.
+
+`SettingTracker` dropped `role = none` from the session as if it were the default. It now does so only if neither a
+startup parameter nor a stored default names a role. `RESET ALL` erases the journal of assignments, after which the current
+role was journaled as a session-level value. The tracker now reads the journal before each `RESET ALL`, and a local setting
+tells which of those readings a savepoint has left in effect.
+
+The cost is three more statements for `RESET ALL` (reasoned). The tests are `RolesTest.sessionLeavesItsDefaultRole` and
+`SessionStateTest.keepsOnlyTheSessionLevelRoleAcrossResetAll`.

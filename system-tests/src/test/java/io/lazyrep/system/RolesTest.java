@@ -1,0 +1,112 @@
+package io.lazyrep.system;
+
+import static io.lazyrep.system.Sql.assertFails;
+import static io.lazyrep.system.Sql.execute;
+import static io.lazyrep.system.Sql.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.EngineKind;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
+
+/** Logins, the identity of open sessions, and the checks of privileges. */
+class RolesTest {
+  @RegisterExtension
+  static final SharedClusters CLUSTERS =
+      new SharedClusters(builder -> builder.replicas(2).certifiers(1).dispatchers(2));
+
+  private final TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
+
+  private Connection connectAs(String user) throws SQLException {
+    return connectAs(user, 1);
+  }
+
+  private Connection connectAs(String user, int dispatcherNumber) throws SQLException {
+    return DriverManager.getConnection(cluster.getJdbcUrl(dispatcherNumber), user, "secret");
+  }
+
+  @Test
+  void sessionLeavesItsDefaultRole() throws SQLException {
+    cluster.execute("CREATE ROLE manager", "CREATE USER clerk PASSWORD 'secret' IN ROLE manager");
+    try (Connection connection = connectAs("clerk")) {
+      execute(connection, "ALTER ROLE clerk SET role = manager");
+    }
+    try (Connection connection = connectAs("clerk")) {
+      execute(connection, "SET ROLE NONE");
+      assertThat(queryValue(connection, "SELECT current_user")).isEqualTo("clerk");
+      execute(connection, "RESET ALL");
+      assertThat(queryValue(connection, "SELECT current_user")).isEqualTo("clerk");
+      execute(connection, "RESET ROLE");
+      assertThat(queryValue(connection, "SELECT current_user")).isEqualTo("manager");
+    }
+  }
+
+  @Test
+  void readOnlyTransactionNotifies() throws SQLException {
+    try (Connection listener = cluster.connect(2);
+        Connection sender = cluster.connect()) {
+      execute(listener, "LISTEN changes");
+      execute(sender, "SET default_transaction_read_only = on");
+      assertFails(sender, "NOTIFY changes, 'refused'; RESET ALL", "0A000");
+      execute(sender, "NOTIFY changes, 'first'");
+      execute(
+          sender, "BEGIN ISOLATION LEVEL READ COMMITTED; NOTIFY changes, 'second'; SAVEPOINT s");
+      execute(
+          sender,
+          "NOTIFY changes, 'undone'; ROLLBACK TO s; SELECT pg_notify('changes', 'é'); COMMIT");
+      List<String> payloads = new ArrayList<>();
+      for (int attempt = 0; attempt < 30 && !payloads.contains("é"); attempt++) {
+        for (PGNotification received : listener.unwrap(PGConnection.class).getNotifications(1000)) {
+          payloads.add(received.getParameter());
+        }
+      }
+      assertThat(payloads).containsExactly("first", "second", "é");
+    }
+  }
+
+  @Test
+  void readOnlyTransactionDrawsOnlyFromATemporarySequence() throws SQLException {
+    cluster.execute("CREATE SEQUENCE shared");
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "CREATE TEMP SEQUENCE own; SET default_transaction_read_only = on");
+      assertThat(
+              queryValue(
+                  connection,
+                  "SELECT concat(setval('own', 4), currval('own'), nextval('own'), lastval())"))
+          .isEqualTo("4455");
+      assertFails(connection, "SELECT nextval('shared')", "25006");
+    }
+  }
+
+  @Test
+  void lastValuesOfASequenceNeedAPrivilege() throws SQLException {
+    cluster.execute(
+        "CREATE USER drawer PASSWORD 'secret'; CREATE SEQUENCE ids; GRANT USAGE ON ids TO drawer");
+    try (Connection connection = connectAs("drawer")) {
+      assertThat(queryValue(connection, "SELECT concat(nextval('ids'), currval('ids'), lastval())"))
+          .isEqualTo("111");
+      cluster.execute("REVOKE USAGE ON ids FROM drawer");
+      assertFails(connection, "SELECT currval('ids')", "42501");
+      assertFails(connection, "SELECT lastval()", "42501");
+    }
+  }
+
+  @Test
+  void largeIndexedValueNeedsNoTemporaryPrivilege() throws SQLException {
+    cluster.execute(
+        "CREATE USER crawler PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO crawler",
+        "REVOKE TEMP ON DATABASE lazyrep FROM PUBLIC");
+    try (Connection connection = connectAs("crawler")) {
+      execute(connection, "CREATE TABLE pages (url text PRIMARY KEY)");
+      execute(connection, "INSERT INTO pages VALUES (repeat('x', 2100))");
+      assertThat(queryValue(connection, "SELECT length(url) FROM pages")).isEqualTo("2100");
+    }
+  }
+}
