@@ -106,8 +106,8 @@ class InterruptedStatementsTest {
     boolean isOpen = runStatement("BEGIN");
     for (int index = 0; index < 3 && isOpen; index++) {
       isOpen =
-          runStatement("SAVEPOINT attempt")
-              && (writeRows(hasTemporaryTable, rows) || runStatement("ROLLBACK TO attempt"));
+          (runStatement("SAVEPOINT attempt") && writeRows(hasTemporaryTable, rows))
+              || runStatement("ROLLBACK TO attempt");
     }
     if (isOpen && runStatement("COMMIT")) {
       expectedRows.addAll(rows);
@@ -186,7 +186,7 @@ class InterruptedStatementsTest {
     } catch (PSQLException exception) {
       errorCount++;
       if (!isTerminated) {
-        assertThat(exception.getSQLState()).as("%s", exception).isIn("57014", "40001");
+        assertThat(exception.getSQLState()).as("%s", exception).isIn("57014", "40001", "3B001");
       }
       return exception.getSQLState().equals("08007") && hasCommitted(exception);
     }

@@ -228,6 +228,15 @@ public final class Batch {
     return resumesPortal;
   }
 
+  /** Whether that operation creates or releases a savepoint, which always ends a batch. */
+  boolean isSavepointCommand(int operationIndex) {
+    if (operationIndex != operations.size() - 1 || statements.isEmpty()) {
+      return false;
+    }
+    StatementKind kind = statements.get(statements.size() - 1).kind();
+    return kind == StatementKind.SAVEPOINT || kind == StatementKind.RELEASE;
+  }
+
   /** Whether it only continues a {@code COPY FROM STDIN}. */
   boolean continuesCopy() {
     return !operations.isEmpty()

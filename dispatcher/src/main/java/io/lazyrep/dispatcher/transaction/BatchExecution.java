@@ -637,6 +637,11 @@ public final class BatchExecution
         || batch.getStatementCount() == 0) {
       transaction.history.discard();
     }
+    if (batch.isSavepointCommand(failure.operationIndex())) {
+      // ROLLBACK TO could reach an older savepoint of the same name, and undo acknowledged
+      // statements.
+      transaction.abort(DetachedRun.readFields(failure).toSqlError());
+    }
     acceptResult(source, result);
     SqlError waitError = source.takeCancelCause();
     if (waitError != null && failure.sqlState().equals(SqlError.QUERY_CANCELED)) {

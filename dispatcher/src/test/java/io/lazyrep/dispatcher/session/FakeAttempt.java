@@ -124,7 +124,7 @@ final class FakeAttempt {
     isCopying = false;
     complete(
         new Outcome.Failed(
-            operationIndex - 1,
+            Math.max(0, operationIndex - 1),
             error.sqlState(),
             WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error))));
   }

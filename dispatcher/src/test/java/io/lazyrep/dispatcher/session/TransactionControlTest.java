@@ -154,4 +154,16 @@ class TransactionControlTest {
     client.startQuery("SELECT seats");
     assertThat(client.receiveForMillis(100)).isEqualTo("E:40001 Z:I E:57P02");
   }
+
+  @Test
+  void aCancelledSavepointCommandEndsTheTransaction() {
+    client.query("BEGIN; SAVEPOINT autosave; UPDATE seats");
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = true);
+    client.startQuery("SAVEPOINT autosave");
+    cluster.runForMillis(10);
+    client.requestCancel(0);
+    assertThat(client.awaitReady()).isEqualTo("E:57014 Z:E");
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = false);
+    assertThat(client.query("ROLLBACK TO autosave")).isEqualTo("E:57014 Z:E");
+  }
 }
