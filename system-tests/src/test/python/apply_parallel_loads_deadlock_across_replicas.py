@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""Parallel COPY statements of different rows into one table never return.
+
+Class: hang (an undetected deadlock across replicas; `status` says ok).
+Promises: S1, S24, B1. docs/large-transactions.md lets only writers of the same rows wait.
+Trigger: five replicas, and eight sessions that each load 1.3 MB into a table with a generated column that calls a
+  user function. No fault. The control's column calls the built-in lower().
+Expected: each COPY ends within seconds, with success or a retryable error.
+Actual: three or more of them wait without end.
+Cause: the early apply of each large transaction runs run_as_owner (apply.sql), which updates the column's row in
+  pg_attribute, and holds that row lock until the commit record. The certifiers know nothing of this lock, so each
+  replica grants it to another transaction, and none becomes ready on half of the replicas.
+  BlockerResolver.pollEarly never preempts an early apply that blocks another one, and ReadinessPolicy has no
+  timeout. The pg_class and pg_namespace updates of run_as_owner, and analyze_if_empty, take such locks too.
+"""
+
+import io
+import threading
+
+import psycopg2
+
+from harness import Cluster, run_reproducer, wait_until
+
+ROUND_COUNT = 8
+SESSION_COUNT = 8
+ROWS_PER_SESSION = 6000
+TIMEOUT_SECONDS = 45
+
+
+def load_in_parallel(cluster, table):
+    """Returns the SQLSTATE, or None, of each COPY that has ended within TIMEOUT_SECONDS."""
+    sql_states = []
+    barrier = threading.Barrier(SESSION_COUNT)
+
+    def copy_rows(connection, first_id):
+        text = "".join(f"{row_id}\t{'N' * 60}\n" for row_id in range(first_id, first_id + ROWS_PER_SESSION))
+        barrier.wait()
+        try:
+            connection.cursor().copy_expert(f"COPY {table} FROM STDIN", io.StringIO(text))
+            sql_states.append(None)
+        except psycopg2.Error as error:
+            sql_states.append(error.pgcode or repr(error))
+        connection.close()
+
+    for index in range(SESSION_COUNT):
+        threading.Thread(target=copy_rows, args=(cluster.connect(), index * ROWS_PER_SESSION), daemon=True).start()
+    wait_until(lambda: len(sql_states) == SESSION_COUNT, TIMEOUT_SECONDS)
+    return list(sql_states)
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=5, dispatchers=1) as cluster:
+        cluster.execute("CREATE FUNCTION normalize_name(text) RETURNS text IMMUTABLE LANGUAGE sql RETURN lower($1)")
+        for round_number in range(1, ROUND_COUNT + 1):
+            table = f"fans_{round_number}"
+            cluster.execute(f"""CREATE TABLE {table} (id int PRIMARY KEY, name text,
+                search_name text GENERATED ALWAYS AS ({'lower' if is_control else 'normalize_name'}(name)) STORED)""")
+            sql_states = load_in_parallel(cluster, table)
+            if len(sql_states) < SESSION_COUNT:
+                return False, (f"round {round_number}: {SESSION_COUNT - len(sql_states)} of {SESSION_COUNT} COPY "
+                               f"statements have not returned after {TIMEOUT_SECONDS} s")
+            if not set(sql_states) <= {None, "40001", "40P01", "57P03"}:
+                raise RuntimeError(f"unexpected SQLSTATE in {sql_states}")
+    return True, f"all {ROUND_COUNT * SESSION_COUNT} COPY statements have returned"
+
+
+run_reproducer(reproduce)
