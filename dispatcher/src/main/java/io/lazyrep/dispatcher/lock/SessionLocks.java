@@ -211,6 +211,18 @@ public final class SessionLocks {
     unlock(released, callback);
   }
 
+  /** The argument of {@link #releaseFencesAfter} that keeps the present fences. */
+  public int getFenceCount() {
+    return fences.size();
+  }
+
+  /** Releases the fences after the first {@code keptCount}. */
+  public void releaseFencesAfter(int keptCount, Runnable callback) {
+    List<LockMode> released = fences.stream().skip(keptCount).toList();
+    released.forEach(fences::remove);
+    unlock(released, callback);
+  }
+
   /** Releases everything that ends with the transaction. */
   public void endTransaction(Runnable callback) {
     releaseFences(() -> releaseTransactionLocks(0, callback));

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.statement.BlockRule;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.CommandParser;
@@ -85,7 +86,11 @@ final class TransactionControl {
           portals.onSavepoint();
           transaction.addSavepoint(
               new Transaction.Savepoint(
-                  name, context.getLocalState(), context.getLocks().getTransactionLockCount()));
+                  name,
+                  context.getLocalState(),
+                  context.getLocks().getTransactionLockCount(),
+                  context.getLocks().getFenceCount(),
+                  transaction.getBatchCount()));
         });
   }
 
@@ -112,9 +117,13 @@ final class TransactionControl {
           portals.onRollbackTo(index + 1);
           transaction.setFailure(null);
           context.setLocalState(savepoint.localState());
+          transaction.recordRollbackTo(savepoint);
+          SessionLocks locks = context.getLocks();
           pipeline.awaitRelease(
               callback ->
-                  context.getLocks().releaseTransactionLocks(savepoint.lockCount(), callback),
+                  locks.releaseFencesAfter(
+                      savepoint.fenceCount(),
+                      () -> locks.releaseTransactionLocks(savepoint.lockCount(), callback)),
               () -> {});
         });
   }

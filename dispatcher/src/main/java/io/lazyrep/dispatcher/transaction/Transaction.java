@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** The state of one client transaction, which can span several attempts. */
 public final class Transaction {
   /** What {@code ROLLBACK TO} restores at the dispatcher. */
-  public record Savepoint(String name, LocalState localState, int lockCount) {}
+  public record Savepoint(
+      String name, LocalState localState, int lockCount, int fenceCount, int batchCount) {}
 
   /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
   private static final long IDLE_WRITER_NANOS = 150_000_000;
@@ -294,6 +295,16 @@ public final class Transaction {
     }
     throw new SqlErrorException(
         "3B001", "savepoint " + Identifiers.quote(name) + " does not exist");
+  }
+
+  /** The number of batches that a replay would repeat. */
+  public int getBatchCount() {
+    return history.getBatchCount();
+  }
+
+  /** Follows a rollback to {@code savepoint}. */
+  public void recordRollbackTo(Savepoint savepoint) {
+    history.markRolledBack(savepoint.batchCount());
   }
 
   public Savepoint getSavepoint(int index) {

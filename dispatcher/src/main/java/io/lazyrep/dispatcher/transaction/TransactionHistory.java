@@ -8,10 +8,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The batches of an open transaction and their results, for a replay at a newer snapshot. If the
@@ -46,6 +48,7 @@ final class TransactionHistory {
   }
 
   private final List<Entry> entries = new ArrayList<>(0);
+  private final BitSet rolledBackIndexes = new BitSet(0);
   private State state = State.BEFORE_SNAPSHOT;
   private long byteCount;
   private boolean hasRows;
@@ -117,9 +120,20 @@ final class TransactionHistory {
   }
 
   Set<String> listFencedTables() {
-    return entries.stream()
+    return IntStream.range(0, entries.size())
+        .filter(index -> !rolledBackIndexes.get(index))
+        .mapToObj(entries::get)
         .flatMap(entry -> entry.batch().getFences().tables().stream())
         .collect(Collectors.toSet());
+  }
+
+  int getBatchCount() {
+    return entries.size();
+  }
+
+  /** The batches from {@code firstIndex} on have lost their table locks, so they need no fences. */
+  void markRolledBack(int firstIndex) {
+    rolledBackIndexes.set(Math.min(firstIndex, entries.size()), entries.size());
   }
 
   /** Returns all operations as one batch. */
