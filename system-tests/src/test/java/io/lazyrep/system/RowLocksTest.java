@@ -131,6 +131,42 @@ class RowLocksTest {
     }
   }
 
+  /** Each statement is new to its dispatcher, and its transaction has started away from home. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM locked_stock",
+        "SELECT id FROM lock_stock() id",
+        "SELECT call_lock_stock()",
+        "INSERT INTO requests VALUES (1)",
+        "DO 'BEGIN PERFORM FROM stock FOR UPDATE NOWAIT; END'",
+        "SELECT id FROM stock WHERE id IN (%s1) FOR UPDATE NOWAIT"
+      })
+  void nowaitSeesTheLocksAtHome(String statement) throws SQLException {
+    cluster.execute(
+        """
+        CREATE SCHEMA locking; SET LOCAL search_path = locking, public;
+        CREATE VIEW locked_stock AS SELECT id FROM stock FOR UPDATE NOWAIT;
+        CREATE FUNCTION lock_stock() RETURNS int LANGUAGE sql AS 'SELECT id FROM stock FOR UPDATE NOWAIT';
+        CREATE FUNCTION call_lock_stock() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN lock_stock(); END';
+        CREATE FUNCTION on_request() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM lock_stock(); RETURN NULL; END';
+        CREATE TABLE requests (id int);
+        CREATE TRIGGER on_request AFTER INSERT ON requests EXECUTE FUNCTION on_request()""");
+    try {
+      executeEach(first, "BEGIN", LOCK_FIRST);
+      boolean isOnFirst = Sql.queryValue(first, "SHOW lazyrep.last_replica").equals("replica-1");
+      executeEach(second, "SET search_path = locking, public");
+      executeEach(second, "SET lazyrep.replica = 'replica-" + (isOnFirst ? 2 : 1) + "'");
+      executeEach(second, "BEGIN", READ_FIRST, "RESET lazyrep.replica");
+
+      Sql.assertFails(second, statement.formatted("0, ".repeat(6000)), "55P03");
+    } finally {
+      executeEach(first, "ROLLBACK");
+      executeEach(second, "ROLLBACK", "DROP SCHEMA locking CASCADE");
+    }
+  }
+
   @Test
   void aWaiterAtSnapshotIsolationMovesUnlessItsClientHasSeenTheOldRow() throws Exception {
     executeEach(first, "BEGIN", LOCK_FIRST, SELL_FIRST);
@@ -223,6 +259,17 @@ class RowLocksTest {
     assertThat(Sql.queryValue(second, SELL_FIRST)).isEqualTo("2");
     executeEach(second, lastStatement, "COMMIT");
     assertThat(Sql.queryValue(first, READ_FIRST)).isEqualTo("2");
+  }
+
+  @Test
+  void aRollbackToASavepointReleasesOnlyTheLaterTableLocks() throws SQLException {
+    cluster.execute("CREATE TABLE IF NOT EXISTS venues (id int)");
+    executeEach(first, "BEGIN; LOCK TABLE venues; SAVEPOINT attempt; LOCK TABLE stock");
+
+    executeEach(first, "ROLLBACK TO attempt", "TABLE venues");
+
+    executeEach(second, "BEGIN", "LOCK TABLE stock NOWAIT");
+    Sql.assertFails(second, "LOCK TABLE venues NOWAIT", "55P03");
   }
 
   /** The applier does not lock a table that a writeset has only locked. */

@@ -99,7 +99,7 @@ public record ParsedStatement(
         isAnalyzed ? ScopeFilter.parse(statement, tokens) : ScopeFilter.NONE,
         syntax.hasRelativeTime(),
         RowAddressUse.find(statement, syntax),
-        RowLocking.find(kind, tokens));
+        RowLocking.find(syntax));
   }
 
   /** Throws 42P02 for a parameter symbol, which a Query message cannot bind. */

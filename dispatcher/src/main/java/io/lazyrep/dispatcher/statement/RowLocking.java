@@ -1,53 +1,67 @@
 package io.lazyrep.dispatcher.statement;
 
-import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.StatementSyntax;
 import io.lazyrep.sql.Token;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The locking clauses in the text of a statement, at any depth. They only select optimizations. */
 public enum RowLocking {
   NONE,
   /** {@code FOR UPDATE}, {@code FOR NO KEY UPDATE}, {@code FOR SHARE} or {@code FOR KEY SHARE}. */
-  ALL_ROWS,
-  /** Such a clause in a statement that may limit its rows or write. */
-  OTHER,
+  WAITS,
   /** A clause with {@code NOWAIT}. */
   NOWAIT,
   /** A clause with {@code SKIP LOCKED}. */
   SKIPS;
 
-  private static final List<String> OTHER_WORDS =
-      List.of("limit", "fetch", "offset", "with", "into");
+  private static final List<String> STRENGTH_WORDS = List.of("update", "share", "no", "key");
 
   /** Whether the result depends on the locks that others hold at the moment. */
   public boolean observesLocks() {
     return this == NOWAIT || this == SKIPS;
   }
 
-  static RowLocking find(StatementKind kind, List<Token> tokens) {
+  static RowLocking find(StatementSyntax syntax) {
+    return switch (syntax.kind()) {
+      case DDL, PREPARE -> NONE;
+      case PROCEDURAL ->
+          syntax.tokens().stream()
+              .filter(token -> token.type() == Token.Type.STRING)
+              .map(body -> scanText(body.value()))
+              .filter(RowLocking::observesLocks)
+              .findAny()
+              .orElse(NONE);
+      default ->
+          syntax.isTruncated() ? scanText(syntax.text()) : scanTokens(syntax.tokens().iterator());
+    };
+  }
+
+  /** Reads {@code text} in constant memory. */
+  private static RowLocking scanText(String text) {
+    return scanTokens(
+        Stream.generate(new SqlLexer(text)::readToken).takeWhile(Objects::nonNull).iterator());
+  }
+
+  private static RowLocking scanTokens(Iterator<Token> tokens) {
     RowLocking locking = NONE;
-    if (kind == StatementKind.DDL || kind == StatementKind.PREPARE) {
-      return locking;
-    }
-    for (int index = 1; index < tokens.size(); index++) {
-      Token previous = tokens.get(index - 1);
-      Token token = tokens.get(index);
-      if (previous.isWord("for")
-          && (token.isWord("update")
-              || token.isWord("share")
-              || token.isWord("no")
-              || token.isWord("key"))) {
-        locking = ALL_ROWS;
-      } else if (locking == ALL_ROWS && previous.isWord("skip") && token.isWord("locked")) {
+    boolean followsFor = false;
+    boolean followsSkip = false;
+    while (tokens.hasNext()) {
+      Token token = tokens.next();
+      if (locking == NONE) {
+        locking = followsFor && STRENGTH_WORDS.stream().anyMatch(token::isWord) ? WAITS : NONE;
+      } else if (followsSkip && token.isWord("locked")) {
         return SKIPS;
+      } else if (token.isWord("nowait")) {
+        locking = NOWAIT;
       }
+      followsFor = token.isWord("for");
+      followsSkip = token.isWord("skip");
     }
-    if (locking == ALL_ROWS && tokens.stream().anyMatch(token -> token.isWord("nowait"))) {
-      return NOWAIT;
-    }
-    return locking == ALL_ROWS
-            && tokens.stream().anyMatch(token -> OTHER_WORDS.stream().anyMatch(token::isWord))
-        ? OTHER
-        : locking;
+    return locking;
   }
 }

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +33,6 @@ public final class HomeRouting {
   }
 
   private static final List<String> ALL_TABLES = List.of(Homing.ALL_TABLES);
-  private static final Pattern FUNCTION_CALL =
-      Pattern.compile("select (\\* from )?(\\w+ ?\\. ?)?\\w+ ?\\(");
 
   private @Nullable HomeTracker tracker;
 
@@ -118,10 +115,13 @@ public final class HomeRouting {
       boolean finish,
       boolean canAwaitAnalysis) {
     locksRows = batch.locksRows();
-    if (!finish
-        && !locksRows
+    if (!locksRows
         && cluster.homes().isEnabled()
         && !findIndirectLocks(cluster, session, batch)
+        && !transaction.isReadOnly(session)
+        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
+        // The analysis could wait for the transaction's own table locks.
+        && !session.getLocks().hasFences()
         && canAwaitAnalysis) {
       return Requirement.ANALYSIS;
     }
@@ -230,21 +230,20 @@ public final class HomeRouting {
   }
 
   /**
-   * Sets {@link #locksRows} if a query locks through a view or a function. Returns false if the
-   * call of a function has no analysis yet. Other queries do not wait for theirs.
+   * Sets {@link #locksRows} if a statement locks through a view, a function or a trigger. Returns
+   * false if one has no analysis yet.
    */
   private boolean findIndirectLocks(ClusterAccess cluster, SessionContext session, Batch batch) {
+    Freshness freshness = new Freshness(cluster, session, true);
+    boolean isAnalyzed = true;
     for (ParsedStatement statement : batch.getStatements()) {
-      String shape = statement.shape();
-      if (statement.kind() == StatementKind.QUERY && shape != null && statement.takesSnapshot()) {
-        Analysis analysis = new Freshness(cluster, session, true).findAnalysis(statement);
-        if (analysis == null && FUNCTION_CALL.matcher(shape).lookingAt()) {
-          return false;
-        }
+      if (mayWriteRows(statement)) {
+        Analysis analysis = freshness.findAnalysis(statement);
+        isAnalyzed &= analysis != null;
         locksRows |= analysis != null && analysis.locksRows();
       }
     }
-    return true;
+    return isAnalyzed;
   }
 
   private void addClaim(HomeTracker homes, List<String> tables) {

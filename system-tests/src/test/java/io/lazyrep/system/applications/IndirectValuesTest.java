@@ -88,6 +88,33 @@ class IndirectValuesTest {
   }
 
   @Test
+  void refusesRowAddressThatARoutineAssignsFromText() throws Exception {
+    try (WireSessionPair sessions = openSessions("chairs", "id int");
+        WireSession session = openClusterSession()) {
+      sessions.run(
+          "INSERT INTO chairs VALUES (1), (2), (2), (3), (4)",
+          "CREATE TABLE bookmarks (address text)",
+          "INSERT INTO bookmarks SELECT ctid::text FROM chairs WHERE id = 1");
+      String block =
+          "DO 'DECLARE target tid; chair record; BEGIN %s; DELETE FROM chairs WHERE ctid = target; END'";
+      for (String assignment :
+          List.of(
+              "SELECT address INTO target FROM bookmarks",
+              "FOR chair IN TABLE bookmarks LOOP target := chair.address; END LOOP",
+              "PERFORM ctid FROM chairs; SELECT address FROM bookmarks INTO target",
+              "PERFORM ctid FROM chairs; target := (SELECT address FROM bookmarks)")) {
+        assertRefused(run(session, block.formatted(assignment)));
+      }
+      sessions.run(
+          block.formatted("SELECT ctid INTO target FROM chairs WHERE id = 1"),
+          block.formatted(
+              "SELECT ctid AS address INTO chair FROM chairs WHERE id = 3; target := chair.address"),
+          "DO 'BEGIN DELETE FROM chairs a USING chairs b WHERE a.id = b.id AND a.ctid < b.ctid; END'");
+      assertThat(sessions.run("SELECT sum(id) FROM chairs")).contains("D 6");
+    }
+  }
+
+  @Test
   void refusesRowAddressOfAnotherTransaction() throws Exception {
     try (WireSessionPair sessions = openSessions("pages", "page int");
         WireSession session = openClusterSession()) {

@@ -37,6 +37,7 @@ public final class CodeIndex {
    * @param mayWrite whether it or the code that it names has DML or dynamic SQL
    * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
    * @param hasConstraintTrigger whether the schema has such a trigger, or it can create one
+   * @param observesLocks whether it can run {@code NOWAIT} or {@code SKIP LOCKED}
    */
   public record Reach(
       Set<Long> sequenceOids,
@@ -45,7 +46,8 @@ public final class CodeIndex {
       boolean hasForeignAddress,
       boolean mayWrite,
       boolean setsNamedConstraints,
-      boolean hasConstraintTrigger) {}
+      boolean hasConstraintTrigger,
+      boolean observesLocks) {}
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
@@ -212,8 +214,14 @@ public final class CodeIndex {
     }
     Set<Long> sequenceOids = new HashSet<>(search.listSequenceOids());
     sequenceOids.addAll(implicitCode.listSequenceOids());
-    boolean hasForeignAddress = search.traits.contains(CodeWords.Trait.MAKES_ADDRESS);
+    boolean hasForeignAddress =
+        search.traits.contains(CodeWords.Trait.MAKES_ADDRESS)
+            || (search.traits.contains(CodeWords.Trait.COMPARES_ADDRESS)
+                && !search.traits.contains(CodeWords.Trait.SELECTS_ADDRESS));
     boolean mayWrite = search.traits.contains(CodeWords.Trait.HAS_DML) || search.hasDynamicSql();
+    boolean observesLocks =
+        search.traits.contains(CodeWords.Trait.OBSERVES_LOCKS)
+            || (mayWrite && implicitCode.traits.contains(CodeWords.Trait.OBSERVES_LOCKS));
     search.traits.addAll(implicitCode.traits);
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
       search.settingNames.addAll(implicitCode.settingNames);
@@ -225,7 +233,8 @@ public final class CodeIndex {
         hasForeignAddress,
         mayWrite,
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
-        search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER));
+        search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER),
+        observesLocks);
   }
 
   private static String readText(Row row, int index) {

@@ -16,13 +16,18 @@ final class CodeWords {
   enum Trait {
     HAS_DYNAMIC_SQL,
     HAS_DML,
+    OBSERVES_LOCKS,
     READS_ANY_SEQUENCE,
     NAMES_SEQUENCE_COLUMN,
     /**
-     * It has a literal that can be a {@code tid}, a cast to that type, or compares {@code ctid} as
-     * text.
+     * It has a literal that can be a {@code tid}, a cast to that type, a query without {@code ctid}
+     * that assigns a {@code tid} variable, or compares {@code ctid} as text.
      */
     MAKES_ADDRESS,
+    /** It looks a row up by its {@code ctid}. */
+    COMPARES_ADDRESS,
+    /** It has a {@code ctid} in any other position, which can supply the value of a comparison. */
+    SELECTS_ADDRESS,
     SETS_NAMED_CONSTRAINTS,
     DEFINES_CONSTRAINT_TRIGGER
   }
@@ -36,6 +41,8 @@ final class CodeWords {
   private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
 
   private static final Set<String> COMPARISONS = Set.of("=", "in");
+  private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
+  private static final Set<String> TARGET_LIST_ENDS = Set.of("select", "from", "values", ";");
 
   private final Set<String> names = new HashSet<>();
   private final Set<String> settingNames = new HashSet<>(0);
@@ -54,6 +61,7 @@ final class CodeWords {
         for (int index = 0; index < tokens.size(); index++) {
           addToken(tokens, index);
         }
+        addTrait(Trait.MAKES_ADDRESS, names.contains("tid") && assignsStoredAddress(tokens));
       }
     }
   }
@@ -121,17 +129,61 @@ final class CodeWords {
                 Trait.MAKES_ADDRESS,
                 (previous.equals("::") && !next.equals("["))
                     || (previous.equals("as") && next.equals(")")));
-        case "ctid" ->
-            addTrait(
-                Trait.MAKES_ADDRESS,
-                next.equals("::")
-                    && (previous.equals("=") || COMPARISONS.contains(getValue(tokens, index + 3))));
+        case "ctid" -> {
+          traits.add(isLookup(tokens, index) ? Trait.COMPARES_ADDRESS : Trait.SELECTS_ADDRESS);
+          addTrait(
+              Trait.MAKES_ADDRESS,
+              next.equals("::")
+                  && (previous.equals("=") || COMPARISONS.contains(getValue(tokens, index + 3))));
+        }
+        case "nowait" -> traits.add(Trait.OBSERVES_LOCKS);
+        case "locked" -> addTrait(Trait.OBSERVES_LOCKS, previous.equals("skip"));
         case "constraints" ->
             addTrait(Trait.SETS_NAMED_CONSTRAINTS, previous.equals("set") && !next.equals("all"));
         case "constraint" -> addTrait(Trait.DEFINES_CONSTRAINT_TRIGGER, next.equals("trigger"));
         default -> {}
       }
     }
+  }
+
+  /**
+   * Whether the column at {@code index} is in {@code column = ...} or {@code WHERE name = column}.
+   */
+  private static boolean isLookup(List<Token> tokens, int index) {
+    int start = getValue(tokens, index - 1).equals(".") ? index - 2 : index;
+    return COMPARISONS.contains(getValue(tokens, index + 1))
+        || (getValue(tokens, start - 1).equals("=")
+            && !getValue(tokens, start - 2).equals("ctid")
+            && CONDITION_WORDS.contains(getValue(tokens, start - 3)));
+  }
+
+  /** PL/pgSQL converts any value that it assigns to a {@code tid} variable, without a cast. */
+  private static boolean assignsStoredAddress(List<Token> tokens) {
+    Set<String> variables = new HashSet<>();
+    Set<String> statementWords = new HashSet<>();
+    boolean isInTargetList = false;
+    boolean assignsVariable = false;
+    for (int index = 0; index < tokens.size(); index++) {
+      String value = getValue(tokens, index);
+      statementWords.add(value);
+      isInTargetList =
+          value.equals("into") || (isInTargetList && !TARGET_LIST_ENDS.contains(value));
+      if (value.equals("tid")) {
+        variables.add(getValue(tokens, index - 1));
+        assignsVariable = true;
+      } else if (variables.contains(value)) {
+        assignsVariable |= isInTargetList || getValue(tokens, index + 1).matches(":|:?=");
+      } else if (value.equals(";")) {
+        if (assignsVariable
+            && statementWords.containsAll(List.of("select", "from"))
+            && !statementWords.contains("ctid")) {
+          return true;
+        }
+        statementWords.clear();
+        assignsVariable = false;
+      }
+    }
+    return false;
   }
 
   private void addTrait(Trait trait, boolean isPresent) {

@@ -165,11 +165,7 @@ public final class StatementAnalyzer {
         .thenApply(
             tree ->
                 classifyTree(
-                    profile.statement().text(),
-                    tree,
-                    facts,
-                    dml,
-                    createClause(tree, dml, select, table.join())));
+                    profile, tree, facts, dml, createClause(tree, dml, select, table.join())));
   }
 
   private CompletableFuture<@Nullable Table> enqueueTableLookup(
@@ -196,19 +192,23 @@ public final class StatementAnalyzer {
   }
 
   private StatementFacts classifyTree(
-      String text,
+      StatementProfile profile,
       QueryTree tree,
       SchemaFacts facts,
       @Nullable SimpleDml dml,
       @Nullable ReturningClause clause) {
     boolean usesSequence = tree.functions.remove(SequenceDraw.NEXTVAL_OID);
-    List<String> tables = facts.safeObjects().findTableSet(tree, catalog.get());
+    String text = profile.statement().text();
+    CodeIndex.Reach reach = facts.code().findReach(profile, text);
+    // ReachableCode checks the values of each execution, but only if the tables are unknown.
+    List<String> tables =
+        reach.readsAddress() ? null : facts.safeObjects().findTableSet(tree, catalog.get());
     boolean isLockingQuery =
         (tree.locksRows && !tree.writes)
             || !Collections.disjoint(tree.functions, facts.routines().lockingRoutineIds());
     if (tables == null) {
       return new StatementFacts(
-          isLockingQuery ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
+          isLockingQuery || reach.observesLocks() ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
           true,
           true,
           null,

@@ -1,0 +1,13 @@
+# A stored `ctid` made a routine delete another row
+
+Reasoned in [indirect values](indirect-values.md), and reproduced by a model that tested isolation.
+
+| | |
+|---|---|
+| Symptom | A `ctid` was stored as text on one replica. On another, a routine assigned it to a `tid` variable and deleted a different row. |
+| Cause | The refusal looked for literals, casts and columns of the type `tid`. PL/pgSQL converts a value on assignment without any of them. |
+| Fix | Code that looks a row up by `ctid` gets `0A000` unless it, or its statement, also selects a `ctid`. So does code in which a query without `ctid` assigns a `tid` variable. |
+| A second cause | A statement on a view with `ctid` was checked only until its analysis had arrived. Such a statement now has unknown tables, so every execution is checked. |
+| Not fixed | The check reads text and follows no values. A routine that selects a `ctid`, and uses a stored one that has passed through another variable, is not refused. Refusing every routine that compares `ctid` was not built, because deleting in batches by `ctid` is ordinary SQL. `isolation_stored_ctid_through_record.py` shows the case. |
+| Cost (reasoned) | None beyond the refusals. |
+| Test | `IndirectValuesTest.refusesRowAddressThatARoutineAssignsFromText` |
