@@ -4,6 +4,7 @@ import io.lazyrep.core.backup.ImageFile;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
@@ -86,7 +87,7 @@ final class FakeEngine implements Engine {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
+  public CompletableFuture<Optional<Credentials>> fetchVerifier(String user) {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 

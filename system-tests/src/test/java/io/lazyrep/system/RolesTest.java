@@ -32,6 +32,93 @@ class RolesTest {
     return DriverManager.getConnection(cluster.getJdbcUrl(dispatcherNumber), user, "secret");
   }
 
+  private String findLoginState(String user, int dispatcherNumber) {
+    try (Connection connection = connectAs(user, dispatcherNumber)) {
+      return queryValue(connection, "SELECT '00000'");
+    } catch (SQLException exception) {
+      return exception.getSQLState();
+    }
+  }
+
+  @Test
+  void passwordExpiresAfterALogin() throws SQLException {
+    try (Connection owner = cluster.connect()) {
+      String expiryTime = queryValue(owner, "SELECT quote_literal(now() + interval '20 s')");
+      execute(owner, "CREATE USER contractor PASSWORD 'secret' VALID UNTIL " + expiryTime);
+      assertThat(findLoginState("contractor", 1)).isEqualTo("00000");
+      execute(owner, "SELECT pg_sleep_until(" + expiryTime + ")");
+    }
+    // Each event loop of the dispatcher has its own cache.
+    for (int loginCount = 0; loginCount < 40; loginCount++) {
+      assertThat(findLoginState("contractor", 1)).isEqualTo("28P01");
+    }
+  }
+
+  @Test
+  void sessionNeverBecomesANewRoleWithItsName() throws SQLException {
+    cluster.execute(
+        "CREATE USER dropped PASSWORD 'secret'; CREATE USER renamed PASSWORD 'secret'",
+        "CREATE TABLE payments (id int)");
+    try (Connection dropped = connectAs("dropped", 2);
+        Connection renamed = connectAs("renamed", 2)) {
+      String processId = queryValue(renamed, "SELECT pg_backend_pid()");
+      cluster.execute(
+          "DROP ROLE dropped; ALTER ROLE renamed RENAME TO retired",
+          "CREATE USER dropped; CREATE USER renamed PASSWORD 'secret'; GRANT SELECT ON payments TO dropped, renamed");
+      try (Connection successor = connectAs("renamed", 2)) {
+        execute(successor, "SELECT * FROM payments");
+        assertFails(successor, "SELECT pg_terminate_backend(" + processId + ")", "42501");
+        assertThat(
+                queryValue(
+                    successor,
+                    "SELECT usename || query FROM pg_stat_activity WHERE pid = " + processId))
+            .isEqualTo("retired<insufficient privilege>");
+      }
+      assertFails(dropped, "SELECT * FROM payments", "28000");
+      assertFails(renamed, "SELECT * FROM payments", "42501");
+      for (String replicaId : List.of("replica-1", "replica-2")) {
+        execute(renamed, "SET lazyrep.replica = '" + replicaId + "'");
+        assertThat(queryValue(renamed, "SELECT session_user")).isEqualTo("retired");
+      }
+    }
+  }
+
+  @Test
+  void sessionResetsARoleThatItHasLost() throws SQLException {
+    cluster.execute("CREATE ROLE tenant", "CREATE USER visitor PASSWORD 'secret' IN ROLE tenant");
+    try (Connection connection = connectAs("visitor")) {
+      execute(connection, "SET ROLE tenant");
+      cluster.execute("REVOKE tenant FROM visitor");
+      execute(connection, "RESET ROLE");
+      assertThat(queryValue(connection, "SELECT current_user")).isEqualTo("visitor");
+    }
+  }
+
+  @Test
+  void connectionLimitCountsTheSessionsOfAllDispatchers() throws SQLException {
+    cluster.execute(
+        "CREATE USER limited PASSWORD 'secret' CONNECTION LIMIT 2", "ALTER ROLE limited NOINHERIT");
+    try (Connection first = connectAs("limited", 1)) {
+      assertThat(
+              queryValue(first, "SELECT rolconnlimit FROM pg_roles WHERE rolname = current_user"))
+          .isEqualTo("2");
+      // A backend with a custom parameter serves no other session, so the pool grows.
+      for (int index = 0; index < 6; index++) {
+        try (Connection second = connectAs("limited", 2)) {
+          execute(second, "SET app.job_" + index + " = 'on'");
+          execute(second, "SELECT random()");
+          assertThat(findLoginState("limited", 1 + index % 2)).isEqualTo("53300");
+        }
+        while (!queryValue(first, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'limited'")
+            .equals("1")) {
+          execute(first, "SELECT pg_sleep(0.05)");
+        }
+      }
+    }
+    cluster.execute("ALTER ROLE limited CONNECTION LIMIT 0");
+    assertThat(findLoginState("limited", 1)).isEqualTo("53300");
+  }
+
   @Test
   void sessionLeavesItsDefaultRole() throws SQLException {
     cluster.execute("CREATE ROLE manager", "CREATE USER clerk PASSWORD 'secret' IN ROLE manager");

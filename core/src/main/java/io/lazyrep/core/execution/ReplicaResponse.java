@@ -79,8 +79,8 @@ public sealed interface ReplicaResponse {
   /** The reply to AdvanceIndexChange. */
   record IndexChangeProgress(long requestId, IndexChangeStatus status) implements ReplicaResponse {}
 
-  /** The SCRAM verifier in PostgreSQL's format, or null if the user cannot log in. */
-  record Verifier(long requestId, @Nullable String verifier) implements ReplicaResponse {}
+  /** {@code credentials} is null if the user cannot log in. */
+  record Verifier(long requestId, @Nullable Credentials credentials) implements ReplicaResponse {}
 
   /**
    * The reply to AcquirePermit.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The state of a client session that moves with it between replicas. The dispatcher stores it, and
  * engines interpret it.
  *
+ * @param user the engine's key of the role, which no renaming changes and no later role gets
  * @param startupParameters the settings of the startup message, which {@code RESET} returns to
  * @param settings the committed {@code SET} values by lower-case name, including {@code role}
  * @param variables the engine's non-transactional state, such as {@code currval} results and the

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.activity.SessionActivity;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.dispatcher.transaction.SessionGuard;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +90,12 @@ public final class ClientConnection {
     return guard;
   }
 
-  void startSession(StartupParameters parameters) {
+  void startSession(StartupParameters parameters, Credentials credentials) {
     handshake = null;
     server.onAuthenticated(this);
-    session = new Session(server, this, input, output, parameters);
+    session = new Session(server, this, input, output, parameters, credentials.roleKey());
     checkingSocket.watchSession(session.getLockMonitor(), session.getCommits());
-    session.start();
+    session.start(parameters.user(), credentials.hasConnectionLimit());
   }
 
   SessionActivity.Client describeClient() {

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -15,7 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The startup messages and SCRAM authentication. Any error here is fatal for the connection. */
@@ -33,7 +37,7 @@ final class Handshake implements Cancellable {
   private final List<Cancellable> pending = new ArrayList<>();
   private final Set<Integer> refusedEncryptionCodes = new HashSet<>();
   private @Nullable StartupParameters parameters;
-  private @Nullable String verifier;
+  private @Nullable Credentials credentials;
   private @Nullable Scram scram;
   private boolean hasEnded;
 
@@ -112,7 +116,28 @@ final class Handshake implements Cancellable {
   }
 
   private void fetchVerifier(String user) {
-    ClusterAccess cluster = server.cluster;
+    pending.add(
+        fetchCredentials(
+            server.cluster,
+            connection,
+            user,
+            stored -> {
+              String mock = Scram.createMockVerifier(server.config.secret(), user);
+              credentials =
+                  stored
+                      .filter(role -> role.verifier().startsWith(Scram.MECHANISM + "$"))
+                      .orElse(Credentials.ofUnlimited(mock, user));
+              writeAuthentication(SASL, Scram.MECHANISM + "\0\0");
+              connection.processInput();
+            }));
+  }
+
+  /** Closes {@code connection} if no answer arrives in time. */
+  static Cancellable fetchCredentials(
+      ClusterAccess cluster,
+      ClientConnection connection,
+      String user,
+      Consumer<Optional<Credentials>> callback) {
     Cancellable timer =
         cluster
             .scheduler()
@@ -123,25 +148,24 @@ final class Handshake implements Cancellable {
                         SqlError.of(
                             SqlError.CANNOT_CONNECT_NOW,
                             "no quorum of certifiers or no fresh replica answered in time")));
-    pending.add(timer);
-    pending.add(
+    Cancellable lookup =
         cluster
             .verifiers()
             .fetchVerifier(
                 user,
                 stored -> {
                   timer.cancel();
-                  String mock = Scram.createMockVerifier(server.config.secret(), user);
-                  verifier =
-                      stored.filter(text -> text.startsWith(Scram.MECHANISM + "$")).orElse(mock);
-                  writeAuthentication(SASL, Scram.MECHANISM + "\0\0");
-                  connection.processInput();
-                }));
+                  callback.accept(stored);
+                });
+    return () -> {
+      timer.cancel();
+      lookup.cancel();
+    };
   }
 
   private boolean readSaslMessage(StartupParameters startup) {
     int type = input.peekType(MAX_MESSAGE_BYTES);
-    if (type < 0 || verifier == null) {
+    if (type < 0 || credentials == null) {
       return false;
     }
     if (type != 'p') {
@@ -156,7 +180,7 @@ final class Handshake implements Cancellable {
             SqlError.PROTOCOL_VIOLATION,
             "client selected an invalid SASL authentication mechanism");
       }
-      scram = new Scram(verifier, body.toString(StandardCharsets.ISO_8859_1));
+      scram = new Scram(credentials.verifier(), body.toString(StandardCharsets.ISO_8859_1));
       writeAuthentication(SASL_CONTINUE, scram.getServerFirstMessage());
     } else {
       completeAuthentication(
@@ -178,7 +202,7 @@ final class Handshake implements Cancellable {
           "3D000", "database " + Identifiers.quote(startup.database()) + " does not exist");
     }
     cancel();
-    connection.startSession(startup);
+    connection.startSession(startup, Objects.requireNonNull(credentials));
   }
 
   private void writeAuthentication(int code, String data) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.lock.LockMonitor;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -54,6 +55,8 @@ final class Session implements Pipeline.Owner {
   private @Nullable String openingScript;
 
   private boolean hasSyntaxError;
+  private Cancellable limitCheck = () -> {};
+  private boolean isAdmitted;
   private boolean hasStarted;
   private boolean skipsUntilSync;
 
@@ -68,18 +71,14 @@ final class Session implements Pipeline.Owner {
       ClientConnection connection,
       ClientInput input,
       ClientOutput output,
-      StartupParameters parameters) {
+      StartupParameters parameters,
+      String roleKey) {
     this.server = server;
     this.connection = connection;
     this.input = input;
     this.output = output;
     ClusterAccess cluster = server.cluster;
-    SessionState state =
-        new SessionState(
-            WireFormat.decodeUtf8(parameters.user()),
-            parameters.engineSettings(),
-            Map.of(),
-            Map.of());
+    SessionState state = new SessionState(roleKey, parameters.engineSettings(), Map.of(), Map.of());
     cancelKey =
         server.registry.register(
             completion ->
@@ -109,9 +108,19 @@ final class Session implements Pipeline.Owner {
         new ExtendedProtocol(server.statements, pipeline, statements, portals, runner, monitor);
   }
 
-  /** Has an engine validate the startup parameters and report the initial ones. */
-  void start() {
+  void start(String user, boolean hasConnectionLimit) {
     startupSettings.forEach(context::checkSetting);
+    if (!hasConnectionLimit) {
+      reportParameters();
+      return;
+    }
+    server.sessions.put(cancelKey.processId(), monitor);
+    limitCheck = ConnectionLimitCheck.checkLimit(server, connection, user, this::reportParameters);
+  }
+
+  /** Has an engine validate the startup parameters and report the initial ones. */
+  private void reportParameters() {
+    isAdmitted = true;
     pipeline.forward(new Operation.ReportParameters(), null);
     pipeline.commit(
         () -> {
@@ -133,7 +142,7 @@ final class Session implements Pipeline.Owner {
       }
       throw new SqlErrorException(SqlServer.SHUTDOWN);
     }
-    boolean hasProgressed = true;
+    boolean hasProgressed = isAdmitted;
     while (hasProgressed && !pipeline.isBusy() && output.hasCapacity()) {
       if (isIdle && server.isDraining()) {
         throw new SqlErrorException(SqlServer.SHUTDOWN);
@@ -182,6 +191,7 @@ final class Session implements Pipeline.Owner {
   }
 
   void release() {
+    limitCheck.cancel();
     server.sessions.remove(cancelKey.processId());
     server.registry.unregister(cancelKey);
     pipeline.close();

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.session;
 
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
@@ -22,7 +23,7 @@ public final class VerifierCache {
   private final BarrierBatcher barriers;
 
   /** Unknown users are cached too, so that response time does not reveal which users exist. */
-  private final Map<String, Optional<String>> verifiers = new HashMap<>();
+  private final Map<String, Optional<Credentials>> verifiers = new HashMap<>();
 
   private long schemaVersion;
 
@@ -33,7 +34,7 @@ public final class VerifierCache {
   }
 
   /** Gives {@code callback} the verifier as of this call, or nothing if the user cannot log in. */
-  public Cancellable fetchVerifier(String user, Consumer<Optional<String>> callback) {
+  public Cancellable fetchVerifier(String user, Consumer<Optional<Credentials>> callback) {
     List<Cancellable> pending = new ArrayList<>(2);
     pending.add(
         barriers.await(
@@ -43,7 +44,7 @@ public final class VerifierCache {
                 schemaVersion = versions.getGlobalSchemaVersion();
                 verifiers.clear();
               }
-              Optional<String> cached = verifiers.get(user);
+              Optional<Credentials> cached = verifiers.get(user);
               if (cached == null) {
                 pending.add(requestVerifier(user, schemaVersion, callback));
               } else {
@@ -54,14 +55,15 @@ public final class VerifierCache {
   }
 
   private Cancellable requestVerifier(
-      String user, long requiredVersion, Consumer<Optional<String>> callback) {
+      String user, long requiredVersion, Consumer<Optional<Credentials>> callback) {
     return replicas.lookUp(
         requiredVersion,
         requestId -> new ReplicaRequest.FetchVerifier(requestId, requiredVersion, user),
         ReplicaResponse.Verifier.class,
         reply -> {
-          Optional<String> verifier = Optional.ofNullable(reply.verifier());
-          if (requiredVersion == schemaVersion) {
+          Optional<Credentials> verifier = Optional.ofNullable(reply.credentials());
+          if (requiredVersion == schemaVersion
+              && verifier.map(Credentials::isCacheable).orElse(true)) {
             verifiers.put(user, verifier);
           }
           callback.accept(verifier);

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -131,7 +132,10 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {
       source.send(
           new ReplicaResponse.Verifier(
-              fetch.requestId(), fetch.user().equals(SimulatedCluster.USER) ? verifier : null));
+              fetch.requestId(),
+              fetch.user().equals(SimulatedCluster.USER)
+                  ? Credentials.ofUnlimited(verifier, fetch.user())
+                  : null));
     }
   }
 

@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
@@ -140,12 +141,13 @@ public final class H2Engine implements Engine {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
+  public CompletableFuture<Optional<Credentials>> fetchVerifier(String user) {
     ClusterConfig cluster = context.cluster();
     return runOn(
         Runnable::run,
         () ->
-            Optional.of(cluster.ownerVerifier()).filter(verifier -> user.equals(cluster.owner())));
+            Optional.of(Credentials.ofUnlimited(cluster.ownerVerifier(), user))
+                .filter(credentials -> user.equals(cluster.owner())));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres;
 
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
@@ -212,7 +213,7 @@ public final class PostgresEngine implements Engine {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
+  public CompletableFuture<Optional<Credentials>> fetchVerifier(String user) {
     return getExecutor().fetchVerifier(user);
   }
 

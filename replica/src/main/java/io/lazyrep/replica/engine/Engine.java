@@ -2,6 +2,7 @@ package io.lazyrep.replica.engine;
 
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
@@ -55,8 +56,8 @@ public interface Engine extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
-  /** Returns the SCRAM verifier of {@code user}, or nothing if the user cannot log in. */
-  CompletableFuture<Optional<String>> fetchVerifier(String user);
+  /** Returns the credentials of {@code user}, or nothing if the user cannot log in. */
+  CompletableFuture<Optional<Credentials>> fetchVerifier(String user);
 
   /**
    * Announces a writeset that a later {@link #apply} will get, in version order. The engine may

@@ -4,6 +4,7 @@ import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
@@ -122,8 +123,9 @@ final class ListEngine implements Engine {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
-    return CompletableFuture.completedFuture(Optional.of(SimulatedClient.VERIFIER));
+  public CompletableFuture<Optional<Credentials>> fetchVerifier(String user) {
+    return CompletableFuture.completedFuture(
+        Optional.of(Credentials.ofUnlimited(SimulatedClient.VERIFIER, user)));
   }
 
   @Override

@@ -78,7 +78,7 @@ public final class AgentCalls {
     return Objects.requireNonNull(refresher);
   }
 
-  SessionDirectory getSessionDirectory() {
+  public SessionDirectory getSessionDirectory() {
     return sessionDirectory;
   }
 

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The profiles of recent statements, which tells the repeated ones from those that run once. */
@@ -91,12 +92,25 @@ public final class ProfileCache {
 
   /** Whether {@code entries} name one statement, and that runs outside a transaction block. */
   public static boolean isOneMaintenanceCommand(@Nullable Entry[] entries) {
+    return isOneCommand(entries, StatementProfile::runsOutsideTransaction);
+  }
+
+  /** Whether the only statement of {@code entries} sets or resets the role. */
+  public static boolean isOneRoleChange(@Nullable Entry[] entries) {
+    return isOneCommand(
+        entries,
+        profile ->
+            profile.settingChange() != null && profile.settingChange().name().equals("role"));
+  }
+
+  private static boolean isOneCommand(
+      @Nullable Entry[] entries, Predicate<StatementProfile> predicate) {
     Statement command = null;
     for (Entry entry : entries) {
       if (entry == null) {
         continue;
       }
-      if (!entry.profile.runsOutsideTransaction()
+      if (!predicate.test(entry.profile)
           || (command != null && !command.equals(entry.profile.statement()))) {
         return false;
       }

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
@@ -40,7 +41,6 @@ import io.lazyrep.engine.postgres.session.UserTypes;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -206,19 +206,10 @@ public final class TransactionExecutor {
     return indexChanges.getOldestBuildVersion();
   }
 
-  /** Returns the SCRAM verifier of {@code user}, or nothing if that role cannot log in. */
-  public CompletableFuture<Optional<String>> fetchVerifier(String user) {
-    return catalogConnection
-        .query(
-            """
-            SELECT rolpassword FROM pg_authid
-            WHERE convert_to(rolname, 'UTF8') = $1 AND rolcanlogin AND NOT rolsuper
-              AND starts_with(rolpassword, 'SCRAM-SHA-256$')
-              AND coalesce(rolvaliduntil > now(), true)
-              AND has_database_privilege(oid, current_database(), 'CONNECT')
-            """,
-            (Object) user.getBytes(StandardCharsets.UTF_8))
-        .thenApply(result -> result.rows().stream().findFirst().map(row -> row.getString(0)));
+  /** Returns the credentials of {@code user}, or nothing if that role cannot log in. */
+  public CompletableFuture<Optional<Credentials>> fetchVerifier(String user) {
+    return CredentialLookup.fetchCredentials(
+        catalogConnection, agentCalls.getSessionDirectory(), user);
   }
 
   /**

@@ -42,7 +42,7 @@ final class IndexBackends {
 
   /** The session is not the agent's, so its triggers refuse every write. */
   CompletableFuture<BackendConnection> connectAsClient(
-      ClientSettings settings, boolean usesOneCore) {
+      String roleName, ClientSettings settings, boolean usesOneCore) {
     Map<String, String> parameters = new HashMap<>(settings.getValues());
     parameters.put("standard_conforming_strings", "on");
     parameters.put("idle_session_timeout", "0");
@@ -51,7 +51,7 @@ final class IndexBackends {
     }
     addParameters(parameters);
     return connector
-        .connect(settings.getLogin().user(), parameters)
+        .connect(roleName, parameters)
         .thenApply(
             connection -> {
               connector.onClientBackend(connection);

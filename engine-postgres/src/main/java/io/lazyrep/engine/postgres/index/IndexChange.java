@@ -177,9 +177,13 @@ final class IndexChange {
         .thenAccept(result -> requireIndex(!result.getOnlyRow().isNull(0)));
   }
 
+  private String getRoleName() {
+    return session.pool().getRoleDefaults().getRoleName(session.settings().getLogin());
+  }
+
   private CompletableFuture<?> build(String state, long schemaVersion) {
     return useConnection(
-        backends.connectAsClient(session.settings(), request.isClusterBusy()),
+        backends.connectAsClient(getRoleName(), session.settings(), request.isClusterBusy()),
         () ->
             runAfter(
                     register(state, schemaVersion),
@@ -208,7 +212,7 @@ final class IndexChange {
               return job.query(
                   REGISTER,
                   request.changeId(),
-                  request.state().user(),
+                  getRoleName(),
                   plan.tableOid(),
                   plan.indexName(),
                   plan.definition(),

@@ -68,8 +68,9 @@ final class BackendConnector {
         login.defaults().getOrDefault(ClientSettings.DEFAULT_ISOLATION, "repeatable read"));
     // The connector's own value, which lifts the server's default, would hide the role's.
     settings.put(READ_ONLY, login.defaults().getOrDefault(READ_ONLY, "off"));
-    connector
-        .connect(login.user(), settings)
+    CompletableFuture.completedFuture(login)
+        .thenApply(roleDefaults::getRoleName)
+        .thenCompose(roleName -> connector.connect(roleName, settings))
         .whenCompleteAsync(
             (connection, failure) -> {
               timeout.cancel();

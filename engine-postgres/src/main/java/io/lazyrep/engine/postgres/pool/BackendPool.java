@@ -377,7 +377,11 @@ public final class BackendPool {
         login,
         (connection, failure) -> {
           openingCount--;
-          if (failure != null) {
+          if (failure != null && startEpoch != loginEpoch) {
+            // The role may have another name now.
+            dispatch();
+            return;
+          } else if (failure != null) {
             abortWaiters(
                 waiter -> waiter.borrower().getSettings().getLogin().equals(login),
                 ExecutionErrors.convertLoginFailure(failure));

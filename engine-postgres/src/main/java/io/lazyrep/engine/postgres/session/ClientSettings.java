@@ -26,7 +26,7 @@ public final class ClientSettings {
           "session_authorization",
           "seed");
 
-  /** What a backend fixes when it starts. See {@link SessionState#defaults}. */
+  /** What a backend fixes when it starts. The components are those of {@link SessionState}. */
   public record Login(String user, Map<String, String> defaults) {}
 
   /** The values of {@link LiteralSettings}, once a backend has had these settings. */
@@ -102,6 +102,12 @@ public final class ClientSettings {
     readOnly.values.put(DEFAULT_ISOLATION, "read committed");
     readOnly.isForMaintenance = true;
     return readOnly;
+  }
+
+  /** These settings with the session's login role. */
+  public ClientSettings removeRole() {
+    ClientSettings copy = new ClientSettings(login, values, Map.of(), definedNames);
+    return copy.values.remove(ROLE) == null ? this : copy;
   }
 
   /** Whether {@link #toReadOnly} returned these settings. The row triggers must then fire. */

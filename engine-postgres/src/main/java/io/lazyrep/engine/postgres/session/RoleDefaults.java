@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.session;
 
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
@@ -12,20 +13,27 @@ import java.util.concurrent.CompletableFuture;
  * The settings of {@code ALTER ROLE} and {@code ALTER DATABASE}, which the server gives to each new
  * backend. Names are in lower case, and texts have one char for each UTF-8 byte.
  *
+ * @param byRole by the key of the role, as in {@code lazyrep_internal.role_keys}
+ * @param roleNames the current name of each role, by its key
  * @param serverValues what each of those settings is without a stored default
  */
 public record RoleDefaults(
-    Map<String, Map<String, String>> byRole, Map<String, String> serverValues) {
-  public static final RoleDefaults NONE = new RoleDefaults(Map.of(), Map.of());
+    Map<String, Map<String, String>> byRole,
+    Map<String, String> roleNames,
+    Map<String, String> serverValues) {
+  public static final RoleDefaults NONE = new RoleDefaults(Map.of(), Map.of(), Map.of());
 
   /** A later row takes precedence. */
   private static final String LIST_DEFAULTS =
       """
-      SELECT rolname, lower(split_part(entry, '=', 1)), substr(entry, strpos(entry, '=') + 1)
-      FROM pg_authid r JOIN pg_db_role_setting ON setrole IN (0, r.oid), unnest(setconfig) AS entry
+      SELECT role_key, lower(split_part(entry, '=', 1)), substr(entry, strpos(entry, '=') + 1)
+      FROM lazyrep_internal.role_keys r JOIN pg_db_role_setting ON setrole IN (0, r.oid), unnest(setconfig) AS entry
       WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
       ORDER BY setrole <> 0, setdatabase <> 0
       """;
+
+  private static final String LIST_NAMES =
+      "SELECT role_key, rolname FROM pg_authid JOIN lazyrep_internal.role_keys USING (oid)";
 
   /** This connection's own values can come from a stored default. */
   private static final String LIST_SERVER_VALUES =
@@ -45,11 +53,17 @@ public record RoleDefaults(
   /** Reads them in one round trip on a superuser's {@code connection}. */
   public static CompletableFuture<RoleDefaults> load(BackendConnection connection) {
     CompletableFuture<QueryResult> defaults = connection.enqueue(LIST_DEFAULTS);
+    CompletableFuture<QueryResult> names = connection.enqueue(LIST_NAMES);
     return connection
         .query(LIST_SERVER_VALUES)
         .thenApply(
             values -> {
-              RoleDefaults loaded = new RoleDefaults(new HashMap<>(), new HashMap<>());
+              RoleDefaults loaded =
+                  new RoleDefaults(new HashMap<>(), new HashMap<>(), new HashMap<>());
+              names
+                  .join()
+                  .rows()
+                  .forEach(row -> loaded.roleNames.put(row.getString(0), row.getString(1)));
               for (Row row : defaults.join().rows()) {
                 loaded
                     .byRole
@@ -61,6 +75,15 @@ public record RoleDefaults(
                   .forEach(row -> loaded.serverValues.put(readText(row, 0), readText(row, 1)));
               return loaded;
             });
+  }
+
+  /** Returns the current name of the role of {@code login}. Throws 28000 if it was dropped. */
+  public String getRoleName(ClientSettings.Login login) {
+    String name = roleNames.get(login.user());
+    if (name == null) {
+      throw new SqlErrorException("28000", "the role of this session was dropped");
+    }
+    return name;
   }
 
   /** Returns the defaults of a session of {@code user} that starts now. */

@@ -132,10 +132,6 @@ public final class SettingTracker {
   /** Prepares for a statement that is not known to be safe. */
   public void beforeStatement(StatementProfile profile, RoutineFacts currentRoutines) {
     watchNestedChanges(profile.effects());
-    if (profile.settingChange() != null
-        && profile.settingChange().name().equals(SettingChange.ALL)) {
-      beforeResetAll(ReplyHandler.IGNORE);
-    }
     mayCreateTable |=
         profile.kind() == StatementKind.DDL || profile.kind() == StatementKind.PROCEDURAL;
     if (profile.kind() == StatementKind.DDL) {

@@ -441,6 +441,10 @@ public final class OperationWriter {
       beginCopy(index, portal, profile);
     } else if (profile != null && profile.kind() == StatementKind.SAVEPOINT) {
       savepoints.writeNextNumber(createHiddenHandler(index));
+    } else if (profile != null
+        && profile.settingChange() != null
+        && profile.settingChange().name().equals(SettingChange.ALL)) {
+      effects.getSettingTracker().beforeResetAll(createHiddenHandler(index));
     }
     ReturningClause clause = portals.findReturningClause(portal);
     if (clause != null && !clause.extendsResult() && !portals.markExecuted(portal)) {

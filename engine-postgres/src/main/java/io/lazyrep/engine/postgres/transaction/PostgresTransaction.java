@@ -183,6 +183,9 @@ public final class PostgresTransaction
         finishes && !start.isExplicit() && ProfileCache.isOneMaintenanceCommand(entries);
     if (isMaintenance) {
       settings = settings.toReadOnly();
+    } else if (finishes && ProfileCache.isOneRoleChange(entries)) {
+      // The session may have lost the right to its current role.
+      settings = settings.removeRole();
     }
     BackendPool pool = executor.getPool();
     if (!start.isPinned()) {

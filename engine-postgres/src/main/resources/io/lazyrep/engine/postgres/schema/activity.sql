@@ -70,7 +70,7 @@ RETURN timestamptz 'epoch' + nullif(micros, 0) * interval '1 microsecond';
 
 -- Shows what pg_stat_activity would show to the current user, with the dispatcher and the replica.
 CREATE OR REPLACE VIEW lazyrep_internal.sessions AS
-SELECT pid, u.oid AS usesysid, login::name AS usename, application_name, dispatcher, replica, advisory_locks,
+SELECT pid, u.oid AS usesysid, rolname AS usename, application_name, dispatcher, replica, advisory_locks,
   CASE WHEN is_visible THEN client_addr END AS client_addr,
   CASE WHEN is_visible THEN client_port END AS client_port,
   CASE WHEN is_visible THEN tls_version IS NOT NULL END AS ssl,
@@ -90,7 +90,7 @@ FROM jsonb_to_recordset(
   AS s (pid int, login text, application_name text, client_addr inet, client_port int, tls_version text,
     tls_cipher text, dispatcher text, replica text, backend_start bigint, xact_start bigint, query_start bigint,
     state_change bigint, state text, query text, wait_event_type text, wait_event text, advisory_locks jsonb)
-  LEFT JOIN pg_authid u ON rolname = login::name,
+  LEFT JOIN (pg_authid JOIN lazyrep_internal.role_keys USING (oid)) u ON role_key = login,
   LATERAL (SELECT pg_has_role('pg_read_all_stats', 'USAGE') OR pg_has_role(u.oid, 'USAGE')) AS access (is_visible)
 WHERE lazyrep_is_client();
 GRANT SELECT ON lazyrep_internal.sessions TO PUBLIC;
@@ -148,7 +148,7 @@ BEGIN
   login := lazyrep_internal.call_dispatchers(view_key, 'find ' || coalesce(pid, 0)) ->> 'user';
   IF login IS NOT NULL THEN
     IF NOT pg_has_role(caller, 'pg_signal_backend', 'USAGE') AND NOT EXISTS (
-      SELECT FROM pg_authid WHERE rolname = login::name AND pg_has_role(caller, oid, 'USAGE'))
+      SELECT FROM lazyrep_internal.role_keys WHERE role_key = login AND pg_has_role(caller, oid, 'USAGE'))
     THEN
       RAISE insufficient_privilege USING
         MESSAGE = 'permission denied to ' || CASE WHEN timeout_ms IS NULL THEN 'cancel query' ELSE 'terminate process' END,

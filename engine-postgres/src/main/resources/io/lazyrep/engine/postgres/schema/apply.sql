@@ -458,6 +458,7 @@ BEGIN
     END LOOP;
     PERFORM lazyrep_internal.prepare_runner(relowner)
     FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations) owners;
+    PERFORM lazyrep_internal.encode_connection_limits();
     DELETE FROM lazyrep_internal.applied_shared_objects;
     INSERT INTO lazyrep_internal.applied_shared_objects
     VALUES (lazyrep_internal.read_shared_objects());

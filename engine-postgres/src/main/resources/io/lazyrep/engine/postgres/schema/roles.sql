@@ -66,6 +66,17 @@ LANGUAGE sql AS $$
     ON CONFLICT (role_id) DO UPDATE SET role_key = excluded.role_key
 $$;
 
+-- The dispatchers enforce a connection limit for sessions. The server would apply it to pooled backends,
+-- so it is stored as a number below -1, which the server ignores.
+CREATE OR REPLACE FUNCTION lazyrep_internal.encode_connection_limits() RETURNS void
+LANGUAGE sql AS 'UPDATE pg_authid SET rolconnlimit = -2 - least(rolconnlimit, 2147483646) WHERE rolconnlimit >= 0';
+
+CREATE OR REPLACE VIEW pg_catalog.pg_roles AS
+SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
+    CASE WHEN rolconnlimit < -1 THEN -2 - rolconnlimit ELSE rolconnlimit END AS rolconnlimit,
+    '********'::text AS rolpassword, rolvaliduntil, rolbypassrls, setconfig AS rolconfig, oid
+FROM pg_authid LEFT JOIN pg_db_role_setting ON oid = setrole AND setdatabase = 0;
+
 -- One row for each object, with the statements that establish and remove it. An object without
 -- apply_sql must not change.
 CREATE OR REPLACE VIEW lazyrep_internal.shared_objects
@@ -75,7 +86,8 @@ SELECT 1, oid::text, rolname::text,
     format('ALTER ROLE %I %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN CONNECTION LIMIT %s PASSWORD %L',
         rolname, CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
         CASE WHEN NOT rolcreatedb THEN 'NO' END, CASE WHEN NOT rolcanlogin THEN 'NO' END,
-        rolconnlimit, rolpassword) || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), ''),
+        (SELECT rolconnlimit FROM pg_roles r WHERE r.oid = pg_authid.oid), rolpassword)
+        || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), ''),
     format('DROP ROLE %I', rolname)
 FROM pg_authid WHERE oid >= 16384
 UNION ALL

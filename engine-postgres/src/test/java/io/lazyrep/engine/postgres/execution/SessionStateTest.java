@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.postgres.TestPostgres;
 import io.lazyrep.engine.postgres.connection.Connector;
 import java.util.List;
 import java.util.Map;
@@ -140,8 +141,12 @@ class SessionStateTest extends SharedReplica {
 
   @Test
   void appliesTheStoredDefaultsOfARole() {
-    session.query("CREATE ROLE viewer LOGIN");
-    otherSession.state = new SessionState("viewer", Map.of(), Map.of(), Map.of());
+    session.query("CREATE ROLE viewer LOGIN PASSWORD 'secret'");
+    String roleKey =
+        TestPostgres.await(replica.reactor, () -> replica.engine.fetchVerifier("viewer"))
+            .orElseThrow()
+            .roleKey();
+    otherSession.state = new SessionState(roleKey, Map.of(), Map.of(), Map.of());
     assertThat(otherSession.query("SHOW default_transaction_read_only")).containsExactly("off");
     session.query(
         "ALTER ROLE viewer SET default_transaction_read_only = on",
