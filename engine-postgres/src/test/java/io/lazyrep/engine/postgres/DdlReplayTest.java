@@ -194,6 +194,24 @@ class DdlReplayTest {
         .isEqualTo("40001");
   }
 
+  /** The function stands for a defect by which the capture loses a command. */
+  @Test
+  void refusesChangeThatReplicasWouldNotRepeat() {
+    PAIR.commit("CREATE TABLE t (id int)");
+    BackendConnection agent =
+        PAIR.first.server.await(
+            () -> PAIR.first.connector.connectAsSuperuser(SessionSettings.createAgentSettings()));
+    PAIR.first.server.await(
+        () ->
+            agent.executeScript(
+                "CREATE FUNCTION lazyrep_internal.run_lost_command() RETURNS void LANGUAGE sql SECURITY DEFINER"
+                    + " SET session_replication_role = replica AS 'ALTER TABLE public.t ALTER id SET NOT NULL'"));
+    assertThat(
+            PAIR.getSqlState(
+                "ALTER TABLE t ADD v int", "SELECT lazyrep_internal.run_lost_command()"))
+        .isEqualTo("0A000");
+  }
+
   @Test
   void buildsTheIndexesThatAcceptTheRows() {
     createSchema();

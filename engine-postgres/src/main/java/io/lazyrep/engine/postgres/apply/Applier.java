@@ -450,7 +450,7 @@ public final class Applier {
                               .listInvalidatedTables()
                               .thenAccept(invalidatedTables::addAll)
                               .thenCompose(done -> runner.verifyRowStatements())
-                              .thenCompose(done -> runner.computeSchemaHash()))
+                              .thenCompose(done -> runner.computeSchemaHash(expectedHash)))
                   .handle(
                       (hash, failure) ->
                           failure == null
@@ -502,7 +502,7 @@ public final class Applier {
             runner ->
                 runner
                     .verifyRowStatements()
-                    .thenCompose(verified -> runner.computeSchemaHash())
+                    .thenCompose(verified -> runner.computeSchemaHash(expectedHash))
                     .thenCompose(
                         hash -> {
                           Optional<SqlError> error = compareSchemas(hash, expectedHash);

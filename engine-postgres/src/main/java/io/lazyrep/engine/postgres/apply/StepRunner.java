@@ -140,19 +140,23 @@ final class StepRunner {
     return isConfined;
   }
 
-  /** Must follow the last step. Returns what the origin's {@code SchemaHash} must equal. */
-  CompletableFuture<SchemaHash> computeSchemaHash() {
+  /** Must follow the last step. Returns what {@code originHash} must equal. */
+  CompletableFuture<SchemaHash> computeSchemaHash(SchemaHash originHash) {
     return getPlanner()
         .thenCompose(
             current ->
                 connection.query(
-                    "SELECT lazyrep_internal.hash_own_expressions($1::boolean)", isConfined))
+                    "SELECT lazyrep_internal.hash_own_expressions($1::boolean),"
+                        + " lazyrep_internal.rehash_definitions($2::jsonb)",
+                    isConfined,
+                    originHash.definitions()))
         .thenApply(
             result ->
                 new SchemaHash(
                     planner.getCatalog().getObjectNamesHash()
                         ^ (isConfined ? basePlanner.getCatalog().getObjectNamesHash() : 0),
-                    result.getOnlyRow().getString(0)));
+                    result.getOnlyRow().getString(0),
+                    result.getOnlyRow().getString(1)));
   }
 
   private CompletableFuture<RowPlanner> reloadPlanner() {

@@ -100,6 +100,9 @@ record CaptureEvent(
   /** A change that would be confined, but for the types, routines or schemas that it creates. */
   static final char NEW_OBJECTS = 'a';
 
+  /** The result of {@code lazyrep_internal.hash_own_definitions}. */
+  static final char DEFINITION_HASHES = 'V';
+
   /** A relation that a confined change has locked in any mode. */
   static final char USED_RELATION = 'p';
 

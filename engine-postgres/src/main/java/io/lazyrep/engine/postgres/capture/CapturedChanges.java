@@ -339,7 +339,12 @@ public final class CapturedChanges {
             footprint == null
                 ? Long.parseLong(hashes.getText(0))
                 : footprint.getNamesHashDifference(),
-            hashes.getSecondText());
+            hashes.getSecondText(),
+            events.stream()
+                .filter(event -> event.kind() == CaptureEvent.DEFINITION_HASHES)
+                .findAny()
+                .orElseThrow()
+                .getText(0));
     return writeset.thenCompose(
         encoded -> trial.finishWriteset(encoded, draft.changes(), expectedHash));
   }

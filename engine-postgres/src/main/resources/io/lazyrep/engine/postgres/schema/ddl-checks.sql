@@ -198,6 +198,49 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.hash_own_expressions(is_confined boolean) RETURNS text
 LANGUAGE sql AS 'SELECT pg_catalog.md5(lazyrep_internal.describe_new_expressions(-1, is_confined))';
 
+-- A hash of a relation's definition without its expressions, or '' if it does not exist. It contains no
+-- object id, and nothing that local maintenance changes.
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_definition(relation_name text) RETURNS text
+LANGUAGE plpgsql STABLE @OUTPUT_SETTINGS@ AS $$
+DECLARE
+    relation_id oid := to_regclass(relation_name);
+BEGIN
+    RETURN (SELECT coalesce(md5(string_agg(line, ' ' ORDER BY line COLLATE "C")), '') FROM (
+        SELECT concat_ws(' ', relkind, relispartition, relrowsecurity, relforcerowsecurity, relacl)
+            FROM pg_class WHERE oid = relation_id
+        UNION ALL SELECT concat_ws(' ', attnum, attname, format_type(atttypid, atttypmod), attnotnull,
+                attgenerated, attcollation::regcollation, attacl)
+            FROM pg_attribute WHERE attrelid = relation_id AND attnum > 0 AND NOT attisdropped
+        UNION ALL SELECT concat_ws(' ', conname, contype, conkey, confkey, convalidated, condeferrable,
+                condeferred, confupdtype, confdeltype)
+            FROM pg_constraint WHERE conrelid = relation_id
+        UNION ALL SELECT concat_ws(' ', indkey, indisunique, indisready)
+            FROM pg_index WHERE indrelid = relation_id AND NOT lazyrep_internal.is_pending_index(indexrelid)
+        UNION ALL SELECT concat_ws(' ', tgname, tgtype, tgenabled)
+            FROM pg_trigger WHERE tgrelid = relation_id AND NOT tgisinternal
+        UNION ALL SELECT concat_ws(' ', polname, polcmd, polpermissive) FROM pg_policy WHERE polrelid = relation_id
+    ) lines (line));
+END $$;
+
+-- A JSON object with the hash of each relation that this transaction has locked or granted on.
+CREATE OR REPLACE FUNCTION lazyrep_internal.hash_own_definitions() RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(jsonb_object_agg(name, lazyrep_internal.hash_definition(name)), '{}')::text
+        FROM lazyrep_internal.user_relations, format('%I.%I', nspname, relname) name
+        WHERE oid = ANY (ARRAY(SELECT relation_id FROM lazyrep_internal.own_relations
+            UNION SELECT relation_id FROM lazyrep_internal.own_events WHERE kind = 'g')));
+END $$;
+
+-- The same object with the current hashes of its relations.
+CREATE OR REPLACE FUNCTION lazyrep_internal.rehash_definitions(hashes jsonb) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_object_agg(name, lazyrep_internal.hash_definition(name)), '{}')::text
+        FROM jsonb_object_keys(hashes) name);
+END $$;
+
 -- PostgreSQL turns 'now' and 'today' into constants. The trial apply finds those that change at once.
 -- This finds the others: a stored date that is near the current one and is not in the statement.
 -- Only a statement with such a word, an escape or a continued string can have one.

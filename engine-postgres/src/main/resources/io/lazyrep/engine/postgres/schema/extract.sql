@@ -61,6 +61,8 @@ BEGIN
                 WHERE expression::text ~ ':(op)?funcid \d{5}' OR table_id = ANY (changed_ids));
         END IF;
         PERFORM lazyrep_internal.check_final_definitions(changed_ids);
+        RETURN QUERY SELECT 'V'::"char", 0::oid, last_command,
+            convert_to(lazyrep_internal.hash_own_definitions(), 'UTF8'), NULL::bytea;
     END IF;
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     IF current_setting('lazyrep_internal.notifications', true) <> '' THEN
