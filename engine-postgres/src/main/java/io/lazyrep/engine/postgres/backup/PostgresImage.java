@@ -9,6 +9,8 @@ import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.EngineImage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,8 +20,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A physical base backup through PostgreSQL's low-level backup functions.
@@ -27,7 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>The data files are read while they change, and the WAL from the start of the backup repairs
  * them during the first start. That WAL is cut off at the captured position, so recovery ends at
  * exactly the captured version, and apply waits only for one query. A temporary replication slot
- * retains the WAL until the connection closes.
+ * retains the WAL until the connection closes. The checksums of the pages, the control file and the
+ * WAL are verified.
  */
 public final class PostgresImage implements EngineImage {
   private static final String DATA = PostgresServer.DATA + "/";
@@ -44,6 +50,9 @@ public final class PostgresImage implements EngineImage {
       FROM (SELECT setting::bigint AS size FROM pg_settings WHERE name = 'wal_segment_size') AS s,
         generate_series($1::bigint / size * size, $2::bigint - 1, size) AS start""";
 
+  private static final String DESCRIBE_WAL =
+      "SELECT setting, timeline_id FROM pg_config(), pg_control_checkpoint() WHERE name = 'BINDIR'";
+
   private final Path directory;
   private final DiskQueue disk;
   private final BackendConnection connection;
@@ -53,6 +62,7 @@ public final class PostgresImage implements EngineImage {
   private final Map<String, Long> segmentLengths = new ConcurrentHashMap<>();
 
   private List<ImageFile> baseFiles = List.of();
+  private @Nullable PageVerifier pages;
   private long startLsn;
   private long capturedLsn;
 
@@ -66,7 +76,7 @@ public final class PostgresImage implements EngineImage {
   public static CompletableFuture<EngineImage> open(
       Connector connector, Path directory, DiskQueue disk) {
     return connector
-        .connectAsSuperuser(Map.of())
+        .connectAsSuperuser(Map.of("jit", "off"))
         .thenCompose(connection -> new PostgresImage(directory, disk, connection).startBackup());
   }
 
@@ -77,6 +87,11 @@ public final class PostgresImage implements EngineImage {
         .thenCompose(
             lsn -> {
               startLsn = lsn;
+              return PageVerifier.open(connection, this::readDataFile, lsn);
+            })
+        .thenCompose(
+            verifier -> {
+              pages = verifier;
               return disk.supply(() -> DataFiles.listFiles(directory, directory.resolve(DATA)));
             })
         .<EngineImage>thenApply(
@@ -99,7 +114,10 @@ public final class PostgresImage implements EngineImage {
 
   @Override
   public CompletableFuture<Void> endBaseCopy() {
-    return disk.perform(() -> memoryFiles.put(CONTROL_FILE, readControlFile()))
+    return Objects.requireNonNull(pages)
+        .checkZeroPages()
+        .thenCompose(
+            checked -> disk.perform(() -> memoryFiles.put(CONTROL_FILE, readControlFile())))
         .thenCompose(
             ignored ->
                 connection.query("SELECT labelfile FROM pg_backup_stop(wait_for_archive => false)"))
@@ -118,7 +136,21 @@ public final class PostgresImage implements EngineImage {
       previous = current;
       current = Files.readAllBytes(directory.resolve(CONTROL_FILE));
     } while (!Arrays.equals(previous, current));
+    if (!hasControlChecksum(current)) {
+      throw new IOException(CONTROL_FILE + " fails its checksum");
+    }
     return current;
+  }
+
+  /** The fields, whose size depends on the release, are followed by their CRC-32C. */
+  private static boolean hasControlChecksum(byte[] content) {
+    ByteBuffer words = ByteBuffer.wrap(content).order(ByteOrder.nativeOrder());
+    return IntStream.range(1, content.length / Integer.BYTES)
+        .map(index -> index * Integer.BYTES)
+        .anyMatch(
+            offset ->
+                words.getInt(offset)
+                    == RecordFiles.computeChecksum(ByteBuffer.wrap(content, 0, offset)));
   }
 
   @Override
@@ -130,9 +162,12 @@ public final class PostgresImage implements EngineImage {
   public CompletableFuture<List<ImageFile>> listFinalFiles() {
     // The switch writes everything before it to the segment files. It does nothing in an empty
     // segment, whose file an idle server has not created, so a record must precede it.
-    return connection
-        .query("SELECT pg_create_restore_point('lazyrep_image')")
-        .thenCompose(ignored -> connection.query("SELECT pg_switch_wal()"))
+    return queryLsn("pg_create_restore_point('lazyrep_image')")
+        .thenCompose(
+            endLsn ->
+                connection
+                    .query("SELECT pg_switch_wal()")
+                    .thenCompose(switched -> verifyWal(endLsn)))
         .thenCompose(ignored -> connection.query(LIST_SEGMENTS, startLsn, capturedLsn))
         .thenApply(
             segments -> {
@@ -147,6 +182,48 @@ public final class PostgresImage implements EngineImage {
             });
   }
 
+  /** Recovery would take a corrupt record for the end of the WAL. */
+  private CompletableFuture<Void> verifyWal(long endLsn) {
+    return connection
+        .query(DESCRIBE_WAL)
+        .thenCompose(result -> disk.supply(() -> startWalReader(result.getOnlyRow(), endLsn)))
+        .thenCompose(
+            process -> {
+              connection.getCloseFuture().thenRun(process::destroy);
+              return process.onExit();
+            })
+        .thenComposeAsync(
+            process ->
+                disk.perform(
+                    () -> {
+                      if (process.exitValue() != 0) {
+                        throw new IOException(
+                            "the WAL of the image is unreadable: "
+                                + new String(
+                                        process.getErrorStream().readAllBytes(),
+                                        StandardCharsets.UTF_8)
+                                    .strip());
+                      }
+                    }),
+            disk.loop());
+  }
+
+  private Process startWalReader(Row wal, long endLsn) throws IOException {
+    return new ProcessBuilder(
+            Path.of(wal.getString(0), "pg_waldump").toString(),
+            "--quiet",
+            "--path=" + directory.resolve(WAL),
+            "--timeline=" + wal.getInt(1),
+            "--start=" + formatLsn(startLsn),
+            "--end=" + formatLsn(endLsn))
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
+  }
+
+  private static String formatLsn(long lsn) {
+    return "%X/%X".formatted(lsn >>> 32, (int) lsn);
+  }
+
   @Override
   public byte[] readRange(String path, long offset, int length) throws IOException {
     byte[] content = memoryFiles.get(path);
@@ -156,7 +233,7 @@ public final class PostgresImage implements EngineImage {
     Long segmentLength = segmentLengths.get(path);
     byte[] bytes =
         segmentLength == null
-            ? readDataFile(path, offset, length)
+            ? Objects.requireNonNull(pages).readRange(path, offset, length)
             : readSegment(
                 path, offset, (int) Math.max(0, Math.min(length, segmentLength - offset)));
     return bytes.length == length ? bytes : Arrays.copyOf(bytes, length);

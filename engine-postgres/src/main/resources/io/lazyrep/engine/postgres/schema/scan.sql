@@ -118,3 +118,8 @@ LANGUAGE sql AS $$
     SELECT EXISTS (SELECT FROM lazyrep_internal.scan_table(table_id, format(
         'SELECT t.ctid, t.xmax, NULL::bytea FROM ONLY %s t WHERE %s LIMIT 1', table_id::regclass, condition)))
 $$;
+
+-- Returns a page as the server's buffers hold it, for PageVerifier.java. This is the function of the
+-- contrib module pageinspect, which only a superuser can call. CREATE EXTENSION would show in pg_dump.
+CREATE OR REPLACE FUNCTION lazyrep_internal.read_page(relation_name text, page_number int8)
+RETURNS bytea LANGUAGE C STRICT AS '$libdir/pageinspect', 'get_raw_page_1_9';

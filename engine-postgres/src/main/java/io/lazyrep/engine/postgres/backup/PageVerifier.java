@@ -1,0 +1,179 @@
+package io.lazyrep.engine.postgres.backup;
+
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.replica.engine.EngineCorruptionException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Checks the pages that an image reads from disk. A comparison of tables does not cover them,
+ * because queries read the server's buffers, and no index.
+ */
+final class PageVerifier {
+  /** The main fork of a relation. The server itself resets a corrupt page of the other forks. */
+  private static final Pattern RELATION_FILE =
+      Pattern.compile(PostgresServer.DATA + "/((?:global|base/[0-9]+)/([0-9]+))(?:\\.([0-9]+))?");
+
+  /** A read can overlap the server's write of the page, which the kernel can delay midway. */
+  private static final int MAX_READ_COUNT = 12;
+
+  private static final int MAX_QUERY_PAGES = 4096;
+  private static final int MAX_QUERY_ATTEMPTS = 10;
+
+  private static final String READ_FORMAT =
+      "SELECT database_block_size, blocks_per_segment, data_page_checksum_version > 0 FROM pg_control_init()";
+
+  /** Returns the LSN field of each page. A lookup by name finds another relation after a rename. */
+  private static final String READ_PAGE_LSNS =
+      """
+      WITH pages AS MATERIALIZED (
+        SELECT name, number, substr(lazyrep_internal.read_page(name, number), 1, 8) AS lsn
+        FROM pg_class c, textin(regclassout(c.oid::regclass)) name, unnest($3::int8[]) number
+        WHERE c.oid = pg_filenode_relation('0', $1::oid)::oid AND relpersistence = 'p'
+          AND pg_relation_filepath(c.oid::regclass) = $2::text
+          AND number < pg_relation_size(c.oid::regclass) / $4::int8)
+      SELECT number, lsn FROM pages WHERE pg_relation_filepath(to_regclass(name)) = $2::text""";
+
+  /** Reads a file of the image. The result is shorter if the file has been truncated. */
+  interface FileReader {
+    byte[] readRange(String path, long offset, int length) throws IOException;
+  }
+
+  /** {@code path} is that of the first segment, relative to the data directory. */
+  private record RelationFile(String path, String fileNode) {}
+
+  private final BackendConnection connection;
+  private final FileReader reader;
+  private final int pageBytes;
+  private final long segmentPages;
+  private final boolean hasChecksums;
+
+  /** The checkpoint of the image has written every change up to this position. */
+  private final long startLsn;
+
+  private final byte[] zeroPage;
+  private final Map<RelationFile, BitSet> zeroPageNumbers = new HashMap<>();
+
+  private PageVerifier(BackendConnection connection, FileReader reader, long startLsn, Row format) {
+    this.connection = connection;
+    this.reader = reader;
+    pageBytes = format.getInt(0);
+    segmentPages = format.getInt(1);
+    hasChecksums = format.getBoolean(2);
+    this.startLsn = startLsn;
+    zeroPage = new byte[pageBytes];
+  }
+
+  static CompletableFuture<PageVerifier> open(
+      BackendConnection connection, FileReader reader, long startLsn) {
+    return connection
+        .query(READ_FORMAT)
+        .thenApply(result -> new PageVerifier(connection, reader, startLsn, result.getOnlyRow()));
+  }
+
+  /**
+   * Reads from the start of a page at {@code offset}. Blocks.
+   *
+   * @throws EngineCorruptionException if a page fails its checksum
+   */
+  byte[] readRange(String path, long offset, int length) throws IOException {
+    byte[] bytes = reader.readRange(path, offset, length);
+    Matcher name = RELATION_FILE.matcher(path);
+    if (!name.matches()) {
+      return bytes;
+    }
+    long segmentIndex = name.group(3) == null ? 0 : Long.parseLong(name.group(3));
+    for (int start = 0; start + pageBytes <= bytes.length; start += pageBytes) {
+      long pageNumber = segmentIndex * segmentPages + (offset + start) / pageBytes;
+      byte[] page = Arrays.copyOfRange(bytes, start, start + pageBytes);
+      if (Arrays.equals(page, zeroPage)) {
+        recordZeroPage(new RelationFile(name.group(1), name.group(2)), pageNumber);
+      } else if (hasChecksums && !PageChecksum.isValid(page, pageNumber)) {
+        System.arraycopy(rereadPage(path, offset + start, pageNumber), 0, bytes, start, pageBytes);
+      }
+    }
+    return bytes;
+  }
+
+  private byte[] rereadPage(String path, long offset, long pageNumber) throws IOException {
+    for (int readCount = 1; readCount < MAX_READ_COUNT; readCount++) {
+      try {
+        Thread.sleep(1L << (readCount - 1));
+      } catch (InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the read of " + path + " was interrupted");
+      }
+      byte[] page = Arrays.copyOf(reader.readRange(path, offset, pageBytes), pageBytes);
+      if (Arrays.equals(page, zeroPage) || PageChecksum.isValid(page, pageNumber)) {
+        return page;
+      }
+    }
+    throw new EngineCorruptionException("invalid page in block " + pageNumber + " of file " + path);
+  }
+
+  private synchronized void recordZeroPage(RelationFile file, long pageNumber) {
+    zeroPageNumbers.computeIfAbsent(file, key -> new BitSet()).set(Math.toIntExact(pageNumber));
+  }
+
+  /**
+   * A page of zeros has no checksum, and is valid if it is new. Fails with {@link
+   * EngineCorruptionException} if the server has content in such a page that the WAL does not
+   * restore.
+   */
+  synchronized CompletableFuture<Void> checkZeroPages() {
+    Map<RelationFile, BitSet> pageNumbers = Map.copyOf(zeroPageNumbers);
+    zeroPageNumbers.clear();
+    return Futures.forEachInOrder(
+        pageNumbers.entrySet(), entry -> checkRelation(entry.getKey(), entry.getValue()));
+  }
+
+  private CompletableFuture<Void> checkRelation(RelationFile file, BitSet pageNumbers) {
+    Map<Integer, String> arrays =
+        pageNumbers.stream()
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    number -> number / MAX_QUERY_PAGES,
+                    Collectors.mapping(String::valueOf, Collectors.joining(",", "{", "}"))));
+    return Futures.forEachInOrder(
+        arrays.values(),
+        array ->
+            readPageLsns(file, array, 1)
+                .thenAccept(pages -> pages.rows().forEach(page -> requireNewPage(file, page))));
+  }
+
+  /** The query fails if the relation is dropped, renamed or truncated meanwhile. */
+  private CompletableFuture<QueryResult> readPageLsns(
+      RelationFile file, String pageNumbers, int attempt) {
+    return connection
+        .query(READ_PAGE_LSNS, file.fileNode(), file.path(), pageNumbers, pageBytes)
+        .exceptionallyCompose(
+            failure ->
+                attempt < MAX_QUERY_ATTEMPTS
+                    ? readPageLsns(file, pageNumbers, attempt + 1)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private void requireNewPage(RelationFile file, Row page) {
+    ByteBuffer halves = ByteBuffer.wrap(page.getBytes(1)).order(ByteOrder.nativeOrder());
+    long lsn = ((long) halves.getInt() << Integer.SIZE) | Integer.toUnsignedLong(halves.getInt());
+    if (lsn != 0 && lsn <= startLsn) {
+      throw new EngineCorruptionException(
+          "block %d of relation %s has only zeros on disk".formatted(page.getLong(0), file.path()));
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.lazyrep.engine.postgres.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lazyrep.core.backup.BlockLayout;
+import io.lazyrep.core.backup.ImageFile;
+import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.engine.postgres.TestPostgres;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.replica.engine.EngineCorruptionException;
+import io.lazyrep.replica.engine.EngineImage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each fault changes a file while the server's buffers hold the intact content. */
+class PostgresImageTest {
+  private static final int PAGE_BYTES = 8192;
+
+  @TempDir static Path directory;
+  private static TestPostgres server;
+  private static Connector connector;
+  private static BackendConnection connection;
+  private EngineImage image;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = new TestPostgres(directory);
+    server.openApplierConnection();
+    connector = server.createConnector("lazyrep");
+    connection =
+        server.await(
+            () ->
+                connector.connectAsSuperuser(
+                    Map.of(
+                        "search_path",
+                        "public",
+                        "synchronous_commit",
+                        "on",
+                        "session_replication_role",
+                        "replica")));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @BeforeEach
+  void openImage() {
+    executeScript(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY) WITH (autovacuum_enabled = off);
+        INSERT INTO seats SELECT generate_series(1, 1000)""");
+    image =
+        server.await(
+            () ->
+                PostgresImage.open(
+                    connector, directory, new DiskQueue(Runnable::run, server.getEventLoop())));
+  }
+
+  @AfterEach
+  void closeImage() {
+    server.getEventLoop().execute(image::close);
+    executeScript("DROP TABLE seats");
+  }
+
+  @Test
+  void acceptsAPageOfZerosThatTheWalRestores() throws IOException {
+    executeScript("DELETE FROM seats WHERE ctid = '(1,1)'");
+    changeFile(getRelationPath("seats"), PAGE_BYTES, PAGE_BYTES, page -> new byte[PAGE_BYTES]);
+
+    assertThat(copyImage()).extracting(ImageFile::path).contains("data/backup_label");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seats", "seats_pkey"})
+  void refusesAPageWithAFlippedBit(String relation) throws IOException {
+    flipBit(getRelationPath(relation), 2 * PAGE_BYTES - 100);
+
+    assertThatThrownBy(this::copyImage)
+        .isInstanceOf(EngineCorruptionException.class)
+        .hasMessageContaining("invalid page in block 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seats", "seats_pkey"})
+  void refusesAnOlderPageOfZeros(String relation) throws IOException {
+    changeFile(getRelationPath(relation), PAGE_BYTES, PAGE_BYTES, page -> new byte[PAGE_BYTES]);
+
+    assertThatThrownBy(this::copyImage)
+        .isInstanceOf(EngineCorruptionException.class)
+        .hasMessageContaining("has only zeros on disk");
+  }
+
+  @Test
+  void refusesACorruptWalRecord() throws IOException {
+    String lsn = queryValue("SELECT pg_logical_emit_message(true, 'test', 'content')::text");
+    executeScript("SELECT pg_switch_wal()");
+    String location = " FROM pg_walfile_name_offset('%s'::pg_lsn + 4)".formatted(lsn);
+    flipBit(
+        queryValue("SELECT 'pg_wal/' || file_name" + location),
+        Long.parseLong(queryValue("SELECT file_offset::text" + location)));
+
+    assertThatThrownBy(this::copyImage).hasMessageContaining("the WAL of the image is unreadable");
+  }
+
+  @Test
+  void refusesACorruptControlFile() throws IOException {
+    flipBit("global/pg_control", 1);
+
+    assertThatThrownBy(this::copyImage).hasMessageContaining("pg_control fails its checksum");
+  }
+
+  /** Returns the final files. */
+  private List<ImageFile> copyImage() throws IOException {
+    BlockLayout layout = new BlockLayout(image.getBaseFiles());
+    for (long index = 0; index < layout.getBlockCount(); index++) {
+      BlockLayout.Block block = layout.getBlock(index);
+      image.readRange(block.path(), block.offset(), block.length());
+    }
+    server.await(image::endBaseCopy);
+    server.await(image::capture);
+    return server.await(image::listFinalFiles);
+  }
+
+  private static void flipBit(String path, long offset) throws IOException {
+    changeFile(path, offset, 1, bytes -> new byte[] {(byte) (bytes[0] ^ 1)});
+  }
+
+  private static void changeFile(String path, long offset, int length, UnaryOperator<byte[]> change)
+      throws IOException {
+    try (FileChannel file =
+        FileChannel.open(
+            directory.resolve("data").resolve(path),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE)) {
+      RecordFiles.writeFully(
+          file, ByteBuffer.wrap(change.apply(RecordFiles.readRange(file, offset, length))), offset);
+    }
+  }
+
+  private static String getRelationPath(String relation) {
+    return queryValue("SELECT pg_relation_filepath('" + relation + "')");
+  }
+
+  private static String queryValue(String sql) {
+    return server.await(() -> connection.query(sql)).getOnlyRow().getString(0);
+  }
+
+  private static void executeScript(String sql) {
+    server.await(() -> connection.executeScript(sql));
+  }
+}
