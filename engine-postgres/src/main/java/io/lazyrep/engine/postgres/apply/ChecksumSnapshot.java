@@ -1,42 +1,42 @@
 package io.lazyrep.engine.postgres.apply;
 
+import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.replica.engine.EngineSnapshot;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** A snapshot on its own connection, from which the tables' checksums are computed. */
 public final class ChecksumSnapshot implements EngineSnapshot {
-  /** The sum is independent of row order. The text of a row has names where it stores OIDs. */
-  private static final String CHECKSUM_QUERY =
-      """
-      SELECT NULL::tid, NULL::xid, int8send(count(*)) || int8send(
-        (coalesce(sum(hashtextextended(textin(record_out(%s)), 0)), 0) %% 9223372036854775783)::int8)
-      FROM ONLY %s t
-      """;
-
-  private static final String SCAN_TABLE =
-      "SELECT value FROM lazyrep_internal.scan_table($1::oid, $2::text)";
-
-  private static final String UNPOPULATED_VIEW = "55000";
-
   private final BackendConnection connection;
-  private final List<Table> tables;
+  private final Applier applier;
+  private final Catalog catalog;
   private final long version;
-  private final RewriteHistory rewrites;
+  private final Map<String, String> checksums = new TreeMap<>();
+  private final List<Table> unreadTables = new ArrayList<>();
+
+  /** The tables whose scan has ended after a later schema change. */
+  private final List<Table> lateTables = new ArrayList<>();
 
   private ChecksumSnapshot(BackendConnection connection, Applier applier) {
     this.connection = connection;
-    this.tables = List.copyOf(applier.getCatalog().getTables());
+    this.applier = applier;
+    this.catalog = applier.getCatalog();
     this.version = applier.getPosition().version();
-    this.rewrites = applier.getRewrites();
   }
 
   /** Takes the snapshot. {@code applier} must apply nothing until the future completes. */
@@ -46,7 +46,8 @@ public final class ChecksumSnapshot implements EngineSnapshot {
         .executeScript(
             "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT lazyrep_internal.check_snapshot("
                 + applier.getPosition().version()
-                + ")")
+                + "); SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SAVEPOINT "
+                + ChecksumScan.SAVEPOINT)
         .whenComplete(
             (begun, failure) -> {
               if (failure != null) {
@@ -58,14 +59,27 @@ public final class ChecksumSnapshot implements EngineSnapshot {
 
   @Override
   public CompletableFuture<Map<String, String>> computeChecksums() {
-    Map<String, String> checksums = new TreeMap<>();
-    return Futures.forEachInOrder(
-            tables,
-            table ->
-                computeChecksum(table)
-                    .thenAccept(checksum -> checksums.put(table.name().toString(), checksum)))
+    return computeRemainingChecksums(Set.of())
+        .thenApply(
+            result -> {
+              if (!result.isExact()) {
+                throw new IllegalStateException(
+                    "DDL after version " + version + " interrupted its checksums");
+              }
+              return result.checksums();
+            });
+  }
+
+  @Override
+  public CompletableFuture<TableChecksums> computeRemainingChecksums(Set<String> excludedTables) {
+    List<Table> tables =
+        catalog.getTables().stream()
+            .filter(table -> !excludedTables.contains(table.name().toString()))
+            .sorted(Comparator.comparing(table -> table.name().toSql()))
+            .toList();
+    return Futures.forEachInOrder(tables, this::readTable)
         .whenComplete((done, failure) -> connection.close())
-        .thenApply(done -> checksums);
+        .thenApply(done -> new TableChecksums(checksums, listUnreadNames(), listUnstableNames()));
   }
 
   @Override
@@ -73,33 +87,63 @@ public final class ChecksumSnapshot implements EngineSnapshot {
     connection.close();
   }
 
-  private CompletableFuture<String> computeChecksum(Table table) {
-    // The rollback releases the table's lock, which would block the applier's DDL.
-    connection.enqueue("SAVEPOINT checksum");
-    var result =
-        connection.enqueue(
-            SCAN_TABLE,
-            table.oid(),
-            CHECKSUM_QUERY.formatted(table.selectStoredRow("t"), table.name().toSql()));
-    connection.sync();
-    return connection
-        .executeScript("ROLLBACK TO checksum; RELEASE checksum")
-        .thenCompose(rolledBack -> result)
-        .handle(
-            (rows, failure) -> {
-              if (failure != null) {
-                if (Futures.unwrap(failure) instanceof PostgresException error
-                    && error.getSqlState().equals(UNPOPULATED_VIEW)) {
-                  return "unpopulated";
-                }
-                throw new CompletionException(Futures.unwrap(failure));
+  private CompletableFuture<Void> readTable(Table table) {
+    return ChecksumScan.computeChecksum(connection, table)
+        .exceptionally(
+            failure -> {
+              // The table or one of its columns can have lost its name.
+              if (hasSchemaChanged()
+                  && Futures.unwrap(failure) instanceof PostgresException error
+                  && !error.isConnectionFailure()) {
+                return Optional.empty();
               }
-              if (!rewrites.isSnapshotValid(version, List.of(table.rootName()))) {
-                throw new IllegalStateException(
-                    "table " + table.name() + " was rewritten after version " + version);
+              throw new CompletionException(Futures.unwrap(failure));
+            })
+        .thenAccept(
+            checksum -> {
+              if (checksum.isEmpty()) {
+                unreadTables.add(table);
+                return;
               }
-              ByteBuffer sums = ByteBuffer.wrap(rows.getOnlyRow().getBytes(0));
-              return "%d:%016x".formatted(sums.getLong(), sums.getLong());
+              // The tables "a.b".c and a."b.c" have one unquoted name.
+              checksums.merge(table.name().toString(), checksum.get(), String::concat);
+              if (hasSchemaChanged()) {
+                lateTables.add(table);
+              }
             });
+  }
+
+  private boolean hasSchemaChanged() {
+    return applier.getSchemaVersion() > version;
+  }
+
+  /** Includes their current names, under which another table can have been compared already. */
+  private List<String> listUnreadNames() {
+    return unreadTables.stream()
+        .flatMap(
+            table ->
+                Stream.concat(
+                    Stream.of(table.name()),
+                    Stream.ofNullable(applier.getCatalog().findName(table.oid()))))
+        .map(TableName::toString)
+        .distinct()
+        .toList();
+  }
+
+  /** PostgreSQL formats the rows of an old snapshot with the current definitions. */
+  private List<String> listUnstableNames() {
+    Set<Long> changedOids = new RelationChanges(catalog, applier.getCatalog()).getOids();
+    return lateTables.stream()
+        .filter(table -> changedOids.contains(table.oid()) || !hasIndependentText(table))
+        .map(table -> table.name().toString())
+        .toList();
+  }
+
+  /** Whether the text of the rows of {@code table} depends on no other object's definition. */
+  private static boolean hasIndependentText(Table table) {
+    return table.isSelfContained()
+        && table.enumLabelHashes().isEmpty()
+        && table.columns().stream()
+            .noneMatch(column -> column.hasObjectReferences() || column.isArray());
   }
 }

@@ -1,0 +1,126 @@
+package io.lazyrep.engine.postgres.apply;
+
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.Row;
+import java.math.BigInteger;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Computes the checksum of one table in ranges of pages. It releases the table's lock after each
+ * range, so that DDL, and the queries behind it, wait for one range at most.
+ */
+final class ChecksumScan {
+  /** The savepoint that the connection's transaction must have. */
+  static final String SAVEPOINT = "checksum";
+
+  private static final int RANGE_TIMEOUT_MS = 200;
+  private static final int MAX_RANGE_PAGES = 1024;
+  private static final BigInteger MODULUS = BigInteger.valueOf(9223372036854775783L);
+
+  /** The sum is independent of row order. The text of a row has names where it stores OIDs. */
+  private static final String RANGE_QUERY =
+      """
+      SELECT NULL::tid, NULL::xid, textsend(
+        concat(count(*), ' ', coalesce(sum(hashtextextended(textin(record_out(%s)), '0')), '0')))
+      FROM ONLY %s t WHERE t.ctid >= '(%d,0)'::tid AND t.ctid < '(%d,0)'::tid
+      """;
+
+  /**
+   * The row of pg_class is that of the snapshot, while the table's name and file are the current
+   * ones.
+   */
+  private static final String READ_RANGE =
+      """
+      SELECT value, clock_timestamp() - statement_timestamp() < interval '70 ms',
+        pg_relation_size($2::regclass) / int8in(textout(current_setting('block_size'))),
+        EXISTS (SELECT FROM pg_class c WHERE c.oid = $1::oid AND c.oid = $2::regclass::oid
+          AND c.relfilenode = pg_relation_filenode(c.oid::regclass))
+      FROM lazyrep_internal.scan_table($1::oid, $3::text)
+      """;
+
+  private static final String UNPOPULATED_VIEW = "55000";
+
+  /** A statement timeout and a lock timeout. */
+  private static final Set<String> TIMEOUT_STATES = Set.of("57014", "55P03");
+
+  private final BackendConnection connection;
+  private final Table table;
+  private final CompletableFuture<Optional<String>> result = new CompletableFuture<>();
+  private long firstPage;
+  private int rangePages = 64;
+  private long rowCount;
+  private BigInteger hashSum = BigInteger.ZERO;
+
+  private ChecksumScan(BackendConnection connection, Table table) {
+    this.connection = connection;
+    this.table = table;
+  }
+
+  /** Completes with nothing if {@code table} was replaced or rewritten after the snapshot. */
+  static CompletableFuture<Optional<String>> computeChecksum(
+      BackendConnection connection, Table table) {
+    ChecksumScan scan = new ChecksumScan(connection, table);
+    scan.readRange();
+    return scan.result;
+  }
+
+  private void readRange() {
+    // A timeout can also fail the previous rollback. One page may take any time.
+    connection.executeScript(
+        "ROLLBACK TO %s; SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d"
+            .formatted(SAVEPOINT, RANGE_TIMEOUT_MS, rangePages == 1 ? 0 : RANGE_TIMEOUT_MS));
+    var rows =
+        connection.enqueueUncached(
+            READ_RANGE,
+            table.oid(),
+            table.name().toSql(),
+            RANGE_QUERY.formatted(
+                table.selectStoredRow("t"),
+                table.name().toSql(),
+                firstPage,
+                firstPage + rangePages));
+    connection.sync();
+    connection.executeScript("ROLLBACK TO " + SAVEPOINT);
+    rows.thenAccept(range -> addRange(range.getOnlyRow()))
+        .exceptionally(
+            failure -> {
+              handleFailure(Futures.unwrap(failure));
+              return null;
+            });
+  }
+
+  private void addRange(Row range) {
+    String[] sums = range.getString(0).split(" ", -1);
+    boolean wasFast = range.getBoolean(1);
+    boolean isSameFile = range.getBoolean(3);
+    rowCount += Long.parseLong(sums[0]);
+    hashSum = hashSum.add(new BigInteger(sums[1]));
+    firstPage += rangePages;
+    if (!isSameFile) {
+      result.complete(Optional.empty());
+    } else if (firstPage >= range.getLong(2)) {
+      result.complete(
+          Optional.of("%d:%016x".formatted(rowCount, hashSum.remainder(MODULUS).longValueExact())));
+    } else {
+      rangePages = wasFast ? Math.min(2 * rangePages, MAX_RANGE_PAGES) : rangePages;
+      readRange();
+    }
+  }
+
+  private void handleFailure(Throwable cause) {
+    String sqlState = cause instanceof PostgresException error ? error.getSqlState() : "";
+    if (TIMEOUT_STATES.contains(sqlState)) {
+      rangePages = Math.max(1, rangePages / 8);
+      readRange();
+    } else if (sqlState.equals(UNPOPULATED_VIEW)) {
+      result.complete(Optional.of("unpopulated"));
+    } else {
+      result.completeExceptionally(cause);
+    }
+  }
+}
