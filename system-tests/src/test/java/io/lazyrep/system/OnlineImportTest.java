@@ -155,6 +155,7 @@ class OnlineImportTest {
                     PERFORM pg_sleep(0.002);
                     COMMIT;
                   END LOOP;
+                  ALTER TABLE log DISABLE TRIGGER lazyrep_cutover;
                   INSERT INTO log VALUES (1);
                   DELETE FROM log;
                 END $$""");
@@ -166,6 +167,45 @@ class OnlineImportTest {
           output.lines().filter(line -> line.contains("BEGIN READ")).findFirst().orElseThrow());
       queryAsAdmin("DELETE FROM seats");
     }
+  }
+
+  @Test
+  void refusesTheCutoverWhileTheCopyDiffers() throws Exception {
+    queryAsAdmin(
+        """
+        CREATE TYPE pair AS (id int, note json);
+        CREATE DOMAIN document AS jsonb;
+        CREATE TABLE prices (id int PRIMARY KEY, pair pair, document document, notes json[], source regclass);
+        CREATE TABLE sales (price_id int CONSTRAINT price REFERENCES prices);
+        CREATE TABLE refunds (price_id int CONSTRAINT price REFERENCES prices) PARTITION BY LIST (price_id);
+        CREATE TABLE other_refunds PARTITION OF refunds DEFAULT;
+        INSERT INTO prices VALUES (1); INSERT INTO sales VALUES (1); INSERT INTO refunds VALUES (1)""");
+    try (BackgroundProgram running = startImport("--online")) {
+      running.waitForOutput(FOLLOWING);
+      queryAsAdmin(
+          """
+          ALTER TABLE sales DROP CONSTRAINT price; ALTER TABLE refunds DROP CONSTRAINT price;
+          TRUNCATE prices;
+          INSERT INTO prices VALUES (1, ROW(1, '"a"'), '"b"', ARRAY['{"c":  1}'::json], 'sales');
+          ALTER TABLE sales ADD CONSTRAINT price FOREIGN KEY (price_id) REFERENCES prices;
+          ALTER TABLE refunds ADD CONSTRAINT price FOREIGN KEY (price_id) REFERENCES prices""");
+      runUnpublished("INSERT INTO prices VALUES (2)");
+      runImport("--cutover").requireFailure("table public.prices has 2 rows");
+
+      runUnpublished("DELETE FROM prices WHERE id = 2");
+      runImport("--cutover").requireSuccess();
+      runSql("admin", "SET session_replication_role = replica; DELETE FROM sales")
+          .requireFailure("has moved");
+      assertThat(running.waitForExit(0)).contains("equal      table public.other_refunds: 1 rows");
+    }
+  }
+
+  /** Runs {@code sql} so that the import does not receive its changes. */
+  private void runUnpublished(String sql) {
+    queryAsAdmin("ALTER PUBLICATION lazyrep_import SET (publish = '')");
+    queryAsAdmin(sql);
+    queryAsAdmin(
+        "ALTER PUBLICATION lazyrep_import SET (publish = 'insert, update, delete, truncate')");
   }
 
   private Connection connectAsShop(String password) throws SQLException {

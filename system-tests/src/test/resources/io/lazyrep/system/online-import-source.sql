@@ -6,6 +6,8 @@ CREATE EXTENSION pg_stat_statements;
 GRANT ALL ON pg_stat_statements TO shop;
 GRANT SELECT (dealloc) ON pg_stat_statements_info TO shop;
 GRANT EXECUTE ON FUNCTION pg_stat_statements_reset TO shop;
+-- It must not replace the input function of bytea.
+CREATE CAST (text AS bytea) WITHOUT FUNCTION AS ASSIGNMENT;
 CREATE SCHEMA shop AUTHORIZATION shop;
 SET ROLE shop;
 SET search_path = shop, public;

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the source's changes to the cluster in batches. A batch can end inside a transaction of
@@ -74,23 +75,27 @@ final class ChangeFollower {
   /** Applies everything that the source has committed so far, and returns how long that took. */
   Duration catchUp() throws IOException {
     long startNanos = System.nanoTime();
-    String marker = publication.emitMarker();
-    boolean isAtMarker = false;
-    while (!isAtMarker) {
-      isAtMarker = applyBatch(marker);
-    }
+    applyChanges(publication.emitMarker(), null);
     caughtUpNanos = startNanos;
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
-  /** Returns whether it has reached {@code marker}. */
-  private boolean applyBatch(String marker) throws IOException {
+  /** Applies the changes before {@code marker}, but none after {@code lastId}. */
+  void applyChanges(String marker, @Nullable ChangeId lastId) throws IOException {
+    boolean isComplete = false;
+    while (!isComplete) {
+      isComplete = applyBatch(marker, lastId);
+    }
+  }
+
+  /** Returns whether it has reached {@code marker} or {@code lastId}. */
+  private boolean applyBatch(String marker, @Nullable ChangeId lastId) throws IOException {
     SpoolPosition start = stream.getPosition();
     ChangeBatch batch = new ChangeBatch();
-    boolean isAtMarker = fillBatch(batch, marker);
+    boolean isComplete = fillBatch(batch, marker, lastId);
     int changeCount = batch.getChangeCount();
     if (changeCount == 0) {
-      return isAtMarker;
+      return isComplete;
     }
     byte[] changes =
         translator
@@ -110,13 +115,15 @@ final class ChangeFollower {
     committer.commitChanges(stream.getPosition(), changes);
     appliedCount.addAndGet(changeCount);
     SpoolReader.deleteFilesBefore(spoolDirectory, stream.getPosition());
-    return isAtMarker;
+    return isComplete;
   }
 
-  /** Returns whether it has reached {@code marker}. */
-  private boolean fillBatch(ChangeBatch batch, String marker) throws IOException {
+  /** Returns whether it has reached {@code marker} or {@code lastId}. */
+  private boolean fillBatch(ChangeBatch batch, String marker, @Nullable ChangeId lastId)
+      throws IOException {
     while (batch.getChangeCount() < batchLimit && batch.getByteCount() < MAX_BATCH_BYTES) {
-      SourceMessage message = stream.readBeforeMarker(marker);
+      SourceMessage message =
+          stream.getPosition().delivered().equals(lastId) ? null : stream.readBeforeMarker(marker);
       if (message == null) {
         return true;
       } else if (message instanceof SourceMessage.Truncate truncate) {

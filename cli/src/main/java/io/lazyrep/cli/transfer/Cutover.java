@@ -16,8 +16,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Follows the source until a cutover succeeds. That closes the source, applies its last changes,
- * and commits one writeset that sets the sequences and admits clients to the cluster.
+ * Follows the source until a cutover succeeds. That compares the copy with the source, closes the
+ * source, applies its last changes, and commits one writeset that sets the sequences and admits
+ * clients to the cluster.
  *
  * @param sequences those of the copy
  */
@@ -28,6 +29,7 @@ record Cutover(
     BlockingReactor loop,
     ClusterClient client,
     ChangeFollower follower,
+    OnlineComparison comparison,
     ImportCommitter committer,
     SequenceStates sequences,
     Duration timeout) {
@@ -52,7 +54,7 @@ record Cutover(
         boolean isPending = isRequested || request.isPending();
         if (isPending && lag.compareTo(getMaxLag()) < 0) {
           try {
-            return cutOver(request);
+            return cutOver(request, isRequested);
           } catch (CancelledException cancellation) {
             String message = "no cutover, and the source is open: " + cancellation.getMessage();
             if (isRequested) {
@@ -71,8 +73,15 @@ record Cutover(
     }
   }
 
-  private CompletableFuture<ChecksumComparison> cutOver(CutoverRequest request) throws IOException {
+  private CompletableFuture<ChecksumComparison> cutOver(CutoverRequest request, boolean isRequested)
+      throws IOException {
+    state.schema().requireUnchanged(options, publication);
+    OnlineComparison.Result compared = comparison.compareOpenSource();
+    requireNoDifferences(compared.differences());
     prepareCutover();
+    if (!isRequested && !request.isPending()) {
+      throw new CancelledException("the command that requested it has ended");
+    }
     System.out.println("Closing the source");
     long startNanos = System.nanoTime();
     CompletableFuture<ChecksumComparison> checksums;
@@ -80,7 +89,9 @@ record Cutover(
     try (SourceClosure closure = new SourceClosure(publication, timeout)) {
       closure.closeSource();
       requireNoWriters();
+      publication.refuseWrites();
       follower.catchUp();
+      requireNoDifferences(comparison.compareClosedSource(compared.uncomparedNames()));
       long version = loop.fetchCommittedVersion() + 1;
       checksums =
           CompletableFuture.supplyAsync(
@@ -151,6 +162,14 @@ record Cutover(
     if (!writers.isEmpty()) {
       throw new CancelledException(
           String.join(" and ", writers) + " could write to the source afterwards");
+    }
+  }
+
+  private static void requireNoDifferences(List<String> differences) throws CancelledException {
+    if (!differences.isEmpty()) {
+      throw new CancelledException(
+          "the copy differs from the source, so abort the import: "
+              + String.join("; ", differences));
     }
   }
 

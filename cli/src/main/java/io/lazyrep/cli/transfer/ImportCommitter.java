@@ -119,7 +119,12 @@ final class ImportCommitter {
             .toList();
     Writeset writeset =
         new Writeset(
-            last.snapshotVersion(), last.isLast(), true, tables, List.of(), last.changes());
+            last.snapshotVersion(),
+            ChangeTranslator.containsStatement(last.changes()),
+            true,
+            tables,
+            List.of(),
+            last.changes());
     if (engine.getPosition().version() == last.engineVersion()) {
       engine.applyWritesets(List.of(CommittedWriteset.append(engine.getPosition(), writeset)));
     } else if (engine.getPosition().version() != last.engineVersion() + 1) {

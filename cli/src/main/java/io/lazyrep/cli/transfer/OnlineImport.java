@@ -239,12 +239,18 @@ public final class OnlineImport {
                       loop,
                       client,
                       follower,
+                      new OnlineComparison(
+                          options,
+                          publication,
+                          state.schema().tables(),
+                          stream,
+                          follower,
+                          database),
                       committer,
                       database.readSequences(),
                       cutoverTimeout)
                   .followUntilCutover(new CutoverRequest(directory), isCutoverRequested);
         }
-        publication.refuseWrites();
         FinalComparison comparison = new FinalComparison(options, publication);
         boolean isEqual = comparison.compareWithSource(state.schema().check(), database);
         comparison.compareReplicas(client, engine, committer.getVersion(), checksums);

@@ -74,6 +74,11 @@ final class SourceStream implements AutoCloseable {
     return reader.getPosition();
   }
 
+  /** As in {@link SpoolReader#getTransactionId}. */
+  int getTransactionId() {
+    return reader.getTransactionId();
+  }
+
   void seekTo(SpoolPosition position) throws IOException {
     reader.seekTo(position);
   }

@@ -40,15 +40,20 @@ import java.util.stream.Collectors;
  * effects the source has already sent as rows. The methods block.
  */
 public final class ChangeTranslator implements AutoCloseable {
-  /** pgoutput lists only the partitions, but a foreign key also names a partitioned table. */
-  private static final String TRUNCATED_PARENTS_QUERY =
+  /**
+   * Returns the tables {@code $1} and those that reference them, each with whether {@code $1} has
+   * all of its partitions. pgoutput lists only those, but a foreign key also names a partitioned
+   * table.
+   */
+  private static final String REFERENCING_TABLES_QUERY =
       """
-      WITH RECURSIVE truncated (oid) AS (
-        SELECT unnest($1::text::oid[])
-        UNION SELECT conrelid FROM truncated t JOIN pg_constraint ON confrelid = t.oid
-          JOIN pg_class c ON c.oid = conrelid WHERE relkind = 'p')
-      SELECT nspname::text, relname::text FROM truncated JOIN pg_class USING (oid)
-      JOIN pg_namespace n ON n.oid = relnamespace""";
+      WITH RECURSIVE tables (oid) AS (
+        SELECT unnest($1::oid[])
+        UNION SELECT conrelid FROM tables t JOIN pg_constraint ON confrelid = t.oid)
+      SELECT nspname::text, relname::text, CASE WHEN relkind = 'p' THEN NOT EXISTS (
+          SELECT FROM pg_partition_tree(c.oid::regclass) WHERE isleaf AND relid::oid <> ALL ($1::oid[]))
+        ELSE c.oid = ANY ($1::oid[]) END
+      FROM tables t JOIN pg_class c ON c.oid = t.oid JOIN pg_namespace n ON n.oid = relnamespace""";
 
   private final NettyReactor reactor;
   private final BackendConnection connection;
@@ -106,15 +111,26 @@ public final class ChangeTranslator implements AutoCloseable {
     return Optional.of(new Changes(steps).encode());
   }
 
+  /** Whether replicas must apply {@code changes} as a schema change. */
+  public static boolean containsStatement(byte[] changes) {
+    return Changes.decode(changes).steps().stream().anyMatch(Step.AgentStatement.class::isInstance);
+  }
+
   private Step translateTruncation(ChangeBatch batch) throws IOException {
     String oids =
         batch.getTruncatedTables().stream()
             .map(table -> Long.toString(getTable(table).oid()))
             .collect(Collectors.joining(",", "{", "}"));
-    return new Step.Truncate(
-        runStep(() -> connection.query(TRUNCATED_PARENTS_QUERY, oids)).rows().stream()
-            .map(row -> new TableName(row.getString(0), row.getString(1)))
-            .toList());
+    List<Row> tables = runStep(() -> connection.query(REFERENCING_TABLES_QUERY, oids)).rows();
+    if (tables.stream().allMatch(row -> row.getBoolean(2))) {
+      return new Step.Truncate(
+          tables.stream().map(row -> new TableName(row.getString(0), row.getString(1))).toList());
+    }
+    // The source has dropped a foreign key for its TRUNCATE, which the copy would refuse.
+    return new Step.AgentStatement(
+        batch.getTruncatedTables().stream()
+            .map(table -> "DELETE FROM ONLY " + table.name().toSql())
+            .collect(Collectors.joining(";\n")));
   }
 
   private Step translateRows(NetChanges changes, long maxBytes) throws IOException {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ImageQuery {
   /**
    * Describes the columns of table {@code $1}: the name, type and collation, the generation
-   * expression, and the comparison of the index that is the replica identity.
+   * expression, the comparison of the index that is the replica identity, and the input function if
+   * its base type is json or jsonb.
    */
   static final String COLUMNS_QUERY =
       """
@@ -33,7 +34,10 @@ final class ImageQuery {
           JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
           JOIN pg_operator o ON o.oid = amopopr
           WHERE indrelid = attrelid AND number = attnum AND (indisreplident OR indisprimary)
-          ORDER BY indisreplident DESC LIMIT 1)
+          ORDER BY indisreplident DESC LIMIT 1),
+        (WITH RECURSIVE types (oid) AS (SELECT atttypid UNION SELECT typbasetype FROM types JOIN pg_type USING (oid))
+          SELECT format('%s', typinput) FROM types JOIN pg_type USING (oid)
+          WHERE oid IN ('json'::regtype, 'jsonb'::regtype))
       FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
       WHERE attrelid = $1::int8::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum""";
 
@@ -42,13 +46,25 @@ final class ImageQuery {
       String type,
       String collation,
       @Nullable String generation,
-      @Nullable String comparison) {
+      @Nullable String comparison,
+      @Nullable String jsonInput) {
     String quoteName() {
       return SqlText.quoteIdentifier(name);
     }
 
     String formatCast(String expression) {
       return "CAST(" + expression + " AS " + type + ")";
+    }
+
+    /**
+     * Returns SQL that passes element {@code index} of the JSON array {@code values} to the type's
+     * input function. A cast from text would prefer an entry of pg_cast.
+     */
+    String formatInput(String values, int index) {
+      return jsonInput != null
+          ? formatCast("%s(textout(%s ->> %d))".formatted(jsonInput, values, index))
+          : "(SELECT value FROM jsonb_to_record(jsonb_build_object('value', %s -> %d)) AS field (value %s))"
+              .formatted(values, index, type);
     }
   }
 
@@ -67,7 +83,8 @@ final class ImageQuery {
               row.getString(1),
               row.getString(2),
               row.getNullableString(3),
-              row.getNullableString(4)));
+              row.getNullableString(4),
+              row.getNullableString(5)));
     }
   }
 
@@ -75,7 +92,7 @@ final class ImageQuery {
   String buildSql() {
     String input =
         "(SELECT pair -> 0 AS old_values, pair -> 1 AS new_values"
-            + " FROM jsonb_array_elements($1::text::jsonb) pair OFFSET 0) input";
+            + " FROM jsonb_array_elements(jsonb_in(textout($1::text))) pair OFFSET 0) input";
     if (table.keyFields().isEmpty()) {
       return "SELECT %s, %s, false FROM %s"
           .formatted(
@@ -89,7 +106,7 @@ final class ImageQuery {
               .formatted(
                   column.quoteName(),
                   column.comparison(),
-                  column.formatCast("input.old_values ->> " + conditions.size())));
+                  column.formatInput("input.old_values", conditions.size())));
     }
     return """
         SELECT stored.image, CASE WHEN input.old_values = 'null' OR stored.image IS NOT NULL THEN %s END,
@@ -120,7 +137,7 @@ final class ImageQuery {
         continue;
       }
       int field = sourceNames.indexOf(column.name());
-      String value = column.formatCast(values + " ->> " + field);
+      String value = column.formatInput(values, field);
       String storedValue = storedValues.apply(field);
       plainColumns.add(
           (storedValue.isEmpty()

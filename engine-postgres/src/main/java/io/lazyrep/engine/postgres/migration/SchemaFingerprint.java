@@ -20,6 +20,9 @@ public record SchemaFingerprint(Map<String, Long> hashesByObject) {
           "|--|-- (Dumped|PostgreSQL database dump) .*|\\\\(un)?restrict \\w+"
               + "|ALTER TABLE ONLY .* REPLICA IDENTITY .*;");
 
+  private static final Pattern CUTOVER_TRIGGER =
+      Pattern.compile("TRIGGER .* lazyrep_cutover in schema .*");
+
   /** {@code script} is the plain output of pg_dump. */
   static SchemaFingerprint computeHashes(
       String script, List<String> roleStatements, boolean hasLargeObjects) {
@@ -36,6 +39,7 @@ public record SchemaFingerprint(Map<String, Long> hashesByObject) {
       }
     }
     hashes.remove("EVENT TRIGGER " + SourcePublication.NAME);
+    hashes.keySet().removeIf(CUTOVER_TRIGGER.asMatchPredicate());
     hashes.put(
         "the roles or their settings",
         Hashing.hash(0, String.join(";", roleStatements.stream().sorted().toList())));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,7 +174,7 @@ public final class SourceDatabase implements AutoCloseable {
 
   public SchemaFingerprint fetchFingerprint(boolean excludesLargeObjects) throws IOException {
     return SchemaFingerprint.computeHashes(
-        runSchemaDump("--schema-only"),
+        runSchemaDump("--schema-only", "--exclude-schema=lazyrep_cutover"),
         session.queryColumn(readQuery("source-roles.sql")),
         !excludesLargeObjects && countLargeObjects() > 0);
   }
@@ -210,6 +211,19 @@ public final class SourceDatabase implements AutoCloseable {
         },
         Set.copyOf(importedNames)::contains,
         jobCount);
+  }
+
+  /** Returns a test of whether the snapshot includes the commit with a 32-bit transaction id. */
+  public IntPredicate fetchVisibility() throws IOException {
+    int nextId =
+        (int)
+            Long.parseLong(
+                session.queryValue("SELECT pg_snapshot_xmax(pg_current_snapshot())::text"));
+    Set<Integer> runningIds =
+        session.queryColumn("SELECT pg_snapshot_xip(pg_current_snapshot())::text").stream()
+            .map(id -> (int) Long.parseLong(id))
+            .collect(Collectors.toSet());
+    return id -> id - nextId < 0 && !runningIds.contains(id);
   }
 
   /** An open snapshot keeps the source from removing dead rows. No query may follow. */

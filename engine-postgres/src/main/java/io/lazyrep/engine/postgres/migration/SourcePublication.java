@@ -189,10 +189,16 @@ public final class SourcePublication implements AutoCloseable {
 
   /** From now on, {@link #isCutOver} holds until {@link #reopenDatabase}. */
   public void markCutOver() throws IOException {
-    executeScript("SELECT lazyrep_import.update_state('is_cut_over', 'true')");
+    executeScript(
+        """
+        SELECT lazyrep_import.update_state('is_cut_over', 'true'), lazyrep_import.update_state('reopening_sql',
+          (lazyrep_import.get_state() ->> 'reopening_sql') || ' DROP SCHEMA lazyrep_cutover CASCADE;')""");
   }
 
-  /** Makes every write to a published table fail, also that of a superuser. */
+  /**
+   * Makes every write to a published table fail, also that of a superuser, while the database is
+   * closed.
+   */
   public void refuseWrites() throws IOException {
     executeScript(PsqlSession.readScript("refuse-source-writes.sql"));
   }

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -234,7 +235,13 @@ public final class StagingDatabase {
   }
 
   public ContentSummary summarizeContent(int jobCount) throws IOException {
-    return ContentSummary.summarizeObjects(() -> new PsqlSession(programs), name -> true, jobCount);
+    return summarizeContent(name -> true, jobCount);
+  }
+
+  /** Reads only the objects whose names pass {@code isIncluded}. */
+  public ContentSummary summarizeContent(Predicate<String> isIncluded, int jobCount)
+      throws IOException {
+    return ContentSummary.summarizeObjects(() -> new PsqlSession(programs), isIncluded, jobCount);
   }
 
   /** Creates the roles, suspends the capture of DDL, and returns the arguments of pg_restore. */

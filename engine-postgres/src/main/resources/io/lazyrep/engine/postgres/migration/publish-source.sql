@@ -23,19 +23,23 @@ BEGIN
 END $$;
 
 -- The table's queries queue behind the request for its exclusive lock, so that request is brief.
-CREATE FUNCTION lazyrep_import.set_identity(table_id regclass, identity text) RETURNS void
+CREATE FUNCTION lazyrep_import.run_table_ddl(statement text) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 BEGIN
   FOR attempt IN 1..120 LOOP
     BEGIN
-      EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', table_id, identity);
+      EXECUTE statement;
       RETURN;
     EXCEPTION WHEN lock_not_available THEN
       PERFORM pg_sleep(0.4);
     END;
   END LOOP;
-  RAISE 'cannot set REPLICA IDENTITY % for table %: another transaction has used it for 60 s', identity, table_id;
+  RAISE 'cannot run %: another transaction has used the table for 60 s', statement;
 END $$;
+
+CREATE FUNCTION lazyrep_import.set_identity(table_id regclass, identity text) RETURNS void LANGUAGE sql AS $$
+  SELECT lazyrep_import.run_table_ddl(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', table_id, identity))
+$$;
 
 -- Updates of a published table fail if it has no usable replica identity, so DDL that causes this
 -- also removes the table from the publication. The import then stops.
@@ -44,7 +48,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 DECLARE
   tables text;
 BEGIN
-  IF TG_TAG ~ '^(ALTER|DROP)' THEN
+  IF TG_TAG ~ '^(ALTER|DROP)' AND current_setting('lazyrep_import.keeps_identities', true) IS DISTINCT FROM 'on' THEN
     SELECT string_agg('ONLY ' || t.oid::regclass, ', ') INTO tables
     FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN (@SOURCE_TABLES@) t ON t.oid = prrelid
     WHERE pubname = 'lazyrep_import'

@@ -33,8 +33,8 @@ final class PgoutputParser {
     return switch (type) {
       case 'B' -> {
         long commitLsn = input.getLong();
-        skipBytes(Long.BYTES + Integer.BYTES);
-        yield new SourceMessage.Begin(commitLsn);
+        skipBytes(Long.BYTES);
+        yield new SourceMessage.Begin(commitLsn, input.getInt());
       }
       case 'C' -> {
         skipBytes(1 + 3 * Long.BYTES);

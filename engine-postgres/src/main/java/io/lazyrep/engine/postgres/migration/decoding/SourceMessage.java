@@ -21,7 +21,7 @@ public sealed interface SourceMessage {
   }
 
   /** Starts a committed transaction. */
-  record Begin(long commitLsn) implements SourceMessage {}
+  record Begin(long commitLsn, int transactionId) implements SourceMessage {}
 
   /** Describes the table of the following rows. {@code keyFields} is as in {@link SourceTable}. */
   record Relation(long oid, TableName name, List<String> columnNames, List<Integer> keyFields)

@@ -23,6 +23,7 @@ public final class SpoolReader implements AutoCloseable {
   private final Path directory;
   private SpoolPosition position;
   private @Nullable FileChannel channel;
+  private int transactionId;
 
   /** Its remaining bytes start at the offset of {@link #position}. */
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES).limit(0);
@@ -35,6 +36,11 @@ public final class SpoolReader implements AutoCloseable {
   /** The position after the last message. */
   public SpoolPosition getPosition() {
     return position;
+  }
+
+  /** The id of the last transaction whose start this reader has passed. */
+  public int getTransactionId() {
+    return transactionId;
   }
 
   /** Continues at {@code earlierPosition}, whose file must still exist. */
@@ -71,6 +77,7 @@ public final class SpoolReader implements AutoCloseable {
     boolean isDelivered = message instanceof SourceMessage.Relation;
     if (message instanceof SourceMessage.Begin begin) {
       parsed = new ChangeId(begin.commitLsn(), 0);
+      transactionId = begin.transactionId();
     } else if (!isDelivered && !(message instanceof SourceMessage.Ignored)) {
       parsed = new ChangeId(parsed.commitLsn(), parsed.number() + 1);
       isDelivered = parsed.isAfter(delivered);
