@@ -19,14 +19,14 @@ public final class ConsensusSettings {
           "certifier.shared_memory_directory",
           "/dev/shm",
           "A tmpfs directory in which a certifier records what it has acknowledged, so that after"
-              + " a process restart it can vote without asking the other certifiers.");
+              + " a process restart any majority that includes it can commit.");
 
   public static final Setting<Duration> SHARED_MEMORY_LIFETIME =
       Setting.ofMillis(
           "certifier.shared_memory_lifetime_ms",
           30_000,
-          "How long after a certifier has stopped that record is trusted. The node must not run"
-              + " elsewhere and return with its former disk within this time.");
+          "With 0, that record is never trusted, and each restart counts as a reboot. With any"
+              + " other value, it does not expire.");
 
   public static final Setting<Integer> SCRUB_INTERVAL_MS =
       Setting.ofInt(

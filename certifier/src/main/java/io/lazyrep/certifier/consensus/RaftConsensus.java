@@ -203,7 +203,8 @@ public final class RaftConsensus implements Consensus {
     return new StorageConfig(
         node.dataDirectory(),
         getSharedMemoryFile(cluster, node),
-        cluster.get(ConsensusSettings.SHARED_MEMORY_LIFETIME),
+        !cluster.get(ConsensusSettings.SHARED_MEMORY_LIFETIME).isZero(),
+        node.id(),
         nodeIds,
         SEGMENT_BYTES,
         opener);

@@ -35,7 +35,7 @@ class SharedMemoryRecordTest {
   /** The node runs on another machine, and then returns to the one that still has its record. */
   @Test
   void oldDiskWithUntouchedRecordElectsNoLeaderThatLacksCommit() throws IOException {
-    try (var cluster = new ConsensusCluster(directory, 3, SHORT_LIFETIME)) {
+    try (var cluster = new ConsensusCluster(directory, 3)) {
       saveDiskOfStoppedNode(cluster);
       cluster.overrideSettings(
           "certifier-2",
@@ -43,21 +43,20 @@ class SharedMemoryRecordTest {
               ConsensusSettings.SHARED_MEMORY_DIRECTORY.key(),
               directory.resolve("absent").toString()));
       commitWithoutThirdNode(cluster);
-      cluster.overrideSettings("certifier-2", SHORT_LIFETIME);
-      ConsensusCluster.sleepMillis(LIFETIME_MILLIS);
+      cluster.overrideSettings("certifier-2", Map.of());
       assertOldDiskIsUnconfirmed(cluster);
     }
   }
 
   @Test
-  void idleNodeRenewsItsRecord() throws IOException {
+  void majorityServesAfterOneOfItsNodesWasStoppedForLong() throws IOException {
     try (var cluster = new ConsensusCluster(directory, 3, SHORT_LIFETIME)) {
       String leaderId = cluster.commitValue("first").id();
       cluster.assertConvergence();
       List<String> followerIds = cluster.getOtherIds(leaderId);
       cluster.stopNode(followerIds.get(0));
-      ConsensusCluster.sleepMillis(LIFETIME_MILLIS);
       cluster.stopNode(followerIds.get(1));
+      ConsensusCluster.sleepMillis(LIFETIME_MILLIS);
       cluster.startNodes(List.of(followerIds.get(1)));
       cluster.assertConvergence();
     }

@@ -2,6 +2,9 @@ package io.lazyrep.certifier.consensus.jraft;
 
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.Floor;
+import io.lazyrep.certifier.consensus.restart.GenerationProbe;
+import io.lazyrep.certifier.consensus.restart.GenerationRule;
+import io.lazyrep.certifier.consensus.restart.Generations;
 import io.lazyrep.certifier.consensus.restart.NodeReport;
 import io.lazyrep.certifier.consensus.restart.Probe;
 import io.lazyrep.certifier.consensus.restart.RestartRule;
@@ -11,17 +14,19 @@ import io.lazyrep.certifier.consensus.rpc.PeerResponse;
 import io.lazyrep.certifier.consensus.storage.NodeStorage;
 import io.lazyrep.core.runtime.InjectedFault;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends and answers the probes of the {@link RestartRule}, and stores the floors that they yield.
- * Confined to the control reactor.
+ * Sends and answers the probes of the {@link RestartRule} and the {@link GenerationRule}, and
+ * stores what they yield. Confined to the control reactor.
  */
 final class Prober {
   private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
@@ -29,14 +34,23 @@ final class Prober {
   private final RaftContext context;
   private final NodeStorage storage;
   private final RestartRule rule;
+  private final GenerationRule generationRule;
   private final CompletableFuture<Void> confirmation = new CompletableFuture<>();
   private final Set<String> pendingPeerIds = new TreeSet<>();
+  private @Nullable Floor firstFloor;
   private volatile String detail = "waiting for the other certifiers";
 
   Prober(RaftContext context, RestartRule rule) {
     this.context = context;
     this.storage = context.storage();
     this.rule = rule;
+    this.generationRule =
+        new GenerationRule(
+            context.nodeId(),
+            context.getNodeIds().size() - 1,
+            storage.getGenerations(),
+            storage.hasMatchingRecord(),
+            new SecureRandom());
   }
 
   /** Completes when the node is confirmed. */
@@ -50,24 +64,75 @@ final class Prober {
   }
 
   void probeIfNeeded(boolean hasLeader) throws IOException {
-    if (!storage.isConfirmed() || (!hasLeader && !storage.hasReachedFloor())) {
-      Floor floor =
-          InjectedFault.SKIP_RESTART_RULE.isEnabled()
-              ? new Floor(0, EntryId.ZERO)
-              : rule.computeFloor(createFollowerReport());
-      if (floor == null) {
-        detail = describeWait();
-        sendProbes();
-      } else if (storage.isConfirmed()) {
+    if (!storage.isConfirmed()) {
+      tryConfirmation();
+    } else if (!hasLeader && !storage.hasReachedFloor()) {
+      Floor floor = pollFloor();
+      if (floor != null) {
         storage.updateVoter(voter -> voter.withLowerFloor(floor.lastId()));
-      } else {
-        LOG.info("Confirmed with {}; the log ends at {}.", floor, storage.getLastId());
-        storage.confirm(context.nodeId(), floor);
       }
     }
     if (storage.isConfirmed()) {
       confirmation.complete(null);
     }
+  }
+
+  private void tryConfirmation() throws IOException {
+    if (InjectedFault.SKIP_RESTART_RULE.isEnabled()) {
+      storage.confirm(new Floor(0, EntryId.ZERO), storage.getGenerations());
+      return;
+    }
+    detail = describeWait();
+    if (!generationRule.trustsRecord() && firstFloor == null) {
+      firstFloor = pollFloor();
+      if (firstFloor == null) {
+        return;
+      }
+    }
+    Generations generations = generationRule.computeGenerations(storage.getGenerations());
+    if (generations != null) {
+      LOG.info(
+          "Confirmed with {} in generation {}; the log ends at {}.",
+          firstFloor == null ? "the shared-memory record" : firstFloor,
+          generations.getGeneration(context.nodeId()),
+          storage.getLastId());
+      storage.confirm(firstFloor, generations);
+      return;
+    }
+    GenerationProbe probe = generationRule.createProbe();
+    sendProbes(
+        new PeerRequest.GenerationRequest(probe),
+        (peerId, response) -> {
+          if (response instanceof PeerResponse.GenerationResponse reply) {
+            generationRule.onProbeReply(peerId, probe, reply.report());
+          }
+        });
+  }
+
+  /** Sends further probes unless the replies prove a floor. */
+  private @Nullable Floor pollFloor() {
+    Floor floor = rule.computeFloor(createFollowerReport());
+    if (floor == null) {
+      Probe probe = rule.createProbe();
+      sendProbes(
+          new PeerRequest.ProbeRequest(probe),
+          (peerId, response) -> {
+            if (response instanceof PeerResponse.ProbeResponse reply) {
+              rule.onProbeReply(peerId, probe, reply.report());
+            }
+          });
+    }
+    return floor;
+  }
+
+  PeerResponse answerGenerationProbe(String peerId, GenerationProbe probe) {
+    try {
+      storage.storeGenerations(storage.getGenerations().withMinimum(peerId, probe.generation()));
+    } catch (IOException exception) {
+      return new PeerResponse.Failure("the peer cannot store the generation: " + exception);
+    }
+    return new PeerResponse.GenerationResponse(
+        generationRule.createReport(storage.isConfirmed(), storage.getGenerations()));
   }
 
   /** {@code leaderLastId} supplies the last entry id if this node leads, and otherwise null. */
@@ -86,20 +151,17 @@ final class Prober {
         storage.isConfirmed(), false, voter.term(), lastId, voter.getLostId(lastId));
   }
 
-  private void sendProbes() {
-    Probe probe = rule.createProbe();
+  private void sendProbes(PeerRequest request, BiConsumer<String, PeerResponse> onResponse) {
     for (String peerId : context.getNodeIds()) {
       if (!peerId.equals(context.nodeId()) && pendingPeerIds.add(peerId)) {
         context
             .network()
             .sendControlRequest(
                 peerId,
-                new PeerRequest.ProbeRequest(probe),
+                request,
                 response -> {
                   pendingPeerIds.remove(peerId);
-                  if (response instanceof PeerResponse.ProbeResponse reply) {
-                    rule.onProbeReply(peerId, probe, reply.report());
-                  }
+                  onResponse.accept(peerId, response);
                 });
       }
     }

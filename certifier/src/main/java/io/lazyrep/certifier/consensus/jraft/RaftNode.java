@@ -162,6 +162,8 @@ public final class RaftNode implements PeerNetwork.Handler {
       responder.accept(
           new PeerResponse.ProbeResponse(
               prober.answerProbe(peerId, probe.probe(), this::getLeaderLastId)));
+    } else if (request instanceof PeerRequest.GenerationRequest probe) {
+      responder.accept(prober.answerGenerationProbe(peerId, probe.probe()));
     } else if (current == null) {
       responder.accept(new PeerResponse.Failure("the peer is not ready: " + getRecoveryDetail()));
     } else {
@@ -260,7 +262,6 @@ public final class RaftNode implements PeerNetwork.Handler {
       return;
     }
     try {
-      context.storage().renewRecord();
       prober.probeIfNeeded(getLeaderId() != null);
       if (current != null) {
         current.leaderMonitor().checkLeader();

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps Raft safe when a node restarts with a disk that may be old or empty. One instance serves
  * one incarnation of a node, on one thread.
  *
- * <p>A restarted node is unconfirmed: it only sends and answers probes, until their replies give it
- * a {@link Floor}. With 2f+1 nodes, of which at most f have lost data and not caught up, there are
- * two ways to get one:
+ * <p>Unless the {@link GenerationRule} accepts its record, a restarted node is unconfirmed: it only
+ * sends and answers probes, until their replies give it a {@link Floor}. With 2f+1 nodes, of which
+ * at most f have lost data and not caught up, there are two ways to get one:
  *
  * <ul>
  *   <li>Replies from f+1 confirmed other nodes, among them the leader of their highest term.

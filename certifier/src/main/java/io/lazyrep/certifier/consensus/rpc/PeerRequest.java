@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.rpc;
 
+import io.lazyrep.certifier.consensus.restart.GenerationProbe;
 import io.lazyrep.certifier.consensus.restart.Probe;
 
 /** The body of a call from one certifier to another. Byte arrays are JRaft's protobuf messages. */
@@ -14,4 +15,6 @@ public sealed interface PeerRequest {
   record InstallSnapshotRequest(byte[] message) implements PeerRequest {}
 
   record FileRequest(byte[] message) implements PeerRequest {}
+
+  record GenerationRequest(GenerationProbe probe) implements PeerRequest {}
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.rpc;
 
+import io.lazyrep.certifier.consensus.restart.GenerationReport;
 import io.lazyrep.certifier.consensus.restart.NodeReport;
 
 /** The result of a {@link PeerRequest}. Byte arrays are JRaft's protobuf messages. */
@@ -13,4 +14,6 @@ public sealed interface PeerResponse {
 
   /** The call was refused or lost. It may have had an effect. */
   record Failure(String reason) implements PeerResponse {}
+
+  record GenerationResponse(GenerationReport report) implements PeerResponse {}
 }

@@ -3,6 +3,7 @@ package io.lazyrep.certifier.consensus.storage;
 import io.lazyrep.certifier.consensus.restart.AcknowledgedState;
 import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.Floor;
+import io.lazyrep.certifier.consensus.restart.Generations;
 import io.lazyrep.certifier.consensus.restart.VoterState;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.Closeable;
@@ -17,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All Raft state of one node: the log, the voter state, the snapshots and the shared-memory record.
- * A change is durable and recorded when its method returns. One thread changes the log.
+ * All Raft state of one node: the log, the voter state, the generations, the snapshots and the
+ * shared-memory record. A change is durable and recorded when its method returns. One thread
+ * changes the log.
  */
 public final class NodeStorage implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
@@ -29,9 +31,11 @@ public final class NodeStorage implements Closeable {
   private final SharedMemoryRecord record;
   private final Object recordLock = new Object();
   private volatile VoterState voter;
+  private volatile Generations generations;
   private volatile EntryId snapshotId;
   private volatile EntryId lastLogId = EntryId.ZERO;
   private volatile boolean isConfirmed;
+  private boolean hasMatchingRecord;
   private int verificationCount;
 
   /**
@@ -78,6 +82,7 @@ public final class NodeStorage implements Closeable {
       createDirectories(config);
     }
     voter = VoterFile.readState(config);
+    generations = GenerationFile.readGenerations(config);
     for (Path directory : List.of(config.getLogDirectory(), config.getSnapshotDirectory())) {
       if (!Files.isDirectory(directory)) {
         throw new CorruptStorageException(directory, "it is missing");
@@ -99,11 +104,9 @@ public final class NodeStorage implements Closeable {
     return isConfirmed;
   }
 
-  /** Keeps the shared-memory record of an idle node from expiring. */
-  public void renewRecord() throws IOException {
-    if (record.isRenewalDue()) {
-      writeRecord();
-    }
+  /** Whether the disk, when it was opened, held all that this node acknowledged on this machine. */
+  public boolean hasMatchingRecord() {
+    return hasMatchingRecord;
   }
 
   /**
@@ -112,6 +115,7 @@ public final class NodeStorage implements Closeable {
    */
   public void verifyNextFiles() throws IOException {
     repairVoterFile();
+    repairGenerationFile();
     log.verifySegment(verificationCount);
     SnapshotManifest.verifyLatestFile(config.getSnapshotDirectory(), verificationCount++);
   }
@@ -122,6 +126,15 @@ public final class NodeStorage implements Closeable {
     } catch (CorruptStorageException exception) {
       LOG.error("{}. Rewriting it from memory.", exception.getMessage());
       VoterFile.writeState(config, voter);
+    }
+  }
+
+  private synchronized void repairGenerationFile() throws IOException {
+    try {
+      GenerationFile.readGenerations(config);
+    } catch (CorruptStorageException exception) {
+      LOG.error("{}. Rewriting it from memory.", exception.getMessage());
+      GenerationFile.writeGenerations(config, generations);
     }
   }
 
@@ -147,8 +160,24 @@ public final class NodeStorage implements Closeable {
     }
   }
 
-  public void confirm(String nodeId, Floor floor) throws IOException {
-    updateVoter(state -> state.withConfirmation(nodeId, floor, getLastId()));
+  public Generations getGenerations() {
+    return generations;
+  }
+
+  public synchronized void storeGenerations(Generations changed) throws IOException {
+    if (!changed.equals(generations)) {
+      GenerationFile.writeGenerations(config, changed);
+      generations = changed;
+      writeRecord();
+    }
+  }
+
+  /** {@code floor} is null if the shared-memory record has confirmed the disk. */
+  public void confirm(@Nullable Floor floor, Generations newGenerations) throws IOException {
+    if (floor != null) {
+      updateVoter(state -> state.withConfirmation(config.nodeId(), floor, getLastId()));
+    }
+    storeGenerations(newGenerations);
     isConfirmed = true;
     writeRecord();
   }
@@ -226,10 +255,11 @@ public final class NodeStorage implements Closeable {
               .formatted(snapshotId.index(), log.getFirstIndex()));
     }
     lastLogId = readEntryId(log.getLastIndex());
-    // A killed process may have left the voter state in the page cache only.
+    // A killed process may have left the voter state or the generations in the page cache only.
     RecordFiles.syncPath(config.getVoterFile());
+    RecordFiles.syncPath(config.getRaftDirectory());
     SharedMemoryRecord.Content content = record.readContent();
-    if (content == null) {
+    if (content == null || generations.supersedesRecord(config.nodeId(), content.generations())) {
       return;
     }
     AcknowledgedState acknowledged = content.state();
@@ -239,12 +269,11 @@ public final class NodeStorage implements Closeable {
         || voter.floor().equals(EntryId.MAX)) {
       LOG.warn("The disk ends at {}, but this node acknowledged {}.", getLastId(), acknowledged);
       updateVoter(VoterState::withLostData);
-    } else if (record.isCurrent(content)) {
-      isConfirmed = true;
-      writeRecord();
+    } else if (record.isOriginal(content)) {
+      hasMatchingRecord = config.trustsRecord() && generations.reachesRecord(content.generations());
     } else {
       LOG.info(
-          "The shared-memory record has expired or is a copy, so the other certifiers must confirm this disk.");
+          "The shared-memory record is a copy, so the other certifiers must confirm this disk.");
     }
   }
 
@@ -262,7 +291,7 @@ public final class NodeStorage implements Closeable {
   private void writeRecord() throws IOException {
     synchronized (recordLock) {
       if (isConfirmed) {
-        record.writeState(new AcknowledgedState(voter, lastLogId));
+        record.writeState(new AcknowledgedState(voter, lastLogId), generations);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.lazyrep.certifier.consensus.storage;
 
 import io.lazyrep.certifier.consensus.restart.AcknowledgedState;
+import io.lazyrep.certifier.consensus.restart.Generations;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.Closeable;
@@ -14,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
@@ -27,18 +27,17 @@ import org.slf4j.LoggerFactory;
  * never fsynced, so it must be on a memory file system: after a power loss an older record could
  * vouch for an old disk.
  *
- * <p>The record is also old if the node has run elsewhere since, or if the file was restored from a
- * copy. So it expires, and it is void if anything but {@link #writeState} has changed the file.
+ * <p>The record is also old if the node has run elsewhere since, which its generations reveal, or
+ * if the file was restored from a copy. So it is void if anything but {@link #writeState} has
+ * changed the file.
  */
 final class SharedMemoryRecord implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedMemoryRecord.class);
   private static final Codec<Content> CODEC = Codec.of(Content.class);
 
-  /** Records without timestamps have no such prefix, and are ignored. */
+  /** Records without generations have no such prefix, and are ignored. */
   private static final byte[] FORMAT_PREFIX =
-      "lazyrep-record-2".getBytes(StandardCharsets.US_ASCII);
-
-  private static final int RENEWALS_PER_LIFETIME = 30;
+      "lazyrep-record-3".getBytes(StandardCharsets.US_ASCII);
 
   /** The kernel's file times are coarser than its clock. */
   private static final long MAX_CHANGE_DELAY_MILLIS = 100;
@@ -46,22 +45,15 @@ final class SharedMemoryRecord implements Closeable {
   private static final Set<OpenOption> OPEN_OPTIONS =
       Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
 
-  /**
-   * The wall clock can be set back, and the monotonic one stops while the machine is suspended, so
-   * each limits the age. On Linux, all processes share the origin of {@link System#nanoTime}.
-   */
-  record Content(long wallMillis, long monotonicNanos, AcknowledgedState state) {}
+  record Content(long wallMillis, AcknowledgedState state, Generations generations) {}
 
   private final Path file;
-  private final Duration lifetime;
   private final boolean isUsable;
   private @Nullable FileChannel channel;
-  private volatile long lastWriteNanos = System.nanoTime();
 
   /** Without a usable file nothing is recorded, and each restart is unconfirmed. */
   SharedMemoryRecord(StorageConfig config) throws IOException {
     this.file = config.sharedMemoryFile();
-    this.lifetime = config.recordLifetime();
     Path directory = Objects.requireNonNull(file.getParent());
     this.isUsable =
         Files.isWritable(directory)
@@ -90,25 +82,14 @@ final class SharedMemoryRecord implements Closeable {
         : null;
   }
 
-  /** Whether {@code content} may confirm a disk. An old record can still show that one is older. */
-  boolean isCurrent(Content content) throws IOException {
+  /** A copy must not confirm a disk, but can still show that one is older. */
+  boolean isOriginal(Content content) throws IOException {
     // No copy can preserve the inode's change time.
     long changeMillis = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
-    return Math.abs(changeMillis - content.wallMillis()) <= MAX_CHANGE_DELAY_MILLIS
-        && isWithinLifetime(Duration.ofMillis(System.currentTimeMillis() - content.wallMillis()))
-        && isWithinLifetime(Duration.ofNanos(System.nanoTime() - content.monotonicNanos()));
+    return Math.abs(changeMillis - content.wallMillis()) <= MAX_CHANGE_DELAY_MILLIS;
   }
 
-  private boolean isWithinLifetime(Duration age) {
-    return !age.isNegative() && age.compareTo(lifetime) < 0;
-  }
-
-  /** May be called from any thread. */
-  boolean isRenewalDue() {
-    return System.nanoTime() - lastWriteNanos > lifetime.toNanos() / RENEWALS_PER_LIFETIME;
-  }
-
-  void writeState(AcknowledgedState state) throws IOException {
+  void writeState(AcknowledgedState state, Generations generations) throws IOException {
     if (!isUsable) {
       return;
     }
@@ -119,8 +100,7 @@ final class SharedMemoryRecord implements Closeable {
               OPEN_OPTIONS,
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
-    lastWriteNanos = System.nanoTime();
-    byte[] content = CODEC.encode(new Content(System.currentTimeMillis(), lastWriteNanos, state));
+    byte[] content = CODEC.encode(new Content(System.currentTimeMillis(), state, generations));
     byte[] payload = Arrays.copyOf(FORMAT_PREFIX, FORMAT_PREFIX.length + content.length);
     System.arraycopy(content, 0, payload, FORMAT_PREFIX.length, content.length);
     RecordFiles.writeFully(channel, FileOperations.addChecksum(payload), 0);

@@ -1,20 +1,20 @@
 package io.lazyrep.certifier.consensus.storage;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 
 /**
  * Where and how a node stores its Raft state.
  *
  * @param sharedMemoryFile outside the data directory, on a tmpfs
- * @param recordLifetime how long after its last write {@code sharedMemoryFile} confirms a disk
+ * @param trustsRecord whether {@code sharedMemoryFile} may confirm a disk
  * @param nodeIds all certifiers
  */
 public record StorageConfig(
     Path dataDirectory,
     Path sharedMemoryFile,
-    Duration recordLifetime,
+    boolean trustsRecord,
+    String nodeId,
     List<String> nodeIds,
     int segmentBytes,
     FileOpener opener) {
@@ -28,6 +28,10 @@ public record StorageConfig(
 
   Path getVoterFile() {
     return getRaftDirectory().resolve("voter");
+  }
+
+  Path getGenerationFile() {
+    return getRaftDirectory().resolve("generations");
   }
 
   public Path getSnapshotDirectory() {

@@ -9,15 +9,18 @@ import java.util.Set;
 
 /**
  * One incarnation of a textbook Raft node with pre-votes, around the production {@link
- * RestartRule}, {@link VoterState} and {@link AcknowledgedState}. A log is the list of its entries'
- * terms. As in JRaft, a leader replicates and may commit entries before its own fsync.
+ * RestartRule}, {@link GenerationRule}, {@link VoterState} and {@link AcknowledgedState}. A log is
+ * the list of its entries' terms. As in JRaft, a leader replicates and may commit entries before
+ * its own fsync.
  */
 final class ModelNode {
   /** What survives a restart. */
   static final class Machine {
     VoterState voter = VoterState.FORMATTED;
     List<Long> log = List.of();
+    Generations generations = Generations.NONE;
     AcknowledgedState record;
+    Generations recordedGenerations = Generations.NONE;
 
     EntryId getLastId() {
       return ModelNode.getLastId(log);
@@ -33,6 +36,11 @@ final class ModelNode {
   private final Machine machine;
   private final RuleDefect defect;
   private final RestartRule rule;
+
+  /** Null in a simulation of the floors alone. */
+  private GenerationRule generationRule;
+
+  private Floor firstFloor;
   private final List<Long> log;
   private final Set<String> preVoters = new HashSet<>();
   private final Set<String> voters = new HashSet<>();
@@ -49,12 +57,36 @@ final class ModelNode {
     this.defect = defect;
     this.rule = new RestartRule(simulation.getNodeCount() - 1, simulation.getRandom());
     this.log = new ArrayList<>(machine.log);
-    if (defect == RuleDefect.NO_PROBES) {
+    if (simulation.hasMoves()) {
+      startGenerationRule();
+    } else if (defect == RuleDefect.NO_PROBES) {
       confirm(new Floor(0, EntryId.ZERO));
     } else if (machine.record != null) {
       isConfirmed = machine.record.isReachedBy(machine.voter, this::containsEntry);
       setVoter(isConfirmed ? machine.voter : machine.voter.withLostData());
     }
+  }
+
+  private void startGenerationRule() {
+    boolean isRelevant =
+        machine.record != null
+            && !machine.generations.supersedesRecord(id, machine.recordedGenerations);
+    boolean isReached =
+        isRelevant
+            && machine.record.isReachedBy(machine.voter, this::containsEntry)
+            && !machine.voter.floor().equals(EntryId.MAX);
+    if (isRelevant && !isReached) {
+      setVoter(machine.voter.withLostData());
+    }
+    boolean hasRecord = isReached && machine.generations.reachesRecord(machine.recordedGenerations);
+    generationRule =
+        new GenerationRule(
+            id,
+            simulation.getNodeCount() - 1,
+            machine.generations,
+            hasRecord,
+            simulation.getRandom());
+    isConfirmed = hasRecord && defect == RuleDefect.TRUSTED_RECORD;
   }
 
   boolean isLeader() {
@@ -76,6 +108,10 @@ final class ModelNode {
 
   void sendProbes() {
     if (hasCaughtUp() || (isConfirmed && defect == RuleDefect.FIXED_FLOOR)) {
+      return;
+    }
+    if (needsGenerations()) {
+      sendGenerationProbes();
       return;
     }
     Probe probe = rule.createProbe();
@@ -179,12 +215,64 @@ final class ModelNode {
       singleRoundReports.forEach((from, old) -> rule.onProbeReply(from, rule.createProbe(), old));
       floor = rule.computeFloor(createReport());
     }
-    if (floor != null && !isConfirmed) {
+    if (floor != null && !isConfirmed && generationRule != null) {
+      if (firstFloor == null) {
+        firstFloor = floor;
+        sendGenerationProbes();
+      }
+    } else if (floor != null && !isConfirmed) {
       confirm(floor);
     } else if (floor != null && defect != RuleDefect.FIXED_FLOOR) {
       simulation.countEvent("lowered floor", !floor.lastId().isAtLeast(machine.voter.floor()));
       setVoter(machine.voter.withLowerFloor(floor.lastId()));
     }
+  }
+
+  private boolean needsGenerations() {
+    return !isConfirmed
+        && generationRule != null
+        && (generationRule.trustsRecord() || firstFloor != null);
+  }
+
+  private void sendGenerationProbes() {
+    GenerationProbe probe = generationRule.createProbe();
+    simulation.broadcast(
+        this,
+        peer -> {
+          peer.machine.generations = peer.machine.generations.withMinimum(id, probe.generation());
+          peer.setVoter(peer.machine.voter);
+          GenerationReport report =
+              peer.generationRule.createReport(peer.isConfirmed, peer.machine.generations);
+          simulation.sendReply(peer, this, () -> handleGenerationReply(peer.id, probe, report));
+        });
+  }
+
+  private void handleGenerationReply(
+      String peerId, GenerationProbe probe, GenerationReport report) {
+    boolean wasTrusted = generationRule.trustsRecord();
+    generationRule.onProbeReply(peerId, probe, report);
+    simulation.countEvent("outdated record", wasTrusted && !generationRule.trustsRecord());
+    if (!needsGenerations()) {
+      return;
+    }
+    long round = generationRule.createProbe().round();
+    Generations generations = generationRule.computeGenerations(machine.generations);
+    if (generations == null) {
+      if (generationRule.createProbe().round() > round) {
+        sendGenerationProbes();
+      }
+      return;
+    }
+    machine.generations =
+        defect == RuleDefect.NO_ADOPTION
+            ? machine.generations.withMinimum(id, generations.getGeneration(id))
+            : generations;
+    simulation.countEvent("current record", firstFloor == null);
+    if (firstFloor != null) {
+      confirm(firstFloor);
+    }
+    isConfirmed = true;
+    setVoter(machine.voter);
   }
 
   private void confirm(Floor floor) {
@@ -295,6 +383,7 @@ final class ModelNode {
     machine.voter = voter;
     if (isConfirmed) {
       machine.record = new AcknowledgedState(voter, getLastId(machine.log));
+      machine.recordedGenerations = machine.generations;
     }
   }
 

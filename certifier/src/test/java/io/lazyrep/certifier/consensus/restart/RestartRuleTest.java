@@ -3,13 +3,16 @@ package io.lazyrep.certifier.consensus.restart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The system property {@code lazyrep.seed_count} makes the simulation run longer. */
@@ -39,6 +42,42 @@ class RestartRuleTest {
           .doesNotThrowAnyException();
     }
     assertThat(eventCounts).containsKeys("recovery of a rebuilding majority", "unrecoverable loss");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "5, false", "3, true", "5, true"})
+  void keepsRaftSafeAndLiveWhileNodesMove(int nodeCount, boolean hasOverlappingRebuilds) {
+    Map<String, Integer> eventCounts = new HashMap<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var simulation =
+          new RestartSimulation(seed, nodeCount, RuleDefect.NONE, eventCounts).withMoves();
+      assertThatCode(
+              hasOverlappingRebuilds ? simulation::runWithOverlappingRebuilds : simulation::run)
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
+    assertThat(eventCounts)
+        .containsKeys(
+            "current record",
+            hasOverlappingRebuilds ? "unrecoverable loss" : "outdated record",
+            "election",
+            "barrier");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRUSTED_RECORD", "NO_ADOPTION"})
+  void simulationFindsLostCommitWhileNodesMove(RuleDefect defect) {
+    boolean isFound =
+        IntStream.range(0, 20_000)
+            .mapToObj(
+                seed ->
+                    catchThrowable(
+                        new RestartSimulation(seed, 3, defect, new HashMap<>()).withMoves()::run))
+            .anyMatch(
+                violation ->
+                    violation != null
+                        && violation.getMessage().equals("a new leader lacks a committed entry"));
+    assertThat(isFound).isTrue();
   }
 
   @Test

@@ -30,13 +30,27 @@ final class RestartSimulation {
 
   private record Message(String senderId, String receiverId, int dueStep, Runnable delivery) {}
 
-  private record DiskImage(VoterState voter, List<Long> log) {}
+  private record DiskImage(VoterState voter, List<Long> log, Generations generations) {
+    static final DiskImage EMPTY =
+        new DiskImage(VoterState.FORMATTED.withLostData(), List.of(), Generations.NONE);
+
+    DiskImage(ModelNode.Machine machine) {
+      this(machine.voter, machine.log, machine.generations);
+    }
+
+    void restoreTo(ModelNode.Machine machine) {
+      machine.voter = voter;
+      machine.log = log;
+      machine.generations = generations;
+    }
+  }
 
   private final SplittableRandom random;
   private final RuleDefect defect;
   private final Map<String, Integer> eventCounts;
   private final List<String> ids;
   private final Map<String, ModelNode.Machine> machines = new HashMap<>();
+  private final Map<String, ModelNode.Machine> formerMachines = new HashMap<>();
   private final Map<String, ModelNode> nodes = new HashMap<>();
   private final Map<String, List<DiskImage>> diskImages = new HashMap<>();
   private final Set<String> badDiskIds = new HashSet<>();
@@ -47,6 +61,7 @@ final class RestartSimulation {
   private int step;
   private boolean hasFaults = true;
   private boolean hasOverlappingRebuilds;
+  private boolean hasMoves;
 
   private final int crashPercent;
   private final int electionPercent;
@@ -81,9 +96,23 @@ final class RestartSimulation {
     run();
   }
 
+  /**
+   * Adds the {@link GenerationRule}, and moves each node between two machines, each with a disk and
+   * a record. The node takes its disk along, or finds the one that it left there.
+   */
+  RestartSimulation withMoves() {
+    hasMoves = true;
+    return this;
+  }
+
+  boolean hasMoves() {
+    return hasMoves;
+  }
+
   void run() {
     for (String id : ids) {
       machines.put(id, new ModelNode.Machine());
+      formerMachines.put(id, new ModelNode.Machine());
       diskImages.put(id, new ArrayList<>());
       nodes.put(id, new ModelNode(this, id, machines.get(id), defect));
     }
@@ -241,29 +270,37 @@ final class RestartSimulation {
   }
 
   private void restartNode(String id) {
-    ModelNode.Machine machine = machines.get(id);
     badDiskIds.removeIf(badId -> nodes.get(badId).hasCaughtUp());
-    if (isChosen(50)) {
+    DiskImage formerDisk = hasMoves && isChosen(50) ? moveNode(id) : null;
+    ModelNode.Machine machine = machines.get(id);
+    if (isChosen(hasMoves ? 15 : 50)) {
       machine.record = null;
     }
     if (hasOverlappingRebuilds) {
       if (step > FIRST_WIPE_STEP
           && isChosen(60)
           && !isMajority(countMachines(EntryId.MAX::equals) + 1)) {
-        machine.voter = VoterState.FORMATTED.withLostData();
-        machine.log = List.of();
+        DiskImage.EMPTY.restoreTo(machine);
       }
     } else if (isChosen(60) && (badDiskIds.contains(id) || !isMajority(badDiskIds.size() + 1))) {
       DiskImage image =
           diskImages.get(id).isEmpty() || isChosen(30)
-              ? new DiskImage(VoterState.FORMATTED.withLostData(), List.of())
+              ? DiskImage.EMPTY
               : pickElement(diskImages.get(id));
-      machine.voter = image.voter();
-      machine.log = image.log();
+      (formerDisk != null && isChosen(70) ? formerDisk : image).restoreTo(machine);
       badDiskIds.add(id);
       countEvent("bad disk", true);
     }
     nodes.put(id, new ModelNode(this, id, machine, defect));
+  }
+
+  /** Moves the node with its disk, and returns the disk that the other machine had. */
+  private DiskImage moveNode(String id) {
+    ModelNode.Machine target = formerMachines.get(id);
+    DiskImage formerDisk = new DiskImage(target);
+    new DiskImage(machines.get(id)).restoreTo(target);
+    formerMachines.put(id, machines.put(id, target));
+    return formerDisk;
   }
 
   /** The dispatcher's barrier: the leader's answer, and a majority that has no higher term. */
@@ -315,12 +352,11 @@ final class RestartSimulation {
       }
       // Races need a crash right after a node has promised or committed something.
       ModelNode.Machine machine = machines.get(message.receiverId());
-      DiskImage before = new DiskImage(machine.voter, machine.log);
+      DiskImage before = new DiskImage(machine);
       int committedCount = committedLog.size();
       message.delivery().run();
       boolean hasChanged =
-          committedLog.size() > committedCount
-              || !before.equals(new DiskImage(machine.voter, machine.log));
+          committedLog.size() > committedCount || !before.equals(new DiskImage(machine));
       if (hasFaults && hasChanged && isChosen(crashPercent)) {
         diskImages.get(message.receiverId()).add(before);
         restartNode(message.receiverId());

@@ -16,5 +16,10 @@ enum RuleDefect {
   /** A floor is never lowered. This defect costs progress, not safety. */
   FIXED_FLOOR,
   /** A damaged node counts as such although another log reaches its floor. It costs progress. */
-  UNBOUNDED_LOSS
+  UNBOUNDED_LOSS,
+  /** A matching record confirms a disk at once. */
+  TRUSTED_RECORD,
+
+  /** A node that becomes confirmed stores only its own generation. */
+  NO_ADOPTION
 }
