@@ -109,6 +109,11 @@ public final class NodeStorage implements Closeable {
     return hasMatchingRecord;
   }
 
+  /** Makes the next incarnation start without a record. */
+  public void deleteRecord() throws IOException {
+    record.deleteFile();
+  }
+
   /**
    * Verifies the voter state, one log segment and one snapshot file. Successive calls, from one
    * thread, cycle through all files.
@@ -197,6 +202,9 @@ public final class NodeStorage implements Closeable {
 
   public void append(List<StoredEntry> entries) throws IOException {
     log.append(entries);
+    if (config.nodeIds().size() == 1) {
+      SyncedIndexFile.writeIndex(config, log.getLastIndex());
+    }
     setLastLogId(entries.get(entries.size() - 1).id());
   }
 
@@ -253,6 +261,12 @@ public final class NodeStorage implements Closeable {
           config.getRaftDirectory(),
           "the snapshot ends at index %d and the log starts at %d"
               .formatted(snapshotId.index(), log.getFirstIndex()));
+    }
+    long syncedIndex = SyncedIndexFile.readIndex(config);
+    if (Math.max(log.getLastIndex(), snapshotId.index()) < syncedIndex) {
+      throw new CorruptStorageException(
+          config.getLogDirectory(),
+          "it ends at index %d, expected %d".formatted(log.getLastIndex(), syncedIndex));
     }
     lastLogId = readEntryId(log.getLastIndex());
     // A killed process may have left the voter state or the generations in the page cache only.

@@ -106,6 +106,10 @@ final class SharedMemoryRecord implements Closeable {
     RecordFiles.writeFully(channel, FileOperations.addChecksum(payload), 0);
   }
 
+  void deleteFile() throws IOException {
+    Files.deleteIfExists(file);
+  }
+
   @Override
   public void close() throws IOException {
     if (channel != null) {

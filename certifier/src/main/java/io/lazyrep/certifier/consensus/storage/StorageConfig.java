@@ -34,6 +34,10 @@ public record StorageConfig(
     return getRaftDirectory().resolve("generations");
   }
 
+  Path getSyncedIndexFile() {
+    return getRaftDirectory().resolve("synced-index");
+  }
+
   public Path getSnapshotDirectory() {
     return getRaftDirectory().resolve("snapshots");
   }
