@@ -35,7 +35,7 @@ final class Prober {
   private final NodeStorage storage;
   private final RestartRule rule;
   private final GenerationRule generationRule;
-  private final CompletableFuture<Void> confirmation = new CompletableFuture<>();
+  private final CompletableFuture<Void> startPermission = new CompletableFuture<>();
   private final Set<String> pendingPeerIds = new TreeSet<>();
   private @Nullable Floor firstFloor;
   private volatile String detail = "waiting for the other certifiers";
@@ -53,9 +53,9 @@ final class Prober {
             new SecureRandom());
   }
 
-  /** Completes when the node is confirmed. */
-  CompletableFuture<Void> getConfirmation() {
-    return confirmation;
+  /** Completes once no floor will replace the term and vote, so that JRaft may read them. */
+  CompletableFuture<Void> getStartPermission() {
+    return startPermission;
   }
 
   /** Returns why the node is unconfirmed. From any thread. */
@@ -72,14 +72,22 @@ final class Prober {
         storage.updateVoter(voter -> voter.withLowerFloor(floor.lastId()));
       }
     }
-    if (storage.isConfirmed()) {
-      confirmation.complete(null);
+    if (storage.isConfirmed() || storage.hasMatchingRecord()) {
+      startPermission.complete(null);
     }
   }
 
   private void tryConfirmation() throws IOException {
     if (InjectedFault.SKIP_RESTART_RULE.isEnabled()) {
-      storage.confirm(new Floor(0, EntryId.ZERO), storage.getGenerations());
+      storage.confirm(
+          storage.hasMatchingRecord() ? null : new Floor(0, EntryId.ZERO),
+          storage.getGenerations());
+      return;
+    } else if (storage.hasMatchingRecord() && !generationRule.trustsRecord()) {
+      LOG.warn(
+          "This node has run elsewhere since its shared-memory record. Restarting without it.");
+      storage.deleteRecord();
+      context.stopped().complete(null);
       return;
     }
     detail = describeWait();

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One incarnation of a certifier's Raft node. It only takes part in probes until it is confirmed,
- * and then runs JRaft until it is stopped or its storage fails.
+ * and then runs JRaft until it is stopped or its storage fails. With a matching record, JRaft loads
+ * the snapshot meanwhile, but sends and receives no request.
  */
 public final class RaftNode implements PeerNetwork.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
@@ -75,9 +76,9 @@ public final class RaftNode implements PeerNetwork.Handler {
     context.network().setHandler(this);
     Cancellable ticker = reactor.scheduleRepeating(TICK_INTERVAL, this::handleTick);
     try {
-      CompletableFuture.anyOf(prober.getConfirmation(), context.stopped()).join();
+      CompletableFuture.anyOf(prober.getStartPermission(), context.stopped()).join();
       if (!context.stopped().isDone()) {
-        runConfirmed();
+        runRaft();
       }
     } finally {
       context.network().setHandler(null);
@@ -112,7 +113,7 @@ public final class RaftNode implements PeerNetwork.Handler {
 
   public @Nullable String getRecoveryDetail() {
     if (!context.storage().isConfirmed()) {
-      return prober.getDetail();
+      return (started == null ? "" : "no certifier leads; ") + prober.getDetail();
     }
     Started current = started;
     if (current == null) {
@@ -164,7 +165,7 @@ public final class RaftNode implements PeerNetwork.Handler {
               prober.answerProbe(peerId, probe.probe(), this::getLeaderLastId)));
     } else if (request instanceof PeerRequest.GenerationRequest probe) {
       responder.accept(prober.answerGenerationProbe(peerId, probe.probe()));
-    } else if (current == null) {
+    } else if (current == null || !context.storage().isConfirmed()) {
       responder.accept(new PeerResponse.Failure("the peer is not ready: " + getRecoveryDetail()));
     } else {
       current.handler().handleRequest(request, responder);
@@ -179,7 +180,7 @@ public final class RaftNode implements PeerNetwork.Handler {
     }
   }
 
-  private void runConfirmed() throws InterruptedException {
+  private void runRaft() throws InterruptedException {
     PeerId localId = PeerIds.toPeerId(context.nodeId());
     NodeManager.getInstance().addAddress(localId.getEndpoint());
     NodeImpl node = new NodeImpl(context.workers().getGroupId(), localId);

@@ -35,6 +35,8 @@ final class RequestSender {
   void sendRequest(String peerId, Object request, long timeoutMillis, InvokeCallback callback) {
     if (context.stopped().isDone()) {
       failLater(callback, "this node is stopping");
+    } else if (!context.storage().isConfirmed()) {
+      failLater(callback, "this node is unconfirmed");
     } else if (request instanceof RpcRequests.AppendEntriesRequest append) {
       PeerRequest body = new PeerRequest.AppendRequest(append.toByteArray());
       Consumer<PeerResponse> handler =
