@@ -293,6 +293,9 @@ BEGIN
             WHEN bounds <> '{}' THEN 'replace_bounds'
             ELSE 'repeat' END,
         replacement, TG_TAG] || bounds));
+    IF source ~* '\mreferences\M' THEN
+        PERFORM lazyrep_internal.record_referenced_indexes(start_id);
+    END IF;
 
     IF replacement IS NOT NULL THEN
         PERFORM lazyrep_internal.record_all_rows(target_id);

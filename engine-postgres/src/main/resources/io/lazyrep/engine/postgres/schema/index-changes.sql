@@ -264,3 +264,35 @@ BEGIN
     UPDATE pg_constraint SET convalidated = true WHERE conrelid = table_id AND conname = constraint_name;
     PERFORM lazyrep_internal.invalidate_table(table_id);
 END $$;
+
+-- Among equivalent unique indexes, a new foreign key uses the one with the lowest OID. Concurrent index
+-- commands run outside the log, so that order can differ among replicas. This records the origin's choice.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_referenced_indexes(start_id bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.record_agent_statement(format(
+        'SELECT lazyrep_internal.set_referenced_index(%L, %L, %L)', conrelid::regclass, conname, conindid::regclass))
+    FROM lazyrep_internal.own_tables t, LATERAL (SELECT xmin, cmin, * FROM pg_constraint WHERE conrelid = t.oid OFFSET 0) c
+    WHERE contype = 'f' AND lazyrep_internal.is_own_row(c.xmin) AND int8in(cidout(c.cmin)) > start_id
+        AND NOT lazyrep_internal.is_pending_index(conindid)
+        AND EXISTS (SELECT FROM pg_index
+            WHERE indrelid = confrelid AND indexrelid <> conindid AND indisunique AND indkey[0] = ANY (confkey));
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.set_referenced_index(
+    table_id regclass, constraint_name name, index_id regclass)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    constraint_id oid;
+    old_index_id oid;
+BEGIN
+    SELECT oid, conindid INTO STRICT constraint_id, old_index_id FROM pg_constraint
+    WHERE conrelid = table_id AND conname = constraint_name;
+    IF old_index_id <> index_id THEN
+        UPDATE pg_constraint SET conindid = index_id WHERE oid = constraint_id;
+        UPDATE pg_trigger SET tgconstrindid = index_id WHERE tgconstraint = constraint_id;
+        UPDATE pg_depend SET refobjid = index_id
+        WHERE classid = 'pg_constraint'::regclass AND objid = constraint_id
+            AND refclassid = 'pg_class'::regclass AND refobjid = old_index_id;
+    END IF;
+END $$;
