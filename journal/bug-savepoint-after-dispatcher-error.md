@@ -13,6 +13,9 @@ commands, such as an unknown prepared statement, interrupt no batch and stay rec
 releases its locks forbids a replay. `COPY` data waits for no claim. Callbacks from timers and shared objects enter a
 session through its `SessionGuard`, which ends only that connection. No attempt failed.
 
+A `SAVEPOINT` or `RELEASE` that fails in the backend ends the transaction too
+(`TransactionControlTest.aCancelledSavepointCommandEndsTheTransaction`).
+
 **Cost** (reasoned, not measured). A cancel request that arrives during a barrier, a claim or a replay ends the whole
 transaction, where PostgreSQL would end only the statement.
 
