@@ -202,4 +202,70 @@ class PostgresSessionTest {
       assertFails(connection, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "25001");
     }
   }
+
+  @Test
+  void aFailingHeldCursorPreventsTheCommit() throws SQLException {
+    cluster.execute("CREATE TABLE divisors (id int PRIMARY KEY)");
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "CREATE TEMP TABLE staging AS SELECT 7 AS id");
+      execute(connection, "BEGIN; INSERT INTO divisors VALUES (0)");
+      execute(connection, "DECLARE ratios CURSOR WITH HOLD FOR SELECT 1 / id FROM divisors");
+      assertFails(connection, "COMMIT", "22012");
+      execute(connection, "BEGIN; INSERT INTO divisors VALUES (1); INSERT INTO staging VALUES (8)");
+      assertFails(connection, "SET TRANSACTION READ ONLY; COMMIT", "0A000");
+      assertThat(queryValue(connection, "SELECT count(*) FROM divisors")).isEqualTo("0");
+      assertThat(queryValue(connection, "TABLE staging")).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void aHeldCursorKeepsItsPositionAcrossTheCommitOfAWrite() throws SQLException {
+    cluster.execute("CREATE TABLE fetches (row_count int)");
+    for (int fetchedCount = 0; fetchedCount <= 4; fetchedCount++) {
+      try (Connection connection = cluster.connect()) {
+        execute(connection, "BEGIN; INSERT INTO fetches VALUES (1)");
+        execute(
+            connection, "DECLARE numbers CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 3)");
+        execute(connection, "MOVE " + fetchedCount + " IN numbers; COMMIT");
+        assertThat(Sql.queryColumn(connection, "FETCH ALL FROM numbers"))
+            .isEqualTo(List.of("1", "2", "3").subList(Math.min(fetchedCount, 3), 3));
+      }
+    }
+  }
+
+  @Test
+  void idleTimeoutsSpareASessionThatWaitsForALock() throws Exception {
+    cluster.execute("CREATE TABLE fenced (id int)");
+    try (Connection holder = cluster.connect();
+        Connection waiter = cluster.connect();
+        Connection blockWaiter = cluster.connect()) {
+      execute(holder, "SELECT pg_advisory_lock(71)");
+      execute(waiter, "CREATE TEMP TABLE basket AS SELECT 7 AS id");
+      execute(blockWaiter, "CREATE TEMP TABLE basket AS SELECT 7 AS id");
+      execute(
+          blockWaiter, "SET idle_in_transaction_session_timeout = 3000; SET lock_timeout = '1min'");
+      execute(holder, "BEGIN; LOCK TABLE fenced");
+      var release =
+          Sql.startStatement(holder, "SELECT pg_sleep(5); COMMIT; SELECT pg_advisory_unlock(71)");
+      var block =
+          Sql.startStatement(blockWaiter, "BEGIN; SAVEPOINT first; LOCK TABLE fenced; COMMIT");
+      execute(waiter, "SET idle_session_timeout = 3000");
+      execute(waiter, "SELECT pg_advisory_lock(71)");
+      assertThat(queryValue(waiter, "TABLE basket")).isEqualTo("7");
+      assertThat(release.get()).isEmpty();
+      assertThat(block.get()).isEmpty();
+      assertThat(queryValue(blockWaiter, "TABLE basket")).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void anIdleTimeoutFromSetConfigEndsItsTransaction() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      execute(
+          connection,
+          "BEGIN; SELECT set_config('idle_in_transaction_session_timeout', '200', true), count(*) FROM pg_class");
+      Thread.sleep(2000);
+      assertFails(connection, "SELECT count(*) FROM pg_class", "25P03");
+    }
+  }
 }

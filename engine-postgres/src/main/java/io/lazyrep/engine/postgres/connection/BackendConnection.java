@@ -43,6 +43,7 @@ public final class BackendConnection {
   private boolean isSegmentEmpty = true;
   private int processId;
   private boolean isOutputPaused;
+  private boolean suppressesIdleTimeouts;
   private boolean isCapturePaused;
 
   BackendConnection(Channel channel, ReplyRouter router) {
@@ -121,6 +122,7 @@ public final class BackendConnection {
   public CompletableFuture<QueryResult> executeScript(String sql) {
     ResultCollector collector = new ResultCollector(null, 'Z');
     FrontendMessages.writeQuery(addRequest(Request.QUERY, collector), encodeUtf8(sql));
+    stopIdleTimer();
     flush();
     return collector.getFuture();
   }
@@ -261,6 +263,7 @@ public final class BackendConnection {
 
   public void writeSync(ReplyHandler handler) {
     FrontendMessages.writeSync(addRequest(Request.SYNC, handler));
+    stopIdleTimer();
     segment++;
     isSegmentEmpty = true;
   }
@@ -299,6 +302,24 @@ public final class BackendConnection {
   /** Ends the connection with 53200 or 57P03 if the node's budget lacks memory for a message. */
   public void limitMemory() {
     router.limitMemory();
+  }
+
+  /** Keeps the server's idle timeouts from ending the backend, whatever their settings. */
+  public void suppressIdleTimeouts() {
+    suppressesIdleTimeouts = true;
+  }
+
+  /** Lets the server's idle timeouts apply until the next request. */
+  public void startIdleTimer() {
+    FrontendMessages.writeSync(addRequest(Request.SYNC, ReplyHandler.IGNORE));
+    flush();
+  }
+
+  /** The server starts the timer with ReadyForQuery, and stops it at any message. */
+  private void stopIdleTimer() {
+    if (suppressesIdleTimeouts) {
+      writeWithoutReply(FrontendMessages::writeFlush);
+    }
   }
 
   /** Stops or resumes reading. The backend blocks once the socket buffer is full. */

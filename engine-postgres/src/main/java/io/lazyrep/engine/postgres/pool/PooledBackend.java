@@ -100,6 +100,8 @@ public final class PooledBackend {
       Scheduler scheduler) {
     this.connection = connection;
     connection.limitMemory();
+    // A backend is also idle while its session waits elsewhere, so the dispatcher enforces them.
+    connection.suppressIdleTimeouts();
     this.login = login;
     this.pool = pool;
     this.monitor = monitor;

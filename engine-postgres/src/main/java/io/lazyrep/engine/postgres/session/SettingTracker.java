@@ -44,6 +44,7 @@ public final class SettingTracker {
   /** They travel with each transaction of the session. */
   private static final int MAX_SETTINGS_BYTES = 1 << 20;
 
+  private static final String IDLE_TIMEOUT = "idle_in_transaction_session_timeout";
   private static final String CUSTOM_SETTING_PREFIX = "setting:";
   private static final String ASSIGNMENT_SQL_STATE = "LZ101";
 
@@ -87,6 +88,9 @@ public final class SettingTracker {
   private boolean mayDefineAnyName;
   private boolean mayCreateTable;
   private boolean isProbed;
+
+  /** The assignments of {@link #IDLE_TIMEOUT}, less those by a top-level {@code SET}. */
+  private int nestedIdleTimeoutCount;
 
   public SettingTracker(SessionState state, SessionVariables variables, PooledBackend backend) {
     this.state = state;
@@ -172,6 +176,9 @@ public final class SettingTracker {
 
   /** Takes the server's report that the parameter {@code name} is assigned. */
   public void onAssignment(String name) {
+    if (name.equals(IDLE_TIMEOUT)) {
+      nestedIdleTimeoutCount++;
+    }
     // No later session could change temp_buffers.
     backend.isRetired |= name.equals(LOCAL_BUFFERS);
     if (name.equals("seed")) {
@@ -181,6 +188,13 @@ public final class SettingTracker {
     if (SettingChange.isCustom(name)) {
       addCustomName(name);
     }
+  }
+
+  /** Whether {@code set_config} or a routine may have set a timeout that the dispatcher lacks. */
+  public boolean hasNestedIdleTimeout() {
+    return nestedIdleTimeoutCount > 0
+        || nestedLocalNames.contains(IDLE_TIMEOUT)
+        || baselines.containsKey(IDLE_TIMEOUT);
   }
 
   /** Returns false if the probe would miss {@code change}, which a routine is about to execute. */
@@ -224,6 +238,9 @@ public final class SettingTracker {
   public void writeRecord(SettingChange change, ReplyHandler handler) {
     if (ClientSettings.isTransient(change.name())) {
       return;
+    }
+    if (change.name().equals(IDLE_TIMEOUT)) {
+      nestedIdleTimeoutCount--;
     }
     boolean resetsAll = change.name().equals(SettingChange.ALL);
     // The backend resets to its own defaults, and the client expects its startup parameters.

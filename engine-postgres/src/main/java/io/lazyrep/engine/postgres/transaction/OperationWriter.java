@@ -240,7 +240,11 @@ public final class OperationWriter {
     ReturningClause clause =
         captureMode == null
             ? null
-            : captureMode.beforeStatement(profile.kind(), facts, createHiddenHandler(index));
+            : captureMode.beforeStatement(
+                profile.kind(),
+                facts,
+                operation instanceof Operation.Bind bind && !bind.portal().isEmpty(),
+                createHiddenHandler(index));
     effects.beforeParse(profile, facts, context.getParsingKey());
     boolean isShared = effects.canSharePlan(facts) && !isRuleQuery(operation, profile, facts);
     String name =

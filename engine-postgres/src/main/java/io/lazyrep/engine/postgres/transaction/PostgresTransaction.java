@@ -417,6 +417,10 @@ public final class PostgresTransaction
     } else if (finishes) {
       completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     } else {
+      TransactionEffects effects = getWriter().getEffects();
+      if (effects.hasSessionEffects() && effects.getSettingTracker().hasNestedIdleTimeout()) {
+        connection.startIdleTimer();
+      }
       completeRun(new Outcome.Open(getWriter().getEffects().getCapture() != null, buildPreview()));
     }
   }

@@ -43,12 +43,17 @@ final class RowCaptureMode {
   /**
    * Must precede the first request for a statement, because even a Parse can run client code.
    * Returns the clause that the statement must get, if any.
+   *
+   * @param bindsNamedPortal whether FETCH or a routine could read the added column
    */
   @Nullable ReturningClause beforeStatement(
-      StatementKind kind, StatementFacts facts, ReplyHandler errorHandler) {
+      StatementKind kind,
+      StatementFacts facts,
+      boolean bindsNamedPortal,
+      ReplyHandler errorHandler) {
     hasOpaqueStatement |= facts.isOpaque();
     ReturningClause clause = facts.returningClause();
-    if (clause != null && canReturnLocksBesideTriggers(clause)) {
+    if (clause != null && !bindsNamedPortal && canReturnLocksBesideTriggers(clause)) {
       trustedFacts.add(facts);
       return clause;
     }
@@ -61,7 +66,9 @@ final class RowCaptureMode {
       return null;
     }
     boolean needsNoTriggers =
-        clause == null ? !facts.mayWriteRows() : state == State.RETURNING && isClientUtf8();
+        clause == null
+            ? !facts.mayWriteRows()
+            : state == State.RETURNING && isClientUtf8() && !bindsNamedPortal;
     if (needsNoTriggers) {
       trustedFacts.add(facts);
       return clause;

@@ -217,13 +217,24 @@ final class TransactionFinisher {
       return;
     }
     changes.keepLocks();
+    transaction.continueAfter(buildWriteset(changes), this::awaitResolve);
+  }
+
+  private void awaitResolve(@Nullable Writeset writeset) {
+    Outcome.Finished outcome = new Outcome.Finished(writeset, newSettings, true, true);
+    if (writeset == null) {
+      transaction.completeRun(outcome);
+      return;
+    }
+    boolean hasChanges = writeset.changes().length > 0;
     transaction.continueAfter(
-        buildWriteset(changes),
-        writeset -> {
-          if (writeset != null && writeset.changes().length > 0) {
+        backend.connection.query(
+            "SELECT lazyrep_internal.check_local_commit($1::pg_catalog.bool)", hasChanges),
+        checked -> {
+          if (hasChanges) {
             executor.getApplyCoordinator().addPendingCommit(transaction, writeset);
           }
-          transaction.completeRun(new Outcome.Finished(writeset, newSettings, true, true));
+          transaction.completeRun(outcome);
         });
   }
 
