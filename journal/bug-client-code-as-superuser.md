@@ -31,11 +31,17 @@ Reading the scripts showed one more way. PL/pgSQL resolves the types of variable
 called `encode_fields` first, with its own domain `text` in the search path, had that domain's check run for the superuser.
 `function-guards.sql` now revokes every function with such a variable from `PUBLIC`.
 
+Two connections also worked beside the applier with an outdated catalog. An early apply now stops if a table that it
+writes gains client code or is replaced, and its transaction gets `40001` or is applied at its commit. `ImageReader` locks a
+table and checks its column types before the superuser reads a binary image.
+
 ## Cost and test
 
 Reasoned, not measured: a scan copies its result twice more, and a commit with row locks starts two subtransactions for each
-table. A table with client functions in statistics loses parallel apply and prefetching. A transaction that becomes
+table. A table with client functions in statistics loses parallel apply and prefetching, and each key derivation runs one more
+statement. A transaction that becomes
 read-only after it has locked rows gets `0A000` if its scan needs the view.
 
 `AgentIsolationTest` puts a function that reports its role and context into 14 kinds of definitions, and runs DML, locks,
-`COPY`, DDL, `verify` and a backup in a seeded order. Both of its tests fail without the fix.
+`COPY`, DDL, `verify` and a backup in a seeded order. It also pauses an early apply during `CREATE STATISTICS`.
+`CapturePrivilegeTest` changes a column's type before a key derivation. Each of these fails without the fix.

@@ -3,6 +3,7 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.PostgresSettings;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,13 @@ import org.postgresql.util.PSQLWarning;
 class AgentIsolationTest {
   @RegisterExtension
   static final SharedClusters CLUSTERS =
-      new SharedClusters(builder -> builder.replicas(2).certifiers(1).dispatchers(1));
+      new SharedClusters(
+          builder ->
+              builder
+                  .replicas(2)
+                  .certifiers(1)
+                  .dispatchers(1)
+                  .set(PostgresSettings.LARGE_TRANSACTION_KB.key(), 1024));
 
   private static final long SEED = 20;
 
@@ -203,6 +211,34 @@ class AgentIsolationTest {
     }
     cluster.runOnDirectory("verify").requireSuccess();
     cluster.runOnDirectory("backup", "--to=" + directory.resolve("backup")).requireSuccess();
+  }
+
+  @Test
+  void earlyApplyNoticesNewExpressions() throws Exception {
+    // The check pauses the early apply until its replica has the statistics object.
+    cluster.execute(
+        """
+        CREATE FUNCTION pause(id int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+          IF id = 1 AND current_setting('session_replication_role') = 'replica' THEN
+            RAISE LOG 'early apply has paused';
+            WHILE NOT public.has_statistics() LOOP PERFORM pg_sleep(0.02); END LOOP;
+          END IF;
+          RETURN true;
+        END $$;
+        CREATE FUNCTION has_statistics() RETURNS boolean LANGUAGE plpgsql
+          AS $$ BEGIN RETURN EXISTS (SELECT FROM pg_statistic_ext WHERE stxname = 'late'); END $$;
+        CREATE TABLE earlier (id int PRIMARY KEY CHECK (pause(id)), note text);
+        CREATE TABLE later (id int PRIMARY KEY, n int); INSERT INTO later VALUES (1, 1)""");
+    try (Connection connection = cluster.connect()) {
+      CompletableFuture<String> outcome =
+          Sql.startStatement(
+              connection,
+              "INSERT INTO earlier SELECT generate_series(1, 2000), repeat('x', 1000); UPDATE later SET n = 2");
+      cluster.waitUntil(
+          "the pause", () -> cluster.readLog("replica-1").contains("early apply has paused"));
+      cluster.execute("CREATE STATISTICS late ON (n + probe(0)) FROM later");
+      assertThat(outcome.get()).isIn("", "40001");
+    }
   }
 
   @Test

@@ -86,6 +86,7 @@ public final class ReplicatedDatabase {
       @Nullable LargeContext large) {
     Map<String, String> keySettings = SessionSettings.createAgentSettings();
     keySettings.put("lock_timeout", KEY_LOCK_TIMEOUT);
+    keySettings.put("default_transaction_isolation", "read committed");
     keySettings.put("max_stack_depth", KEY_STACK_DEPTH);
     return SchemaInstaller.createDatabase(connector, cluster)
         .thenCompose(created -> connector.connectAsSuperuser(keySettings))

@@ -1,7 +1,11 @@
 package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lazyrep.core.writeset.Writeset;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +52,33 @@ class CapturePrivilegeTest {
     assertThat(PAIR.queryRows("TABLE t")).containsExactly("1");
     assertThat(PAIR.queryRows("SELECT relchecks FROM pg_class WHERE relname = 't'"))
         .containsExactly("1");
+  }
+
+  @Test
+  void keyDerivationReadsNoImageAsANewerType() {
+    PAIR.commit(
+        "CREATE DOMAIN checked AS text CHECK (1 / length(VALUE) >= 0)",
+        "CREATE TABLE t (name text, note text)",
+        "CREATE UNIQUE INDEX ON t (lower(name))");
+    Writeset change = PAIR.second.capture("ALTER TABLE t ALTER note TYPE checked");
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<Void> applied =
+        start.thenRunAsync(() -> PAIR.apply(PAIR.first, List.of(change)));
+    // The applier waits for the client's rollback, and so commits during the derivation.
+    Runnable queueChange =
+        () -> {
+          start.complete(null);
+          while (PAIR.first
+              .queryRows("SELECT 1 FROM pg_lock_status() WHERE NOT granted")
+              .isEmpty()) {
+            PAIR.first.execute("SELECT pg_sleep(0.01)");
+          }
+        };
+    // The domain's check, which the superuser must not run, would reject the empty note.
+    assertThatThrownBy(() -> PAIR.first.capture(queueChange, "INSERT INTO t VALUES ('a', '')"))
+        .hasMessageStartingWith("40001");
+    applied.join();
+    PAIR.apply(PAIR.second, List.of(change));
   }
 
   @Test

@@ -211,7 +211,12 @@ public final class Applier {
         job -> {
           job.enqueue("BEGIN");
           return CatalogLoader.reload(job, getCatalog())
-              .thenAccept(catalog -> planner = new RowPlanner(catalog));
+              .thenCompose(
+                  catalog -> {
+                    earlyApplier.enqueueOutdatedApplyStops(job, getCatalog(), catalog);
+                    planner = new RowPlanner(catalog);
+                    return job.sync();
+                  });
         });
   }
 
@@ -607,6 +612,11 @@ public final class Applier {
               if (changesSchema) {
                 discardRowStatements();
                 nameHashes.recordReplacement(getCatalog().getObjectNamesHash(), target.version());
+                earlyApplier.enqueueOutdatedApplyStops(
+                    transaction, getCatalog(), newPlanner.getCatalog());
+                if (!newPlanner.getCatalog().hasRowTypesOf(getCatalog())) {
+                  transaction.enqueue("SELECT lazyrep_internal.exclude_row_type_readers()");
+                }
                 // Before the commit, so that no snapshot is ever newer than the catalog.
                 planner = newPlanner;
                 schemaVersion = target.version();

@@ -10,6 +10,8 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
@@ -144,6 +146,34 @@ public final class EarlyApplier {
     for (CommittedWriteset writeset : batch) {
       if (LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Retain retain) {
         retainTransactions(retain.openIds());
+      }
+    }
+  }
+
+  /**
+   * Stops the unfinished applies whose statements could run client code of {@code newer} as the
+   * superuser. It adds statements to the segment of {@code connection} that wait for their end.
+   */
+  void enqueueOutdatedApplyStops(BackendConnection connection, Catalog older, Catalog newer) {
+    for (OpenTransaction open : transactions.values()) {
+      EarlyApply apply = open.apply;
+      if (apply == null || apply.getApplied().isDone()) {
+        continue;
+      }
+      apply.addOutdatedTables(
+          older.getTables().stream()
+              .filter(
+                  table -> {
+                    Table current = newer.findTable(table.name());
+                    return current == null || !current.acceptsStatementsOf(table);
+                  })
+              .map(Table::name)
+              .toList());
+      if (apply.usesOutdatedTable()) {
+        // A backend whose socket is closed still runs its statement for a while.
+        connection.enqueue(
+            "SELECT lazyrep_pg_terminate_backend($1::int4, 10000)", apply.getProcessId());
+        apply.close();
       }
     }
   }

@@ -2,15 +2,19 @@ package io.lazyrep.engine.postgres.apply;
 
 import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.Chunks;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -33,11 +37,12 @@ final class EarlyApply {
   private final long largeId;
   private final Executor eventLoop;
   private final CompletableFuture<Void> applied = new CompletableFuture<>();
+  private final Set<TableName> usedTables = new HashSet<>();
+  private final Set<TableName> outdatedTables = new HashSet<>();
   private @Nullable BackendConnection connection;
   private @Nullable StepRunner runner;
   private CompletableFuture<Void> nextPartArrival = CompletableFuture.completedFuture(null);
   private int storedPartCount;
-  private boolean hasRows;
   private boolean isClosed;
 
   EarlyApply(long largeId, int storedPartCount, Executor eventLoop) {
@@ -55,7 +60,7 @@ final class EarlyApply {
         .exceptionallyCompose(
             failure -> {
               if (isClosed
-                  || !hasRows
+                  || usedTables.isEmpty()
                   || !(Futures.unwrap(failure) instanceof PostgresException error)
                   || error.isConnectionFailure()) {
                 return CompletableFuture.failedFuture(failure);
@@ -111,6 +116,15 @@ final class EarlyApply {
     return connection == null ? 0 : connection.getProcessId();
   }
 
+  /** Makes it fail at its first later rows of one of {@code tables}. */
+  void addOutdatedTables(List<TableName> tables) {
+    outdatedTables.addAll(tables);
+  }
+
+  boolean usesOutdatedTable() {
+    return !Collections.disjoint(usedTables, outdatedTables);
+  }
+
   /** With {@code Integer.MAX_VALUE}, a missing part is a failure. */
   void setStoredPartCount(int partCount) {
     storedPartCount = partCount;
@@ -160,7 +174,14 @@ final class EarlyApply {
       reading
           .thenCompose(
               chunk -> {
-                hasRows |= chunk.steps().stream().anyMatch(Step.Rows.class::isInstance);
+                for (Step step : chunk.steps()) {
+                  if (step instanceof Step.Rows rows) {
+                    usedTables.add(rows.table());
+                  }
+                }
+                if (usesOutdatedTable()) {
+                  throw createRollbackError();
+                }
                 CompletableFuture<Chunk> next = chunk.isLast() ? null : readChunk();
                 CompletableFuture<Void> running =
                     Futures.forEachInOrder(chunk.steps(), bulk::runStep);

@@ -105,8 +105,7 @@ public final class IndexKeyVerifier {
 
   private CompletableFuture<Void> verifyChunk(Table table, String query, List<byte[]> chunk) {
     Call call = ImageArrays.bindImages(table, query, chunk, true);
-    return connection
-        .query(call.sql(), call.parameters())
+    return ImageReader.runCall(connection, table, call)
         .thenAccept(
             result -> {
               if (result.getOnlyRow().getNullableBytes(0) != null) {

@@ -61,8 +61,7 @@ public final class KeyDeriver {
             ImageArrays.splitIntoChunks(images),
             chunk -> {
               Call call = ImageArrays.bindImages(table, statement, chunk, true);
-              return connection
-                  .query(call.sql(), call.parameters())
+              return ImageReader.runCall(connection, table, call)
                   .thenAccept(
                       result -> {
                         ByteBuffer records = ByteBuffer.wrap(result.getOnlyRow().getBytes(0));

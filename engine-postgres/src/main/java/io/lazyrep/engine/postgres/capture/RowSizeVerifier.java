@@ -132,7 +132,7 @@ public final class RowSizeVerifier {
         ImageArrays.splitIntoChunks(images),
         chunk -> {
           Call call = ImageArrays.bindImagesToScript(table, script, chunk);
-          return connection.query(call.sql(), call.parameters());
+          return ImageReader.runCall(connection, table, call);
         });
   }
 

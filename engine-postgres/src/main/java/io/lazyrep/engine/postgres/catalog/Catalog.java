@@ -141,6 +141,18 @@ public final class Catalog {
             });
   }
 
+  /** Whether the name of each table of {@code older} still denotes the same column types. */
+  public boolean hasRowTypesOf(Catalog older) {
+    for (Table table : older.getTables()) {
+      Table current = findTable(table.name());
+      if (current == null
+          || !(current.equals(table) || current.listTypeOids().equals(table.listTypeOids()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * Returns the root names of the tables whose older writesets are invalid under {@code newer}:
    * their names or conflict keys differ, or their rows can hold a name that no longer exists.

@@ -68,6 +68,17 @@ public record Table(
         keys);
   }
 
+  /** Whether the statements for {@code older} run no client code of this table as the superuser. */
+  public boolean acceptsStatementsOf(Table older) {
+    return oid == older.oid
+        && (older.needsOwnerRights || !needsOwnerRights)
+        && (older.hasTextImages || !hasTextImages);
+  }
+
+  public List<Long> listTypeOids() {
+    return columns.stream().map(Column::typeOid).toList();
+  }
+
   boolean hasObjectReferences() {
     return columns.stream().anyMatch(Column::hasObjectReferences);
   }
@@ -132,6 +143,7 @@ public record Table(
    */
   public record Column(
       String name,
+      long typeOid,
       boolean isGenerated,
       boolean isVirtual,
       boolean isAlwaysIdentity,
@@ -145,7 +157,14 @@ public record Table(
 
     private Column toCopied() {
       return new Column(
-          name, isVirtual, isVirtual, isAlwaysIdentity, isArray, hasObjectReferences, imageCast);
+          name,
+          typeOid,
+          isVirtual,
+          isVirtual,
+          isAlwaysIdentity,
+          isArray,
+          hasObjectReferences,
+          imageCast);
     }
   }
 

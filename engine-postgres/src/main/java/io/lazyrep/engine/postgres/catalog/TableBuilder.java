@@ -113,6 +113,7 @@ final class TableBuilder {
   private Table.Column buildColumn(Attribute attribute) {
     return new Table.Column(
         attribute.name(),
+        attribute.typeOid(),
         attribute.isGenerated(),
         attribute.isVirtual(),
         attribute.isAlwaysIdentity(),

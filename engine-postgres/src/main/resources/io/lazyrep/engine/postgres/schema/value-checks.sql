@@ -119,3 +119,20 @@ EXCEPTION WHEN SQLSTATE 'LZ002' THEN
         RAISE;
     END IF;
 END $$;
+
+-- The applier calls it directly before it commits a change of a row type.
+CREATE OR REPLACE FUNCTION lazyrep_internal.exclude_row_type_readers() RETURNS void
+LANGUAGE plpgsql AS 'BEGIN PERFORM lazyrep_pg_advisory_xact_lock(0, 0); END';
+
+-- Fails unless the table's columns have the types, and keeps them so. It needs READ COMMITTED. A table
+-- lock would wait for the client's own LOCK TABLE.
+CREATE OR REPLACE FUNCTION lazyrep_internal.lock_row_type(table_name text, type_ids oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_pg_advisory_xact_lock_shared(0, 0);
+    IF type_ids <> ARRAY(SELECT atttypid FROM pg_attribute
+        WHERE attrelid = table_name::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
+    THEN
+        RAISE serialization_failure USING MESSAGE = 'a concurrent schema change has changed its columns';
+    END IF;
+END $$;
