@@ -8,8 +8,6 @@ import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
-import io.lazyrep.engine.postgres.changes.Changes;
-import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -38,25 +36,38 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
- * Two servers whose OIDs differ, with the test in the place of the certifier. Each test starts with
- * an empty schema {@code public}.
+ * Two servers whose OID counters differ, with the test in the place of the certifier. Each test
+ * starts with an empty schema {@code public}.
  */
 final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterAllCallback {
   /** One server with a client connection. */
   static final class Node {
     final TestPostgres server;
     final Connector connector;
-    final ReplicatedDatabase database;
+    ReplicatedDatabase database;
     final BackendConnection client;
 
     private Node(Path directory) throws IOException, InterruptedException {
       server = new TestPostgres(directory);
       connector = server.createConnector("lazyrep");
-      database =
-          server.await(
-              () -> ReplicatedDatabase.open(connector, TestPostgres.createCluster(Map.of())));
+      database = openDatabase();
       client =
           server.await(() -> connector.connect("lazyrep", Map.of(SessionSettings.IS_AGENT, "on")));
+    }
+
+    private ReplicatedDatabase openDatabase() {
+      return server.await(
+          () -> ReplicatedDatabase.open(connector, TestPostgres.createCluster(Map.of())));
+    }
+
+    /** Repeats what a start of the engine does to the database. */
+    void reopenDatabase() {
+      server.await(
+          () -> {
+            database.close();
+            return CompletableFuture.completedFuture(true);
+          });
+      database = openDatabase();
     }
 
     QueryResult execute(String sql) {
@@ -149,18 +160,13 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
   /** Runs a transaction on the first replica, and applies it to both. */
   Writeset commit(String... statements) {
     Writeset captured = first.capture(statements);
-    // Without the alignment, which a replica may be unable to follow, the OIDs of types differ.
-    List<Step> steps =
-        Changes.decode(captured.changes()).steps().stream()
-            .filter(step -> !(step instanceof Step.AlignOids))
-            .toList();
     Writeset writeset =
         new Writeset(
             captured.snapshotVersion(),
             captured.changesSchema(),
             captured.tables(),
             List.of(),
-            new Changes(steps).encode());
+            captured.changes());
     apply(first, List.of(writeset));
     apply(second, List.of(writeset));
     return writeset;

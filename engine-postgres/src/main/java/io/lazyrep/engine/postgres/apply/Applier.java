@@ -438,9 +438,7 @@ public final class Applier {
    */
   public CompletableFuture<Set<String>> runTrial(
       Changes changes, long byteCount, long snapshotVersion, SchemaHash expectedHash) {
-    // A rollback does not restore the OID counter.
-    List<Step> steps =
-        changes.steps().stream().filter(step -> !(step instanceof Step.AlignOids)).toList();
+    List<Step> steps = changes.steps();
     Set<String> invalidatedTables = new TreeSet<>();
     CompletableFuture<Void> trial =
         submitJob(

@@ -66,13 +66,6 @@ final class StepRunner {
         onlyAddsObjects = true;
       } else if (step instanceof Step.Confinement) {
         isConfined = true;
-      } else if (step instanceof Step.AlignOids alignment) {
-        previous =
-            previous.thenCompose(
-                done ->
-                    connection.query(
-                        "SELECT lazyrep_internal.advance_oid_counter($1::int8)",
-                        alignment.nextOid()));
       } else if (step instanceof Step.AgentStatement statement) {
         previous =
             previous.thenCompose(
@@ -80,7 +73,7 @@ final class StepRunner {
                   isPlannerStale = true;
                   return connection.executeScript(statement.sql());
                 });
-      } else {
+      } else if (!(step instanceof Step.AlignOids)) {
         while (index < steps.size() && isRowStep(steps.get(index))) {
           index++;
         }

@@ -85,9 +85,6 @@ record CaptureEvent(
   /** The backend will wait for {@link WalTracker#requestFlush}, to read its row locks. */
   static final char FLUSH_REQUEST = 'W';
 
-  /** In the place of the relation, the OID for {@code Step.AlignOids}. */
-  static final char NEXT_OID = 'O';
-
   /** A command that can change other objects than relations. */
   static final char GLOBAL_COMMAND = 'G';
 

@@ -99,7 +99,6 @@ final class StepBuilder {
             Optional.ofNullable(ddlSteps.get(event)).ifPresent(steps::add);
           }
         }
-        case CaptureEvent.NEXT_OID -> steps.add(0, new Step.AlignOids(oid));
         case CaptureEvent.SEARCH_PATH -> steps.add(0, new Step.Confinement());
         case CaptureEvent.NEW_OBJECTS -> steps.add(0, new Step.NewObjects());
         default -> {}

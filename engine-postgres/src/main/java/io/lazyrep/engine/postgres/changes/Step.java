@@ -29,10 +29,7 @@ public sealed interface Step {
   @Tag(0x66b8)
   record Ddl(String settings, String sql) implements Step {}
 
-  /**
-   * Advances the OID counter, so that the new types get the same OIDs on every replica whose
-   * counter is still below {@code nextOid}. Drivers cache type OIDs across connections.
-   */
+  /** Changes nothing. Only writesets of formats 1 to 3 contain it. */
   @Tag(0x41a6)
   record AlignOids(long nextOid) implements Step {}
 

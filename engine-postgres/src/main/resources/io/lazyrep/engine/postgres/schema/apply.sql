@@ -8,6 +8,7 @@ DECLARE
 BEGIN
     FOR function_id IN
         SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
+            'advance_oid_counter(bigint)',
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
             'require_lossless_text(anyelement, text)', 'run_as_owner(oid, text, anyelement, boolean)']) signature
     LOOP
@@ -321,16 +322,6 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.take_oid() RETURNS bigint LANGUAGE s
     SELECT pg_catalog.pg_nextoid('pg_catalog.pg_am', 'oid', 'pg_catalog.pg_am_oid_index')::bigint
 $$;
 
--- Uses up the OIDs below next_oid, unless that would take more than about a second.
-CREATE OR REPLACE FUNCTION lazyrep_internal.advance_oid_counter(next_oid bigint) RETURNS void
-LANGUAGE plpgsql AS $$
-BEGIN
-    IF next_oid - lazyrep_internal.take_oid() BETWEEN 2 AND 500000 THEN
-        WHILE lazyrep_internal.take_oid() < next_oid - 1 LOOP
-        END LOOP;
-    END IF;
-END $$;
-
 -- Runs DDL whose new relations get OIDs above first_id. A generated name, such as orders_pkey, gets a
 -- number if an uncommitted relation of a local transaction has it. Only then are those transactions
 -- aborted, and the DDL runs again.
@@ -381,6 +372,7 @@ BEGIN
     LOOP
         EXECUTE format('ALTER TABLE %s SET (fillfactor = %s)', table_id, fillfactor);
     END LOOP;
+    PERFORM lazyrep_internal.assign_object_ids(settings, first_id, last_id);
 END $$;
 
 -- Empties a table before DDL whose rows the log carries. The foreign keys to it become NOT VALID,

@@ -140,7 +140,8 @@ BEGIN
     THEN
         LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS SHARE MODE;
     END IF;
-    PERFORM lazyrep_internal.record_ddl_start(current_setting('lazyrep_internal.ddl_settings'),
+    PERFORM lazyrep_internal.record_ddl_start(
+        (current_setting('lazyrep_internal.ddl_settings')::jsonb || lazyrep_internal.propose_object_ids())::text,
         context IS NOT NULL, coalesce(context, current_query()));
 END $$;
 

@@ -78,17 +78,6 @@ BEGIN
         WHERE l.pid = lazyrep_pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
             AND l.mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock');
     END IF;
-    IF changes_schema AND NOT is_confined AND EXISTS (
-        SELECT FROM pg_type t JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
-        LEFT JOIN pg_class c ON c.oid = typrelid
-        WHERE t.oid >= 16384 AND lazyrep_internal.is_own_row(t.xmin) AND typarray <> 0
-            AND coalesce(relkind, 'c') = 'c')
-    THEN
-        -- The margin covers the OIDs that other replicas have used and this one has not.
-        RETURN QUERY SELECT 'O'::"char",
-            least(lazyrep_internal.take_oid() + 50000, 4294967295)::oid, last_command,
-            NULL::bytea, NULL::bytea;
-    END IF;
     IF changes_schema THEN
         RETURN QUERY SELECT 'Q'::"char", 0::oid, last_command,
             convert_to(format('SELECT lazyrep_internal.require_collations(%L)',

@@ -1,0 +1,209 @@
+-- Changes the object ids of relations and types. PostgreSQL lets only pg_upgrade choose them, so this
+-- updates every catalog row that holds one. An id map is a JSON object from old to new ids.
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.map_id(id oid, id_map jsonb) RETURNS oid
+LANGUAGE sql IMMUTABLE RETURN coalesce((id_map ->> id::text)::oid, id);
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.map_ids(ids oid[], id_map jsonb) RETURNS oid[]
+LANGUAGE sql IMMUTABLE STRICT AS $$
+    SELECT ARRAY(SELECT lazyrep_internal.map_id(id, id_map)
+        FROM unnest(ids) WITH ORDINALITY elements (id, element_number) ORDER BY element_number)
+$$;
+
+-- Takes exclusive locks with commands that change nothing. LOCK accepts only tables and views.
+CREATE OR REPLACE FUNCTION lazyrep_internal.lock_relations(relation_ids oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    statement text;
+BEGIN
+    FOR statement IN
+        SELECT CASE relkind
+            WHEN 'c' THEN format('ALTER TYPE %s DROP ATTRIBUTE IF EXISTS %I CASCADE', oid::regclass, gen_random_uuid())
+            ELSE format('ALTER TABLE ONLY %s OWNER TO %s', oid::regclass, relowner::regrole) END
+        FROM pg_class WHERE oid = ANY (relation_ids) AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
+
+-- Returns an UPDATE for each catalog with ids of relations or types. $1 and $2 are the id maps of
+-- relations and types, and $3 and $4 their keys. Each returns the relations that its rows describe.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_catalog_updates()
+RETURNS TABLE (catalog_id regclass, statement text) LANGUAGE sql STABLE AS $$
+    WITH id_columns (catalog_id, column_name, target_id, row_filter) AS (
+        SELECT fktable, fkcols[1], pktable, 'true' FROM pg_get_catalog_foreign_keys()
+        WHERE pktable IN ('pg_class'::regclass, 'pg_type'::regclass) AND fkcols[1] !~ 'classo?id$'
+        UNION ALL VALUES ('pg_class'::regclass, 'oid', 'pg_class'::regclass, 'true'), ('pg_type', 'oid', 'pg_type', 'true')
+        UNION ALL SELECT catalog_id, column_name, target_id, format('%s = %s', class_column, target_id::oid)
+        FROM (VALUES ('pg_depend'::regclass, 'objid', 'classid'), ('pg_depend', 'refobjid', 'refclassid'),
+            ('pg_description', 'objoid', 'classoid'), ('pg_init_privs', 'objoid', 'classoid'),
+            ('pg_seclabel', 'objoid', 'classoid'),
+            ('pg_shdepend', 'objid', 'dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid')
+        ) addresses (catalog_id, column_name, class_column), unnest('{pg_class, pg_type}'::regclass[]) target_id)
+    SELECT catalog_id, format('UPDATE %s SET %s WHERE %s RETURNING ARRAY[%s]::oid[]', catalog_id,
+        string_agg(format('%1$I = CASE %2$s ELSE %1$I END', column_name, branches), ', '),
+        string_agg(conditions, ' OR '), string_agg(column_name, ', ') FILTER (WHERE names_relation))
+    FROM (
+        SELECT catalog_id, column_name, string_agg(condition, ' OR ') AS conditions,
+            string_agg(format('WHEN %s THEN %s', condition, new_value), ' ') AS branches,
+            bool_and(map_number = 1 AND atttypid = 'oid'::regtype) AS names_relation
+        FROM id_columns JOIN pg_attribute ON attrelid = catalog_id AND attname = column_name,
+            LATERAL (SELECT CASE WHEN target_id = 'pg_class'::regclass THEN 1 ELSE 2 END) maps (map_number),
+            format(CASE WHEN atttypid = 'oid'::regtype THEN '%s AND %I = ANY ($%s)' ELSE '%s AND %I::oid[] && $%s' END,
+                row_filter, column_name, map_number + 2) condition,
+            format(CASE WHEN atttypid = 'oid'::regtype THEN 'lazyrep_internal.map_id(%I, $%s)'
+                    WHEN atttypid = 'oid[]'::regtype THEN 'lazyrep_internal.map_ids(%I, $%s)'
+                    ELSE 'array_to_string(lazyrep_internal.map_ids(%I, $%s), '' '')::oidvector' END,
+                column_name, map_number) new_value
+        GROUP BY catalog_id, column_name) assignments
+    GROUP BY catalog_id
+$$;
+
+-- Replaces the ids in the catalogs' columns, and returns the relations whose rows have changed. It
+-- takes one statement, because the server reads the catalogs again after each.
+--
+-- The server keeps the cache entry of a relation that its transaction has created or truncated, and
+-- fails if that has no row in pg_class. So each old id passes to an empty view, which is then dropped.
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_catalog_rows(
+    relation_map jsonb, type_map jsonb, relation_ids oid[], type_ids oid[], are_new boolean)
+RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE
+    changed_ids oid[];
+BEGIN
+    EXECUTE (
+        SELECT format($sql$
+            WITH %s, placeholders AS (
+                INSERT INTO pg_class SELECT placeholder.* FROM pg_class template, unnest($3) old_id,
+                    jsonb_populate_record(template, jsonb_build_object('oid', old_id, 'relname', 'renumbered_' || old_id,
+                        'reltype', 0, 'relnatts', 0, 'relhasrules', false, 'relacl', NULL)) placeholder
+                WHERE template.oid = 'lazyrep_internal.user_schemas'::regclass
+                    AND (SELECT count(*) FROM new_pg_class) > 0)
+            SELECT ARRAY(SELECT DISTINCT unnest(ids) FROM (%s) changed (ids))$sql$,
+            string_agg(format('new_%s AS (%s)', catalog_id, statement), ', '),
+            string_agg(format('TABLE new_%s', catalog_id), ' UNION ALL '))
+        FROM lazyrep_internal.list_catalog_updates()
+        WHERE NOT are_new OR catalog_id = 'pg_class'::regclass OR lazyrep_internal.may_have_written(catalog_id))
+    INTO changed_ids USING relation_map, type_map, relation_ids, type_ids;
+    IF relation_ids <> '{}' THEN
+        EXECUTE 'DROP VIEW ' || array_to_string(relation_ids::regclass[], ', ');
+    END IF;
+    UPDATE lazyrep_internal.sequences SET sequence_id = lazyrep_internal.map_id(sequence_id, relation_map)
+    WHERE sequence_id = ANY (relation_ids);
+    RETURN changed_ids;
+END $$;
+
+-- Makes every backend read the relations and their indexes again.
+CREATE OR REPLACE FUNCTION lazyrep_internal.invalidate_relations(relation_ids oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    index_ids oid[] := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (relation_ids));
+    indexes pg_class[] := ARRAY(
+        SELECT c FROM pg_class c JOIN pg_index i ON indexrelid = c.oid
+        WHERE c.oid = ANY (index_ids) AND lazyrep_internal.is_own_row(i.xmin));
+BEGIN
+    -- The server reloads only a part of the cache entry of a new index, unless its kind has changed.
+    UPDATE pg_class c SET relkind = 'v', relam = 0 FROM unnest(indexes) original WHERE c.oid = original.oid;
+    UPDATE pg_class c SET relkind = original.relkind, relam = original.relam
+    FROM unnest(indexes) original WHERE c.oid = original.oid;
+    UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (relation_ids) AND relkind NOT IN ('i', 'I', 't');
+END $$;
+
+-- Replaces the ids in all definitions. Constants of constant_type_ids are read again from their text.
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_definitions(
+    relation_map jsonb, type_map jsonb, constant_type_ids oid[], are_new boolean)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    relation_ids oid[] := ARRAY(SELECT jsonb_object_keys(relation_map)::oid);
+    type_ids oid[] := ARRAY(SELECT jsonb_object_keys(type_map)::oid);
+    pattern text := lazyrep_internal.build_id_pattern((relation_ids || type_ids || constant_type_ids)::bigint[]);
+    tree_column record;
+    literals jsonb;
+    new_values jsonb;
+    changed_ids oid[];
+BEGIN
+    EXECUTE (
+        SELECT format($sql$
+            SELECT jsonb_object_agg(node, pg_get_expr(lazyrep_internal.cast_to_tree(node), 0))
+            FROM (%s) trees (tree), lazyrep_internal.list_constants(tree) WHERE is_varlena AND type_id = ANY ($1)$sql$,
+            string_agg(format('SELECT %I::text FROM %s WHERE %s', column_name, catalog_id, row_filter), ' UNION ALL '))
+        FROM lazyrep_internal.list_tree_columns(pattern, are_new))
+    INTO literals USING constant_type_ids;
+    changed_ids := lazyrep_internal.renumber_catalog_rows(relation_map, type_map, relation_ids, type_ids, are_new);
+    SELECT coalesce(jsonb_object_agg(key, lazyrep_internal.encode_literal(value)), '{}') INTO new_values
+    FROM jsonb_each_text(literals);
+    FOR tree_column IN SELECT * FROM lazyrep_internal.list_tree_columns(pattern, are_new) LOOP
+        EXECUTE format($sql$
+            WITH changed AS (
+                UPDATE %1$s SET %2$I = lazyrep_internal.cast_to_tree(lazyrep_internal.renumber_tree(%2$I, $1, $2, $3))
+                WHERE CASE WHEN %3$s THEN %2$I::text <> lazyrep_internal.renumber_tree(%2$I, $1, $2, $3) END
+                RETURNING %4$s::oid)
+            SELECT $4 || ARRAY(TABLE changed)$sql$,
+            tree_column.catalog_id, tree_column.column_name, tree_column.row_filter, tree_column.relation_column)
+        INTO changed_ids USING relation_map, type_map, new_values, changed_ids;
+    END LOOP;
+    PERFORM lazyrep_internal.invalidate_relations(changed_ids);
+    -- The agent reloads the relations that the transaction has locked.
+    PERFORM lazyrep_internal.lock_relations(
+        CASE WHEN are_new THEN lazyrep_internal.map_ids(relation_ids, relation_map) ELSE changed_ids END);
+END $$;
+
+-- Gives relations and types the unused ids that the maps name. With are_new, the last statement has
+-- created them all, so only rows of this transaction refer to them.
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_objects(relation_map jsonb, type_map jsonb, are_new boolean)
+RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_bitmapscan = on AS $$
+DECLARE
+    type_ids oid[] := ARRAY(SELECT jsonb_object_keys(type_map)::oid);
+    reference_array_ids CONSTANT oid[] := '{regclass[], regtype[]}'::regtype[];
+    converted_type_ids oid[];
+    affected_ids oid[];
+    copied_ids oid[];
+    missing_values jsonb;
+    domain_checks oid[];
+BEGIN
+    IF are_new AND NOT EXISTS (SELECT FROM pg_depend
+        WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (type_ids) AND classid = 'pg_class'::regclass
+            AND objsubid > 0)
+    THEN
+        PERFORM lazyrep_internal.renumber_definitions(relation_map, type_map, type_ids || reference_array_ids, true);
+        RETURN;
+    END IF;
+    SELECT array_agg(type_id), array_agg(type_id) FILTER (WHERE holds_id) INTO type_ids, converted_type_ids
+    FROM lazyrep_internal.list_containing_types(
+        type_ids || CASE WHEN NOT are_new THEN '{regclass, regtype}'::regtype[]::oid[] END);
+    SELECT array_agg(DISTINCT c.oid), array_agg(DISTINCT c.oid) FILTER (
+        WHERE is_stored AND type_id = ANY (converted_type_ids) AND relkind IN ('r', 'm') AND relispopulated)
+    INTO affected_ids, copied_ids
+    FROM (
+        SELECT attrelid, atttypid, true FROM pg_attribute
+        UNION ALL SELECT table_id, match[1]::oid, is_stored
+        FROM (SELECT indrelid, concat(indexprs, indpred), true FROM pg_index
+            UNION ALL SELECT stxrelid, stxexprs::text, false FROM pg_statistic_ext
+        ) expressions (table_id, tree, is_stored), regexp_matches(tree, 'type(?:id)? (\d+)', 'g') match
+    ) uses (table_id, type_id, is_stored)
+    JOIN pg_class c ON c.oid = table_id JOIN lazyrep_internal.user_schemas n ON n.oid = relnamespace
+    WHERE type_id IN (SELECT unnest(type_ids));
+
+    PERFORM lazyrep_internal.lock_relations(affected_ids || ARRAY(SELECT jsonb_object_keys(relation_map)::oid));
+    PERFORM lazyrep_internal.save_rows(table_id) FROM unnest(copied_ids) table_id;
+    PERFORM lazyrep_internal.delete_statistics(affected_ids);
+    SELECT jsonb_agg(jsonb_build_object('table_id', lazyrep_internal.map_id(attrelid, relation_map),
+        'column_number', attnum, 'value', attmissingval::text))
+    INTO missing_values FROM pg_attribute
+    WHERE attrelid = ANY (affected_ids) AND atttypid = ANY (type_ids) AND atthasmissing;
+
+    PERFORM lazyrep_internal.renumber_definitions(relation_map, type_map, type_ids || reference_array_ids, are_new);
+
+    IF copied_ids IS NOT NULL OR missing_values IS NOT NULL THEN
+        domain_checks := lazyrep_internal.disable_domain_checks();
+        UPDATE pg_attribute SET attmissingval = array_in(textout(value), atttypid, atttypmod)
+        FROM jsonb_to_recordset(missing_values) saved (table_id oid, column_number smallint, value text)
+        WHERE attrelid = table_id AND attnum = column_number;
+        PERFORM lazyrep_internal.restore_rows(table_id, lazyrep_internal.map_id(table_id, relation_map))
+        FROM unnest(copied_ids) table_id;
+        UPDATE pg_constraint SET contype = 'c' WHERE oid = ANY (domain_checks);
+        TRUNCATE lazyrep_internal.saved_rows;
+    END IF;
+    PERFORM lazyrep_internal.analyze_as_owner(table_id) FROM unnest(ARRAY(
+        SELECT oid FROM pg_class WHERE oid = ANY (lazyrep_internal.map_ids(affected_ids, relation_map))
+            AND (relkind = 'p' OR (relkind IN ('r', 'm') AND pg_relation_size(oid) > 0)))) table_id;
+END $$;
