@@ -222,7 +222,7 @@ public final class CertifierService implements StateMachine {
         loadedState -> {
           state = loadedState;
           publishView(false);
-          stream.skipTo(state.getPosition().version());
+          stream.skipTo(state.getPosition());
           loaded.complete(null);
         },
         loaded::completeExceptionally);

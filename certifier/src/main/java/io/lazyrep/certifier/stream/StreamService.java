@@ -12,6 +12,7 @@ import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.writeset.LogPosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -154,13 +155,13 @@ public final class StreamService {
                 failure -> failure.ifPresentOrElse(onFailure, onDurable)));
   }
 
-  /** The state machine has loaded a snapshot at {@code version}. */
-  public void skipTo(long version) {
-    snapshotVersion = version;
+  /** The state machine has loaded a snapshot at {@code position}. */
+  public void skipTo(LogPosition position) {
+    snapshotVersion = position.version();
     recoveryDetail = "checking the writeset log";
     reactor.execute(
         () -> {
-          log.setCommittedVersion(version);
+          log.setCommittedPosition(position);
           inspectStore();
           sessions.forEach(SubscriberSession::sendRecords);
         });

@@ -168,7 +168,9 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
             subscription = null;
             link.send(
                 new StreamResponse.Missing(
-                    current.request.subscriptionId(), log.getRetainedVersion()));
+                    current.request.subscriptionId(),
+                    log.getRetainedVersion(),
+                    log.getCommittedPosition()));
           } else {
             sendSelected(current, records, false);
             sendRecords();

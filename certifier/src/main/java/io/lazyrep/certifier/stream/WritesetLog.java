@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.LogCursor;
 import io.lazyrep.core.certification.message.LogRecord;
 import io.lazyrep.core.certification.message.WritesetList;
 import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.writeset.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ final class WritesetLog {
 
   private volatile @Nullable IOException writeFailure;
   private List<LogRecord> unsubmitted = new ArrayList<>();
-  private long committedVersion;
+  private LogPosition committedPosition = LogPosition.START;
   private long retainedVersion = 1;
 
   /** {@code store} is used only through {@code disk}. */
@@ -64,12 +65,12 @@ final class WritesetLog {
     unwrittenBytes.addAndGet(RecentRecords.estimateBytes(parts) - list.estimateBytes());
     recent.addList(parts);
     unsubmitted.addAll(parts);
-    committedVersion = parts.get(0).lastVersion();
+    committedPosition = list.writesets().get(list.writesets().size() - 1).getPosition();
   }
 
   /** Follows the installation of a snapshot. */
-  void setCommittedVersion(long version) {
-    committedVersion = version;
+  void setCommittedPosition(LogPosition position) {
+    committedPosition = position;
   }
 
   void setRetainedVersion(long version) {
@@ -77,7 +78,11 @@ final class WritesetLog {
   }
 
   long getCommittedVersion() {
-    return committedVersion;
+    return committedPosition.version();
+  }
+
+  LogPosition getCommittedPosition() {
+    return committedPosition;
   }
 
   long getRetainedVersion() {

@@ -8,6 +8,7 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.writeset.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,14 @@ public final class RecordStream implements CertifierClient.Subscription {
 
     /** Some source has reported {@code committedVersion}. */
     default void onProgress(long committedVersion) {}
+
+    /**
+     * A source lacks the next record, which is retained. Returns true if the listener does not need
+     * it, and has cancelled the stream or called {@link #seek}.
+     */
+    default boolean trySkipMissingRecord(LogPosition committedPosition) {
+      return false;
+    }
 
     /** The next record was truncated. The listener must cancel the stream or call {@link #seek}. */
     void onTruncated(long retainedVersion);
@@ -77,7 +86,7 @@ public final class RecordStream implements CertifierClient.Subscription {
         source = null;
         if (cursor.version() < missing.retainedVersion()) {
           listener.onTruncated(missing.retainedVersion());
-        } else {
+        } else if (!listener.trySkipMissingRecord(missing.committedPosition())) {
           penaltyEndTick = tick + PENALTY_TICKS;
           selectSource();
         }

@@ -17,13 +17,14 @@ import java.util.function.Consumer;
  * so that a subscriber with another history is refused even if nothing new is committed.
  */
 final class WritesetStream implements CertifierClient.Subscription, RecordStream.Listener {
-  private final WritesetList.Decoder decoder = new WritesetList.Decoder();
   private final CertifierClient.StreamListener listener;
   private final Consumer<WritesetStream> onCancel;
   private final RecordStream records;
   private final Cancellable barrierRequest;
   private LogPosition position;
+  private WritesetList.Decoder decoder = new WritesetList.Decoder();
   private boolean isPositionVerified;
+  private boolean hasSkippedOwnVersion;
   private long committedVersion = -1;
   private boolean isCancelled;
 
@@ -90,6 +91,24 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
     if (isPositionVerified && !isCancelled) {
       listener.onCommittedVersion(committedVersion);
     }
+  }
+
+  /** Without the subscriber's own version, the committed hash or the next version verifies it. */
+  @Override
+  public boolean trySkipMissingRecord(LogPosition committedPosition) {
+    if (isPositionVerified || hasSkippedOwnVersion) {
+      return false;
+    }
+    isPositionVerified = committedPosition.equals(position);
+    if (!isPositionVerified && committedPosition.version() == position.version()) {
+      fail("the log has another history at version " + position.version(), true);
+      return true;
+    }
+    hasSkippedOwnVersion = true;
+    decoder = new WritesetList.Decoder();
+    records.seek(new LogCursor(position.version() + 1, 0));
+    onProgress(committedPosition.version());
+    return true;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lazyrep.core.certification.message;
 
+import io.lazyrep.core.writeset.LogPosition;
 import java.time.Duration;
 import java.util.List;
 
@@ -37,6 +38,8 @@ public sealed interface StreamResponse {
    * Ends a subscription, because this source lacks the next record.
    *
    * @param retainedVersion certifiers keep, or are fetching, this version and all later ones
+   * @param committedPosition the latest that this source knows
    */
-  record Missing(long subscriptionId, long retainedVersion) implements StreamResponse {}
+  record Missing(long subscriptionId, long retainedVersion, LogPosition committedPosition)
+      implements StreamResponse {}
 }
