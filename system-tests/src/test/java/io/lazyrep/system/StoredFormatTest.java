@@ -52,6 +52,13 @@ class StoredFormatTest {
             .contains("the engine holds version " + LAST_VERSION);
       }
       assertSampleContent(cluster, formatVersion, engine);
+      if (engine == EngineKind.POSTGRES) {
+        // A replica that replays the old log must get the definitions of the upgraded one.
+        cluster.runOnDirectory("cluster", "add-node", "replica").requireSuccess();
+        cluster.runOnDirectory("cluster", "up").requireSuccess();
+        assertThat(cluster.runOnDirectory("verify").requireSuccess())
+            .contains("2 replicas are identical");
+      }
     }
   }
 

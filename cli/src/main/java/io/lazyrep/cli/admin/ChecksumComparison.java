@@ -1,5 +1,6 @@
 package io.lazyrep.cli.admin;
 
+import io.lazyrep.core.backup.TableChecksums;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -55,7 +56,12 @@ public record ChecksumComparison(
     if (isIdentical()) {
       return List.of(
           "%d replicas are identical at version %d (%d tables)"
-              .formatted(checksumsByReplica.size(), version, getTables().size()));
+              .formatted(
+                  checksumsByReplica.size(),
+                  version,
+                  getTables().stream()
+                      .filter(name -> !name.endsWith(TableChecksums.DEFINITION_SUFFIX))
+                      .count()));
     }
     List<String> lines = describeDifferences();
     failuresByReplica.forEach((id, reason) -> lines.add(id + " was not verified: " + reason));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.backup.ChecksumRounds;
 import io.lazyrep.core.backup.TableChecksums;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import java.util.Map;
 import java.util.Set;
@@ -49,19 +50,82 @@ class ChecksumSnapshotTest {
   @Test
   void unrelatedDdlHidesNoDifference() {
     createTables();
-    PAIR.second.server.await(
-        () ->
-            PAIR.second
-                .connector
-                .connectAsSuperuser(Map.of("session_replication_role", "replica"))
-                .thenCompose(
-                    connection ->
-                        connection.executeScript("DELETE FROM public.plain WHERE id = 30000")));
+    changeSecondReplica("DELETE FROM plain WHERE id = 30000");
     ChecksumRounds rounds = compareAcrossDdl("CREATE TABLE unrelated (id int)");
 
     assertThat(rounds.needsRound()).isFalse();
     assertThat(rounds.getChecksums("first").get("public.plain")).startsWith("30000:");
     assertThat(rounds.getChecksums("second").get("public.plain")).startsWith("29999:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE fans RENAME email TO address",
+        "ALTER TABLE fans ALTER email TYPE varchar",
+        "ALTER TABLE fans ALTER email SET DEFAULT ''",
+        "ALTER TABLE fans ALTER email SET NOT NULL",
+        "ALTER TABLE fans ADD CHECK (id > 0)",
+        "ALTER TABLE fans DROP CONSTRAINT fans_pkey, ADD PRIMARY KEY (id) DEFERRABLE",
+        "DROP INDEX by_email",
+        "DROP INDEX by_email; CREATE INDEX by_email ON fans (email text_pattern_ops)",
+        "GRANT SELECT ON fans TO PUBLIC",
+        "GRANT SELECT (id) ON fans TO PUBLIC",
+        "GRANT USAGE ON fans_id_seq TO PUBLIC",
+        "CREATE POLICY own ON fans USING (id = 1)"
+      })
+  void changedDefinitionChangesTheChecksums(String script) {
+    PAIR.commit(
+        "CREATE TABLE fans (id serial PRIMARY KEY, email text)",
+        "CREATE INDEX by_email ON fans (email)");
+    assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
+
+    changeSecondReplica(script);
+    assertThat(PAIR.second.computeChecksums()).isNotEqualTo(PAIR.first.computeChecksums());
+  }
+
+  @Test
+  void localObjectsChangeNoChecksum() {
+    PAIR.commit("CREATE TABLE fans (id int PRIMARY KEY)");
+    BackendConnection session =
+        changeSecondReplica(
+            "CREATE TEMP TABLE guests (LIKE fans INCLUDING ALL); CREATE INDEX lazyrep_pending_1 ON fans (id)");
+    EngineSnapshot snapshot = openSnapshot(PAIR.second);
+    changeSecondReplica(
+        "ALTER INDEX fans_pkey RENAME TO fans_pkey_ccold; DROP INDEX lazyrep_pending_1");
+
+    assertThat(PAIR.second.server.await(snapshot::computeChecksums))
+        .isEqualTo(PAIR.first.computeChecksums());
+    PAIR.second.server.await(() -> session.executeScript("DROP TABLE guests"));
+  }
+
+  @Test
+  void foreignKeyUsesTheSameIndexAfterALocalReindex() {
+    PAIR.commit(
+        "CREATE TABLE fans (email text)",
+        "CREATE UNIQUE INDEX older ON fans (email)",
+        "CREATE UNIQUE INDEX newer ON fans (email)");
+    changeSecondReplica("REINDEX INDEX CONCURRENTLY older");
+    PAIR.commit("CREATE TABLE orders (email text REFERENCES fans (email))");
+    PAIR.commit("DROP INDEX newer");
+
+    assertThat(
+            PAIR.queryRows(
+                "SELECT conindid::regclass FROM pg_constraint WHERE conname = 'orders_email_fkey'"))
+        .containsExactly("older");
+  }
+
+  /** Runs {@code script} without the agent, and returns its open connection. */
+  private static BackendConnection changeSecondReplica(String script) {
+    return PAIR.second.server.await(
+        () ->
+            PAIR.second
+                .connector
+                .connectAsSuperuser(
+                    Map.of("session_replication_role", "replica", "search_path", "public"))
+                .thenCompose(
+                    connection ->
+                        connection.executeScript(script).thenApply(result -> connection)));
   }
 
   private static void createTables() {

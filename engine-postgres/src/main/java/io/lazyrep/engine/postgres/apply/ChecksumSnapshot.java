@@ -32,6 +32,9 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   /** The tables whose scan has ended after a later schema change. */
   private final List<Table> lateTables = new ArrayList<>();
 
+  private final List<String> unreadDefinitions = new ArrayList<>();
+  private final List<String> lateDefinitions = new ArrayList<>();
+
   private ChecksumSnapshot(BackendConnection connection, Applier applier) {
     this.connection = connection;
     this.applier = applier;
@@ -77,9 +80,23 @@ public final class ChecksumSnapshot implements EngineSnapshot {
             .filter(table -> !excludedTables.contains(table.name().toString()))
             .sorted(Comparator.comparing(table -> table.name().toSql()))
             .toList();
-    return Futures.forEachInOrder(tables, this::readTable)
+    return DefinitionChecksums.listDefinitions(connection)
+        .thenCompose(
+            definitions ->
+                Futures.forEachInOrder(
+                    definitions.stream()
+                        .filter(definition -> !excludedTables.contains(definition.key()))
+                        .toList(),
+                    this::readDefinition))
+        .thenCompose(done -> Futures.forEachInOrder(tables, this::readTable))
         .whenComplete((done, failure) -> connection.close())
-        .thenApply(done -> new TableChecksums(checksums, listUnreadNames(), listUnstableNames()));
+        .thenApply(
+            done ->
+                new TableChecksums(
+                    checksums,
+                    Stream.concat(listUnreadNames().stream(), unreadDefinitions.stream()).toList(),
+                    Stream.concat(listUnstableNames().stream(), lateDefinitions.stream())
+                        .toList()));
   }
 
   @Override
@@ -87,18 +104,34 @@ public final class ChecksumSnapshot implements EngineSnapshot {
     connection.close();
   }
 
+  private CompletableFuture<Void> readDefinition(DefinitionChecksums.Definition definition) {
+    return DefinitionChecksums.computeChecksum(connection, definition)
+        .thenApply(Optional::of)
+        .exceptionally(this::ignoreErrorAfterDdl)
+        .thenAccept(
+            checksum -> {
+              checksum.ifPresentOrElse(
+                  value -> checksums.merge(definition.key(), value, String::concat),
+                  () -> unreadDefinitions.add(definition.key()));
+              if (hasSchemaChanged()) {
+                lateDefinitions.add(definition.key());
+              }
+            });
+  }
+
+  /** A later schema change can have renamed or dropped what the query names. */
+  private Optional<String> ignoreErrorAfterDdl(Throwable failure) {
+    if (hasSchemaChanged()
+        && Futures.unwrap(failure) instanceof PostgresException error
+        && !error.isConnectionFailure()) {
+      return Optional.empty();
+    }
+    throw new CompletionException(Futures.unwrap(failure));
+  }
+
   private CompletableFuture<Void> readTable(Table table) {
     return ChecksumScan.computeChecksum(connection, table)
-        .exceptionally(
-            failure -> {
-              // The table or one of its columns can have lost its name.
-              if (hasSchemaChanged()
-                  && Futures.unwrap(failure) instanceof PostgresException error
-                  && !error.isConnectionFailure()) {
-                return Optional.empty();
-              }
-              throw new CompletionException(Futures.unwrap(failure));
-            })
+        .exceptionally(this::ignoreErrorAfterDdl)
         .thenAccept(
             checksum -> {
               if (checksum.isEmpty()) {
