@@ -39,7 +39,7 @@ whether it is real. B is the node that lost its disk.
    remembers that it has lost data until it reaches its floor. More than f such nodes give no floor.
    Formatting them is the operator's explicit way to accept the loss.
 
-An unconfirmed node does not start JRaft at all, so there is no acknowledgement to filter.
+An unconfirmed node exchanges no Raft request, so there is no acknowledgement to filter.
 
 ## Simulation
 
@@ -71,7 +71,6 @@ in the simulation; `DiskFaultTest` covers 7.
 - A new cluster, and one whose machines all rebooted, needs every certifier before it elects.
 - With three nodes, a rebooted certifier needs both others. If one of them is down as well, commits
   stop until it returns. A process restart does not have this cost.
-- A node that was stopped for longer than its record's lifetime counts as rebooted.
 - More than f old disks whose shared memory is gone too cannot be detected here.
 
 ## An old disk with its old record
@@ -84,12 +83,32 @@ It then elects a leader without X. A restored copy of both files does the same.
 |---|---|
 | No record | Safe, but every process restart then needs both other nodes. It is the lifetime 0. |
 | A lease: a node without a record waits out the lifetime before it acknowledges | Not built. It closes the window, but adds the lifetime to each reboot. |
-| Peers store which incarnation they last confirmed | Not built. It needs no clock, but needs an order of incarnations and more durable state on each voter. |
-| The record expires, and must match its inode's change time | Chosen. |
+| The record expires | Built first. A return within the lifetime lost commits, and a longer stop cost availability. |
+| Peers store a generation of each node, and the record must match its inode's change time | Chosen. |
 
-The record holds the wall and the monotonic time, and is rewritten each second while the node is
-idle. Either clock can void it, so a clock fault costs only progress unless both stand still. A copy
-gets a new change time, which catches a restore at once. An expired record still proves that a disk
-behind it has lost data. Nothing here can detect a reverted memory snapshot.
+`GenerationRule` needs no clock. A node without a matching record takes a generation above any that a quorum
+reports for it, and has a quorum store it: f+1 confirmed peers, or all. A node with a matching record needs f peers
+that know no later generation of it. Three details came from looking for races:
 
-`SharedMemoryRecordTest` runs both cases. Without the check, each elects a leader that lacks X.
+1. **A peer's record can be outdated too.** The f+1 disks must all agree with each other's generations. Of those that
+   are old, take the node that moved first: one of the other disks stored that move.
+2. **A peer can acknowledge a generation, lose it, and recover from nodes that do not have it yet.** So the same
+   incarnations must acknowledge it in two rounds.
+3. **A node adopts all reported generations** when it is confirmed, because its disk may have lost them.
+
+In the simulation, each node moves between two machines, with its disk or to the one that it left there. Seeds with a
+violation of safety:
+
+| Rule | Seeds | 3 nodes | 5 nodes |
+|---|---|---|---|
+| a matching record confirms at once | 5,000 | 253 | 19 |
+| no adoption (3) | 5,000 | 2 | 0 |
+| every peer's record counts (1) | 5,000 | 0 | 0 |
+| **as built** | 50,000 | **0** | **0** |
+| as built, with overlapping rebuilds | 10,000 | 0 | 0 |
+
+As built, no seed lacked progress either, and the 100,000 runs met 288,000 outdated records. The simulation did not find
+race 1, and was not tried on race 2; `GenerationRuleTest` constructs both.
+
+A copy of the record gets a new change time, which catches a restore at once. Nothing here can detect a reverted memory
+snapshot. `SharedMemoryRecordTest` runs the restore and the move.

@@ -1,0 +1,28 @@
+# A base backup stored a corrupt page
+
+Found by two models, which tested durability and the operator's tools.
+
+**Symptom.** One bit flipped on a replica's disk, in a page that its server had cached. The next base backup passed its
+comparison, and replaced the intact backup and the log. After the replicas lost their disks, the table was unreadable.
+
+**Cause.** The comparison runs queries, which read the server's buffers and no index. Nothing checked the copied bytes.
+
+**Fix.** `PostgresImage` checks what it reads, for backups, rebuilds, imports and restores.
+
+| bytes | check |
+|---|---|
+| A page of a table or index | Its checksum. A failing page is read again for 2 s, because a read can overlap a write. Its LSN excuses nothing, because that can be what is corrupt. |
+| A page of zeros | The server's own copy must be new, or changed since the backup began. |
+| The control file | Its CRC. |
+| The WAL | `pg_waldump` reads the image's range. |
+
+A failed check closes the image, and a corrupt page has the source rebuilt. The first check of zero pages queried their
+rows. It missed indexes, and planned a client's index expressions as the superuser, so it now uses `pageinspect`.
+
+**Not covered.** Files without a checksum, such as `pg_xact`, and a lost write that leaves an older valid page on disk
+while the newer one is cached. Both need a server that starts on the copy, and certifiers have none. The only replica of
+a cluster has no witness, so a zeroed page that is not cached passes there.
+
+**Cost (reasoned).** One checksum for each copied page, and a second read of the image's WAL.
+
+**Tests.** `PostgresImageTest` has each fault. `durability_backup_stores_corrupt_page.py` failed before the fix.
