@@ -14,6 +14,10 @@ INSERT INTO lazyrep_internal.id_assignment_marker DEFAULT VALUES;
 SELECT format('SELECT lazyrep_internal.install_capture_triggers(%L)', ARRAY[oid])
 FROM lazyrep_internal.user_relations WHERE relkind IN ('r', 'p') \gexec
 
+-- As for a client's rows. A stored reference to a missing object would prevent every DROP.
+SELECT format('SELECT lazyrep_internal.check_object_references(%s, NULL::integer)', oid)
+FROM pg_class WHERE oid IN (SELECT lazyrep_internal.list_referencing_relations()) AND relispopulated \gexec
+
 SELECT format('SELECT lazyrep_internal.register_sequence(%1$L, gen_random_uuid()::text, '
   'last_value, is_called) FROM %1$s', oid::regclass)
 FROM lazyrep_internal.user_relations WHERE relkind = 'S' \gexec
