@@ -60,6 +60,7 @@ public final class SchemaInstaller {
           "activity.sql",
           "in-place.sql",
           "function-guards.sql",
+          "rebind-calls.sql",
           "activate.sql");
 
   /**

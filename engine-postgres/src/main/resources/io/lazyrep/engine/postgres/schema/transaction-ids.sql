@@ -61,19 +61,3 @@ BEGIN
              END$body$, target.name, target.proname, target.parameters));
   END LOOP;
 END $$;
-
--- A column default from before the renaming still calls the original.
-DO $$
-DECLARE
-  statement text;
-BEGIN
-  FOR statement IN
-    SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', adrelid::regclass, attname,
-                  regexp_replace(expression, '\mlazyrep_(?=txid_current|pg_current_xact_id)', '', 'g'))
-    FROM pg_attrdef JOIN lazyrep_internal.user_relations r ON r.oid = adrelid
-    JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum, pg_get_expr(adbin, adrelid) expression
-    WHERE expression ~ '\mlazyrep_(txid_current|pg_current_xact_id)'
-  LOOP
-    EXECUTE statement;
-  END LOOP;
-END $$;
