@@ -82,12 +82,13 @@ final class TransactionEffects {
         && ColumnAddition.matches(executedText)) {
       backend.columnAdditionNanos = executor.getScheduler().getNanoTime();
     }
-    // At READ COMMITTED, a row that fails its recheck stays locked and is not returned. The search
-    // for pruned FOR KEY SHARE locks also needs the WAL record of every foreign key check.
+    // At READ COMMITTED, a row that fails its recheck stays locked and is not returned.
     boolean hasUnreportedLocks =
-        start.isReadCommitted()
-            ? facts.mayLockRows() || facts.mayWriteRows()
-            : facts.mayLockRows() && (clause == null || !clause.isLock());
+        facts.mayLockRows()
+            && (clause == null
+                || !clause.isLock()
+                || (start.isReadCommitted()
+                    && clause.effect() == ReturningClause.Effect.FOR_KEY_SHARE));
     if (facts.isOpaque() && mayReleaseLocks(profile)) {
       onSubtransactionRollback();
     }
@@ -99,6 +100,11 @@ final class TransactionEffects {
         && profile.kind() != StatementKind.SET
         && profile.kind() != StatementKind.LOCK) {
       capture.trackRowLocks(backend.connection);
+    } else if (start.isReadCommitted()
+        && !facts.isOpaque()
+        && (facts.mayLockRows() || facts.mayWriteRows())) {
+      // A later search for pruned locks also needs the WAL record of every foreign key check.
+      capture.trackRecheckLocks(backend.connection);
     }
     // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {

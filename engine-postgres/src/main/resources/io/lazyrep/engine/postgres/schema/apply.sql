@@ -9,6 +9,7 @@ BEGIN
     FOR function_id IN
         SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
             'advance_oid_counter(bigint)',
+            'extract_row_locks(bytea, text, pg_lsn[])',
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
             'require_lossless_text(anyelement, text)', 'run_as_owner(oid, text, anyelement, boolean)']) signature
     LOOP

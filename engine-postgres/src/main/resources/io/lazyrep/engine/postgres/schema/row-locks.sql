@@ -236,7 +236,7 @@ DROP FUNCTION IF EXISTS lazyrep_internal.check_lost_key_share;
 -- Returns the row locks as events. It must directly follow extract_all or begin_row_lock_search.
 -- range_bounds lacks the end of the last range, and start_parameter is the argument of mark_wal_start.
 CREATE OR REPLACE FUNCTION lazyrep_internal.extract_row_locks(
-    secret bytea, start_parameter text, range_bounds pg_lsn[])
+    secret bytea, start_parameter text, range_bounds pg_lsn[], needs_pruned_locks boolean)
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_tidscan = on
     SET enable_nestloop = on SET plan_cache_mode = force_generic_plan @EVENT_PLANNER_SETTINGS@ AS $$
@@ -317,7 +317,7 @@ BEGIN
             locked.kinds := array_fill('k'::"char", ARRAY[cardinality(moved_ids)]);
             locked.subtransactions := moved_subtransactions;
         END LOOP;
-        CONTINUE WHEN locked.key_share_count IS NULL;
+        CONTINUE WHEN locked.key_share_count IS NULL OR NOT needs_pruned_locks;
         -- A locker logs one such record for each row, so a lower count means that a row is missing.
         IF (SELECT count(DISTINCT entry) FROM unnest(found_key_shares) entry) < locked.key_share_count THEN
             kind := 'k';

@@ -92,6 +92,28 @@ class PrunedKeyShareTest extends SharedReplica {
   }
 
   @Test
+  void prunedReferenceOfAPlainInsertionNeedsNoScan() {
+    String reference = "INSERT INTO children VALUES (1)";
+    String renaming = BEGIN_UNCAPTURED + "ALTER FUNCTION lazyrep_internal.%s RENAME TO %s; COMMIT";
+    session.analyze(reference);
+    session.analyze("SELECT 1");
+    executeScript(BEGIN_UNCAPTURED + "UPDATE public.parents SET value = 2 WHERE id = 1");
+    locker = session.beginAtHome();
+    locker.query(reference);
+    executeScript("COMMIT");
+    locker.query("SELECT 1", "SAVEPOINT first");
+    executeScript("VACUUM (TRUNCATE false) public.parents");
+    reuseTupleId();
+
+    executeScript(renaming.formatted("scan_locked_rows", "disabled_scan"));
+    try {
+      assertThat(finishAndListSharedKeys()).containsExactly(expectedKey);
+    } finally {
+      executeScript(renaming.formatted("disabled_scan", "scan_locked_rows"));
+    }
+  }
+
+  @Test
   void transactionCanDeleteTheRowThatItHasLocked() {
     locker = session.beginAtHome();
     locker.query(LOCK_ROW.formatted(1), "DELETE FROM parents WHERE id = 1");
