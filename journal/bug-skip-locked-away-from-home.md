@@ -3,7 +3,7 @@
 Partly known from the [differential tests of locks](lock-differential-tests.md), and reproduced by models that tested
 applications and clients. It concerns snapshot isolation only, and certification later aborted one of the holders.
 
-| the statement ran away from home because | fix |
+| the statement homed no table because | fix |
 |---|---|
 | Its first use had no analysis yet, and only an obvious function call waited for one. An autocommit statement never did. | Every query and write that can lock waits for its analysis, for up to 200 ms. |
 | The clause was in a nested call, a trigger or a `DO` block. | The analysis follows `NOWAIT` and `SKIP LOCKED` through `CodeIndex`, and the dispatcher reads the block. |

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """At snapshot isolation, NOWAIT locks a row that a transaction on another replica holds.
 
-Trigger: the holder has written the row before its table was homed, or the NOWAIT is in a procedure.
+Trigger: the holder has written the row before its table was homed, or has locked it in a procedure.
   In the control, both transactions start on one replica.
 Expected: 55P03.
 Actual: the statement succeeds. Certification later aborts one of the two transactions.
@@ -28,7 +28,7 @@ def reproduce(launcher, port, is_control):
     with Cluster(launcher, port, dispatchers=1) as cluster:
         cluster.execute(f"""CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1);
             CREATE PROCEDURE lock_seats() LANGUAGE sql AS '{LOCK_QUERY}'""")
-        for holder_sql, locker_sql in (("UPDATE seats SET id = 1", LOCK_QUERY), (LOCK_QUERY, "CALL lock_seats()")):
+        for holder_sql, locker_sql in (("CALL lock_seats()",) * 2, ("UPDATE seats SET id = 1", LOCK_QUERY)):
             with begin_on_replica(cluster, 1) as holder:
                 execute(holder, holder_sql)
                 replica = int(execute(holder, "SHOW lazyrep.last_replica")[0][0].removeprefix("replica-"))
@@ -36,7 +36,7 @@ def reproduce(launcher, port, is_control):
                     errors.append(try_execute(locker, locker_sql)[1])
                     execute(locker, "ROLLBACK")
                 execute(holder, "ROLLBACK")
-    return errors == ["55P03"] * 2, f"SQLSTATEs after a plain write and in a procedure: {errors}"
+    return errors == ["55P03"] * 2, f"SQLSTATEs after a procedure and a plain write: {errors}"
 
 
 run_reproducer(reproduce)

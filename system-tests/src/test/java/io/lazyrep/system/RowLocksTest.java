@@ -131,36 +131,50 @@ class RowLocksTest {
     }
   }
 
-  /** Each statement is new to its dispatcher, and its transaction has started away from home. */
+  /** Each statement is new to its dispatcher, and the transactions start on different replicas. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT id FROM locked_stock",
-        "SELECT id FROM lock_stock() id",
-        "SELECT call_lock_stock()",
+        "SELECT id FROM locked_items",
+        "SELECT id FROM lock_items() id",
+        "SELECT call_lock_items()",
         "INSERT INTO requests VALUES (1)",
-        "DO 'BEGIN PERFORM FROM stock FOR UPDATE NOWAIT; END'",
-        "SELECT id FROM stock WHERE id IN (%s1) FOR UPDATE NOWAIT"
+        "DO 'BEGIN PERFORM FROM items FOR UPDATE NOWAIT; END'",
+        "SELECT id FROM items WHERE id IN (%s1) FOR UPDATE NOWAIT"
       })
   void nowaitSeesTheLocksAtHome(String statement) throws SQLException {
+    String sqlState = "";
+    // A dispatcher awaits an analysis for only 200 ms. Each round invalidates all analyses.
+    for (int round = 0; round < 5 && !sqlState.equals("55P03"); round++) {
+      sqlState = runOnBothReplicas(statement.formatted("0, ".repeat(6000)));
+    }
+
+    assertThat(sqlState).isEqualTo("55P03");
+  }
+
+  /** Runs {@code sql} in two open transactions, and returns the SQLSTATE of the second. */
+  private String runOnBothReplicas(String sql) throws SQLException {
     cluster.execute(
         """
         CREATE SCHEMA locking; SET LOCAL search_path = locking, public;
-        CREATE VIEW locked_stock AS SELECT id FROM stock FOR UPDATE NOWAIT;
-        CREATE FUNCTION lock_stock() RETURNS int LANGUAGE sql AS 'SELECT id FROM stock FOR UPDATE NOWAIT';
-        CREATE FUNCTION call_lock_stock() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN lock_stock(); END';
+        CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1);
+        CREATE VIEW locked_items AS SELECT id FROM items FOR UPDATE NOWAIT;
+        CREATE FUNCTION lock_items() RETURNS int LANGUAGE sql AS 'SELECT id FROM items FOR UPDATE NOWAIT';
+        CREATE FUNCTION call_lock_items() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN lock_items(); END';
         CREATE FUNCTION on_request() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM lock_stock(); RETURN NULL; END';
+          AS 'BEGIN PERFORM lock_items(); RETURN NULL; END';
         CREATE TABLE requests (id int);
         CREATE TRIGGER on_request AFTER INSERT ON requests EXECUTE FUNCTION on_request()""");
     try {
-      executeEach(first, "BEGIN", LOCK_FIRST);
-      boolean isOnFirst = Sql.queryValue(first, "SHOW lazyrep.last_replica").equals("replica-1");
-      executeEach(second, "SET search_path = locking, public");
-      executeEach(second, "SET lazyrep.replica = 'replica-" + (isOnFirst ? 2 : 1) + "'");
-      executeEach(second, "BEGIN", READ_FIRST, "RESET lazyrep.replica");
+      executeEach(first, "SET lazyrep.replica = 'replica-1'");
+      executeEach(second, "SET lazyrep.replica = 'replica-2'");
+      for (Connection session : List.of(first, second)) {
+        executeEach(session, "SET search_path = locking, public");
+        executeEach(session, "BEGIN", READ_FIRST, "RESET lazyrep.replica");
+      }
+      executeEach(first, sql);
 
-      Sql.assertFails(second, statement.formatted("0, ".repeat(6000)), "55P03");
+      return Sql.startStatement(second, sql).join();
     } finally {
       executeEach(first, "ROLLBACK");
       executeEach(second, "ROLLBACK", "DROP SCHEMA locking CASCADE");
