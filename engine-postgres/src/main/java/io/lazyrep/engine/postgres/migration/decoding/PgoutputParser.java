@@ -11,6 +11,11 @@ import java.util.List;
 
 /** Parses version 1 of pgoutput's protocol, in which pg_recvlogical ends each message with LF. */
 final class PgoutputParser {
+  /** A message has a zero byte where pgoutput sends none. */
+  static final class ZeroedBytesException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private static final SourceMessage IGNORED = new SourceMessage.Ignored();
 
   private final ByteBuffer input;
@@ -22,14 +27,14 @@ final class PgoutputParser {
   /** Consumes one message, or throws {@link BufferUnderflowException} if it is incomplete. */
   static SourceMessage parseMessage(ByteBuffer input) throws IOException {
     SourceMessage message = new PgoutputParser(input).readMessage();
-    if (input.get() != '\n') {
+    if (requireNonzero(input.get()) != '\n') {
       throw new IOException("a message of pgoutput is longer than its fields");
     }
     return message;
   }
 
   private SourceMessage readMessage() throws IOException {
-    byte type = input.get();
+    byte type = requireNonzero(input.get());
     return switch (type) {
       case 'B' -> {
         long commitLsn = input.getLong();
@@ -99,16 +104,31 @@ final class PgoutputParser {
     int fieldCount = input.getShort();
     List<String> values = new ArrayList<>();
     for (int field = 0; field < fieldCount; field++) {
-      byte kind = input.get();
+      byte kind = requireNonzero(input.get());
       values.add(
           switch (kind) {
             case 'n' -> SourceMessage.NULL_VALUE;
             case 'u' -> SourceMessage.UNCHANGED_VALUE;
-            case 't' -> readText(input.getInt(), StandardCharsets.ISO_8859_1);
+            case 't' -> readValue();
             default -> throw new IOException("pgoutput has no value kind " + kind);
           });
     }
     return values;
+  }
+
+  private String readValue() throws IOException {
+    String value = readText(input.getInt(), StandardCharsets.ISO_8859_1);
+    if (value.indexOf(0) >= 0) {
+      throw new ZeroedBytesException();
+    }
+    return value;
+  }
+
+  private static byte requireNonzero(byte value) throws ZeroedBytesException {
+    if (value == 0) {
+      throw new ZeroedBytesException();
+    }
+    return value;
   }
 
   private SourceMessage readTruncate() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the files of a {@link SpoolWriter} while they grow, and delivers each change once.
  *
  * <p>A file is complete once a later one exists. If its writer was killed, it can end inside a
- * message, and the next file repeats every transaction that the writer had not confirmed.
+ * message, and the next file repeats every transaction that the writer had not confirmed. After a
+ * power loss, the bytes that it had not synced can be zeros, and the file ends at those.
  */
 public final class SpoolReader implements AutoCloseable {
   private static final int INITIAL_BUFFER_BYTES = 1 << 20;
@@ -63,6 +64,14 @@ public final class SpoolReader implements AutoCloseable {
           continue;
         }
         return null;
+      } catch (PgoutputParser.ZeroedBytesException zeroed) {
+        buffer.position(start);
+        Path nextFile = findNextFile();
+        if (nextFile == null) {
+          return null;
+        }
+        seekToFile(nextFile);
+        continue;
       }
       if (advancePosition(message, buffer.position() - start)) {
         return message;
@@ -92,16 +101,23 @@ public final class SpoolReader implements AutoCloseable {
     if (fillBuffer()) {
       return true;
     }
-    Path nextFile =
-        listFiles(directory).stream()
-            .filter(file -> getName(file).compareTo(position.fileName()) > 0)
-            .findFirst()
-            .orElse(null);
+    Path nextFile = findNextFile();
     // The current file can have grown before the next one appeared.
     if (nextFile != null && !fillBuffer()) {
-      seekTo(new SpoolPosition(getName(nextFile), 0, position.parsed(), position.delivered()));
+      seekToFile(nextFile);
     }
     return nextFile != null;
+  }
+
+  private @Nullable Path findNextFile() throws IOException {
+    return listFiles(directory).stream()
+        .filter(file -> getName(file).compareTo(position.fileName()) > 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void seekToFile(Path file) throws IOException {
+    seekTo(new SpoolPosition(getName(file), 0, position.parsed(), position.delivered()));
   }
 
   private boolean fillBuffer() throws IOException {

@@ -34,6 +34,23 @@ class SpoolReaderTest {
   }
 
   @Test
+  void deliversEachChangeOnceWhereverAPowerLossLeftZeros(@TempDir Path parent) throws IOException {
+    String longValue = "x".repeat(600);
+    byte[] bytes = encodeTransaction(100, "a", longValue, "b");
+    for (int offset = 0; offset <= bytes.length; offset++) {
+      Path directory = Files.createDirectory(parent.resolve("offset-" + offset));
+      byte[] damaged = Arrays.copyOf(bytes, Math.max(bytes.length, offset + 512));
+      Arrays.fill(damaged, offset, offset + 512, (byte) 0);
+      Files.write(directory.resolve("1.changes"), damaged);
+      List<String> values = new ArrayList<>();
+      SpoolPosition position = readValues(directory, SpoolPosition.START, values);
+      Files.write(directory.resolve("2.changes"), bytes);
+      readValues(directory, position, values);
+      assertThat(values).as("offset %d", offset).containsExactly("a", longValue, "b");
+    }
+  }
+
+  @Test
   void waitsForTheRestOfAValueThatExceedsItsBuffer(@TempDir Path directory) throws IOException {
     String value = "x".repeat(5 << 20);
     byte[] bytes = encodeTransaction(100, value);
