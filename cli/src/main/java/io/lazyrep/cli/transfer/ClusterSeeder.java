@@ -96,13 +96,27 @@ public final class ClusterSeeder {
     if (areCountersNewer) {
       BlockingReactor.waitForResult(loop.submitCommand(new Command.ResumeCounters()));
     }
-    BackupInfo backup = new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), 0);
-    if (!BlockingReactor.waitForResult(loop.submitCommand(new Command.Seed(backup)))
-        .equals(new CommandResult.Value(1))) {
+    installImage(new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), 0));
+    ReplicaComparison.compareImage(loop.getCluster(), position.version(), checksums);
+  }
+
+  /** The command can take effect although this process has timed out or was killed. */
+  private void installImage(BackupInfo backup) {
+    long version = backup.position().version();
+    System.out.println("Installing the image as version " + version + " of the cluster");
+    CommandResult result;
+    try {
+      result = BlockingReactor.waitForResult(loop.submitCommand(new Command.Seed(backup)));
+    } catch (CommandException failure) {
+      throw new CommandException(
+          "it is unknown whether the image was installed, because no certifier quorum answered. Once one does, run lazyrep status. At version 0, repeat this command. At version %d the cluster has the data: run lazyrep verify, or repeat an online import to resume it"
+              .formatted(version),
+          failure);
+    }
+    if (!result.equals(new CommandResult.Value(1))) {
       throw new CommandException(
           "a client committed to the cluster meanwhile, so the image was not installed; use a new cluster");
     }
-    ReplicaComparison.compareImage(loop.getCluster(), position.version(), checksums);
   }
 
   private ImageManifest uploadImage(EngineImage image, LogPosition position) throws IOException {
