@@ -23,14 +23,15 @@ BEGIN
 END $$;
 
 -- The table's queries queue behind the request for its exclusive lock, so that request is brief.
+-- PostgreSQL cancels an autovacuum only for a request that has waited for deadlock_timeout.
 CREATE FUNCTION lazyrep_import.run_table_ddl(statement text) RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+LANGUAGE plpgsql SET lock_timeout = '100ms' SET deadlock_timeout = '20ms' AS $$
 BEGIN
   FOR attempt IN 1..120 LOOP
     BEGIN
       EXECUTE statement;
       RETURN;
-    EXCEPTION WHEN lock_not_available THEN
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
       PERFORM pg_sleep(0.4);
     END;
   END LOOP;
