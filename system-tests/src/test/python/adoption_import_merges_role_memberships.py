@@ -37,7 +37,7 @@ def reproduce(launcher, port, is_control):
         if exit_code != 0:
             raise RuntimeError(f"import exited with {exit_code}: {output}")
         [expected], [actual] = source.execute(QUERY), cluster.execute(QUERY)
-        return (actual == expected or "deployer" in output,
+        return (actual == expected,
                 f"(ADMIN, INHERIT, SET) of deployer is {actual} in the cluster, expected {expected}")
 
 

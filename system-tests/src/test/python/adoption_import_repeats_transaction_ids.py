@@ -32,8 +32,6 @@ def reproduce(launcher, port, is_control):
             exit_code, output = run_import(target, address, environment={"PGPASSWORD": PASSWORD})
             if exit_code != 0:
                 raise RuntimeError(f"import exited with {exit_code}: {output}")
-            if "txid_current" in output:
-                return True, "the import lists txid_current as a difference"
         [(new_id,)] = target.execute(INSERT)
         return new_id > max(old_ids), f"the first new transaction has the id {new_id}, after the stored ids {old_ids}"
 

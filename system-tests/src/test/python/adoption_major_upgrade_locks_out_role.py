@@ -34,8 +34,9 @@ def reproduce(launcher, port, is_control):
             source.execute("GRANT lazyrep TO migrator")
         address = types.SimpleNamespace(uri=f"postgresql://lazyrep@127.0.0.1:{port}/lazyrep")
         exit_code, output = run_import(target, address, environment={"PGPASSWORD": PASSWORD})
-        if "migrator" in output:
-            return True, f"the import names the role: {output}"
+        if not is_control and "cannot be replicated: role migrator" in output:
+            source.execute("REVOKE lazyrep FROM migrator")
+            exit_code, output = run_import(target, address, environment={"PGPASSWORD": PASSWORD})
         if exit_code != 0:
             raise RuntimeError(f"import exited with {exit_code}: {output}")
         try:

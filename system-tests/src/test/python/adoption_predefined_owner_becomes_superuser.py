@@ -38,7 +38,8 @@ def reproduce(launcher, port, is_control):
         if exit_code != 0:
             if is_control or "cannot be replicated:" not in output:
                 raise RuntimeError(f"import exited with {exit_code}: {output}")
-            return True, f"the import was refused: {output}"
+            return ("is_superuser() belongs to pg_monitor" in output
+                    and "own_payments belongs to pg_read_all_data" in output), f"the import was refused: {output}"
         [expected], [actual] = source.execute(QUERY, user="ann"), cluster.execute(QUERY, user="ann")
         return actual == expected, f"(is_superuser, visible payers) is {actual} in the cluster, expected {expected}"
 

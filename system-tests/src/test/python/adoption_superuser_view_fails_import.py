@@ -25,14 +25,15 @@ CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM sales"""
 def reproduce(launcher, port, is_control):
     with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster, Source(cluster) as source:
         source.execute(f"{SCHEMA}; ALTER MATERIALIZED VIEW totals OWNER TO {'app' if is_control else 'postgres'}")
+        source.execute("""CREATE ROLE auditor IN ROLE pg_read_all_data; CREATE VIEW audit AS TABLE sales;
+            ALTER VIEW audit OWNER TO auditor""")
         exit_code, output = run_import(cluster, source, "--check")
-        if exit_code != 0:
-            if is_control or "cannot be replicated:" not in output:
-                raise RuntimeError(f"import --check exited with {exit_code}: {output}")
-            return True, f"--check refused the source: {output}"
+        if "auditor of view public.audit has no privilege" not in output or "(1 findings)" not in output:
+            return False, f"--check exited with {exit_code}, expected a refusal of only the view audit: {output}"
+        source.execute("DROP VIEW audit")
         exit_code, output = run_import(cluster, source)
         if exit_code != 0:
-            return False, f"--check exited with 0, and the import with {exit_code}: {output.split('lazyrep: ')[-1]}"
+            return False, f"the import exited with {exit_code}: {output.split('lazyrep: ')[-1]}"
         rows = cluster.execute("TABLE totals")
         return rows == [(10,)], f"the imported view has the rows {rows}"
 

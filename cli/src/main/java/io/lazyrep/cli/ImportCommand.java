@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,8 +82,11 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--cutover-timeout",
       paramLabel = "SECONDS",
-      description = "Opens the source again if a cutover takes longer. Default: ${DEFAULT-VALUE}.")
-  private int cutoverTimeoutSeconds = 8;
+      description =
+          "Opens the source again if a cutover takes longer. Default: that of the running import, or "
+              + OnlineImport.DEFAULT_CUTOVER_TIMEOUT_SECONDS
+              + ".")
+  private @Nullable Integer cutoverTimeoutSeconds;
 
   @Option(
       names = "--abort",
@@ -111,7 +115,10 @@ final class ImportCommand implements Callable<Integer> {
     } else if (isAbort) {
       OnlineImport.abortImport(options);
     } else if (isOnline || isCutover) {
-      OnlineImport.runImport(options, isCutover, Duration.ofSeconds(cutoverTimeoutSeconds));
+      OnlineImport.runImport(
+          options,
+          isCutover,
+          cutoverTimeoutSeconds == null ? null : Duration.ofSeconds(cutoverTimeoutSeconds));
     } else {
       OfflineImport.runImport(options);
     }
@@ -132,7 +139,7 @@ final class ImportCommand implements Callable<Integer> {
           "--from contains a password, which other users can read in the process list; use PGPASSWORD or ~/.pgpass");
     } else if (jobCount < 1) {
       throw new CommandException("--jobs: expected at least 1, got " + jobCount);
-    } else if (cutoverTimeoutSeconds < 1) {
+    } else if (cutoverTimeoutSeconds != null && cutoverTimeoutSeconds < 1) {
       throw new CommandException(
           "--cutover-timeout: expected at least 1, got " + cutoverTimeoutSeconds);
     } else if (Stream.of(isCheckOnly, isCutover, isAbort).filter(isSet -> isSet).count() > 1) {

@@ -85,7 +85,7 @@ class OnlineImportTest {
       }
       queryAsAdmin("CREATE TABLE shop.added (id int); ALTER ROLE shop PASSWORD 'new-password'");
       runImport("--cutover").requireFailure("1 definitions differ: TABLE added in schema shop");
-      queryAsAdmin("DROP TABLE shop.added");
+      queryAsAdmin("DROP TABLE shop.added; REFRESH MATERIALIZED VIEW shop.fan_count");
 
       try (BackgroundProgram third = startImport("--online")) {
         third.waitForOutput(FOLLOWING);
@@ -93,7 +93,7 @@ class OnlineImportTest {
         checkCluster(load.waitForExit(2));
         assertThat(third.waitForExit(0))
             .contains("equal      table shop.keyless", "equal      sequence shop.rounds")
-            .contains("equal to the copy", "refresh materialized view shop.fan_count")
+            .contains("equal to the copy", "Refreshing materialized view shop.fan_count")
             .doesNotContain("DIFFERENT", "advanced");
       }
     }

@@ -2,9 +2,11 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.admin.ChecksumComparison;
 import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.admin.ClusterStatus;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.core.config.Role;
 import io.lazyrep.engine.postgres.migration.SequenceStates;
 import io.lazyrep.engine.postgres.migration.SourceDatabase;
 import io.lazyrep.engine.postgres.migration.SourcePublication;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * clients to the cluster.
  *
  * @param sequences those of the copy
+ * @param defaultTimeout applies unless a request has its own
  */
 record Cutover(
     ImportOptions options,
@@ -30,9 +33,10 @@ record Cutover(
     ClusterClient client,
     ChangeFollower follower,
     OnlineComparison comparison,
+    ViewRefresher views,
     ImportCommitter committer,
     SequenceStates sequences,
-    Duration timeout) {
+    Duration defaultTimeout) {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
   private static final Duration SCHEMA_CHECK_INTERVAL = Duration.ofSeconds(30);
 
@@ -51,10 +55,11 @@ record Cutover(
       long checkedNanos = System.nanoTime();
       while (true) {
         Duration lag = follower.catchUp();
-        boolean isPending = isRequested || request.isPending();
-        if (isPending && lag.compareTo(getMaxLag()) < 0) {
+        Duration timeout =
+            isRequested ? defaultTimeout : request.findTimeout(defaultTimeout).orElse(null);
+        if (timeout != null && lag.compareTo(getMaxLag(timeout)) < 0) {
           try {
-            return cutOver(request, isRequested);
+            return cutOver(request, () -> isRequested || request.isPending(), timeout);
           } catch (CancelledException cancellation) {
             String message = "no cutover, and the source is open: " + cancellation.getMessage();
             if (isRequested) {
@@ -66,41 +71,43 @@ record Cutover(
         } else if (System.nanoTime() - checkedNanos > SCHEMA_CHECK_INTERVAL.toNanos()) {
           state.schema().requireUnchanged(options, publication);
           checkedNanos = System.nanoTime();
-        } else if (!isPending) {
+        } else if (timeout == null) {
           Polling.sleep(ROUND_INTERVAL.minus(lag));
         }
       }
     }
   }
 
-  private CompletableFuture<ChecksumComparison> cutOver(CutoverRequest request, boolean isRequested)
+  private CompletableFuture<ChecksumComparison> cutOver(
+      CutoverRequest request, SourceClosure.RequestCheck requestCheck, Duration timeout)
       throws IOException {
     state.schema().requireUnchanged(options, publication);
     OnlineComparison.Result compared = comparison.compareOpenSource();
     requireNoDifferences(compared.differences());
-    prepareCutover();
-    if (!isRequested && !request.isPending()) {
-      throw new CancelledException("the command that requested it has ended");
+    views.refreshChangedViews();
+    prepareCutover(timeout);
+    if (!requestCheck.isPending()) {
+      throw new CancelledException(SourceClosure.REQUEST_ENDED);
     }
-    System.out.println("Closing the source");
     long startNanos = System.nanoTime();
     CompletableFuture<ChecksumComparison> checksums;
     byte[] changes;
-    try (SourceClosure closure = new SourceClosure(publication, timeout)) {
+    try (SourceClosure closure = new SourceClosure(publication, timeout, requestCheck)) {
       closure.closeSource();
       requireNoWriters();
       publication.refuseWrites();
       follower.catchUp();
       requireNoDifferences(comparison.compareClosedSource(compared.uncomparedNames()));
+      views.refreshChangedViews();
       long version = loop.fetchCommittedVersion() + 1;
       checksums =
           CompletableFuture.supplyAsync(
               () -> ReplicaVerifier.compareAt(client, version, timeout.multipliedBy(4)),
               task -> new Thread(task).start());
       changes = prepareLastChanges();
-      if (!closure.makePermanent()) {
-        throw new CancelledException(
-            "it took longer than --cutover-timeout, " + timeout.toSeconds() + " s");
+      String cancellationCause = closure.makePermanent();
+      if (cancellationCause != null) {
+        throw new CancelledException(cancellationCause);
       }
     }
     try {
@@ -132,28 +139,39 @@ record Cutover(
   }
 
   /** The cutover starts only if catching up takes less than this. */
-  private Duration getMaxLag() {
+  private static Duration getMaxLag(Duration timeout) {
     return timeout.dividedBy(4);
   }
 
   /** Finds what would make the cutover fail or wait, while the source is still open. */
-  private void prepareCutover() throws IOException {
+  private void prepareCutover(Duration timeout) throws IOException {
     state.schema().requireUnchanged(options, publication);
     requireNoWriters();
     // It fails if a client has written to the cluster.
     committer.commitChanges(committer.getPosition(), new byte[0]);
     long deadlineNanos = System.nanoTime() + ReplicaComparison.VERIFY_TIMEOUT.toNanos();
     while (true) {
+      requireDispatcher();
       long version = committer.getVersion();
       Duration lag = follower.catchUp();
       String replicas = ReplicaComparison.describeLaggingReplicas(client, version);
-      if (replicas.isEmpty() && lag.compareTo(getMaxLag()) < 0) {
+      if (replicas.isEmpty() && lag.compareTo(getMaxLag(timeout)) < 0) {
         return;
       } else if (System.nanoTime() - deadlineNanos > 0) {
         throw new CancelledException(
             "the cluster has not stayed within %d ms of the source. %s"
-                .formatted(getMaxLag().toMillis(), replicas));
+                .formatted(getMaxLag(timeout).toMillis(), replicas));
       }
+    }
+  }
+
+  private void requireDispatcher() throws CancelledException {
+    if (ClusterStatus.collect(
+            client, ReplicaComparison.STATUS_TIMEOUT, node -> node.role() == Role.DISPATCHER)
+        .nodes()
+        .stream()
+        .noneMatch(node -> node.config().role() == Role.DISPATCHER && node.status().isUp())) {
+      throw new CancelledException("no dispatcher of the cluster is up");
     }
   }
 

@@ -3,6 +3,7 @@ package io.lazyrep.cli.transfer;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Commits each writeset of an online import exactly once, to the staging engine and to the cluster.
@@ -26,7 +28,8 @@ final class ImportCommitter {
    *
    * @param position in the source's changes, after this writeset
    * @param engineVersion of the staging engine, before this writeset
-   * @param snapshotVersion the cluster's version of the previous writeset
+   * @param snapshotVersion the cluster's version of the previous writeset, or a later one with the
+   *     same data
    * @param issuer of its transaction ids
    * @param isLast whether it admits clients to the cluster
    */
@@ -49,6 +52,9 @@ final class ImportCommitter {
   private long version = ImportOptions.IMPORTED_VERSION;
   private boolean isClusterOpen;
 
+  /** The end of the cluster's log that holds no client's change. */
+  private LogPosition logPosition;
+
   /** Completes the last writeset of an earlier run. */
   ImportCommitter(
       BlockingReactor loop,
@@ -61,7 +67,11 @@ final class ImportCommitter {
     this.engine = engine;
     this.translator = translator;
     LastWriteset last = directory.readRecord(LastWriteset.class).orElse(null);
-    if (last != null) {
+    if (last == null) {
+      logPosition = engine.getPosition();
+      directory.writeRecord(LogPosition.class, logPosition);
+    } else {
+      logPosition = directory.readRecord(LogPosition.class).orElse(LogPosition.START);
       completeWriteset(last);
     }
   }
@@ -104,7 +114,29 @@ final class ImportCommitter {
     completeWriteset(last);
   }
 
-  private void completeWriteset(LastWriteset last) throws IOException {
+  private void completeWriteset(LastWriteset first) throws IOException {
+    LastWriteset last = first;
+    while (!tryWriteset(last)) {
+      // A read-only transaction that locks a table also causes a conflict.
+      long committedVersion = loop.fetchCommittedVersion();
+      logPosition = LogScan.skipEmptyCommits(loop, logPosition, committedVersion);
+      if (logPosition.version() != committedVersion || committedVersion == last.snapshotVersion()) {
+        throw createWriteFailure(Verdict.Cause.CONFLICT);
+      }
+      last =
+          new LastWriteset(
+              last.position(),
+              last.engineVersion(),
+              committedVersion,
+              random.nextLong(),
+              last.isLast(),
+              last.changes());
+      directory.writeRecord(LastWriteset.class, last);
+    }
+  }
+
+  /** Returns false after a conflict, when only the engine has the writeset. */
+  private boolean tryWriteset(LastWriteset last) throws IOException {
     // It conflicts with every commit of a client, after which its rows might not apply.
     List<TableAccess> tables =
         translator.listRootNames().stream()
@@ -132,13 +164,37 @@ final class ImportCommitter {
           "the local copy is at version %d, expected %d"
               .formatted(engine.getPosition().version(), last.engineVersion()));
     }
-    version = certifyWriteset(last, writeset);
+    OptionalLong commitVersion = certifyWriteset(last, writeset);
+    if (commitVersion.isEmpty()) {
+      return false;
+    }
+    version = commitVersion.getAsLong();
     position = last.position();
     isClusterOpen = last.isLast();
+    if (!isClusterOpen) {
+      advanceLogPosition(writeset);
+    }
+    return true;
   }
 
-  /** The ids are the same in every run, so the certifier repeats the verdicts that it has given. */
-  private long certifyWriteset(LastWriteset last, Writeset writeset) throws IOException {
+  private void advanceLogPosition(Writeset writeset) throws IOException {
+    logPosition = LogScan.skipEmptyCommits(loop, logPosition, version - 1);
+    if (logPosition.version() == version - 1) {
+      logPosition = CommittedWriteset.append(logPosition, writeset).getPosition();
+      directory.writeRecord(LogPosition.class, logPosition);
+    }
+  }
+
+  private static UnresumableImportException createWriteFailure(Verdict.Cause cause) {
+    return new UnresumableImportException(
+        "a client has written to the cluster before the cutover (" + cause + ")");
+  }
+
+  /**
+   * Returns nothing after a conflict. The ids are the same in every run, so the certifier repeats
+   * the verdicts that it has given.
+   */
+  private OptionalLong certifyWriteset(LastWriteset last, Writeset writeset) throws IOException {
     for (long attempt = 0; ; attempt++) {
       Verdict verdict =
           loop.certifyWriteset(
@@ -146,13 +202,14 @@ final class ImportCommitter {
       Verdict.Cause cause =
           verdict instanceof Verdict.Aborted abort ? abort.cause() : Verdict.Cause.SNAPSHOT_TOO_OLD;
       if (verdict instanceof Verdict.Committed committed) {
-        return committed.version();
+        return OptionalLong.of(committed.version());
+      } else if (cause == Verdict.Cause.CONFLICT) {
+        return OptionalLong.empty();
       } else if (cause == Verdict.Cause.SNAPSHOT_TOO_OLD && last.isLast()) {
         // Only the clients that this writeset admitted can have made the certifier forget it.
-        return last.snapshotVersion() + 1;
+        return OptionalLong.of(last.snapshotVersion() + 1);
       } else if (cause != Verdict.Cause.REFUSED && cause != Verdict.Cause.FENCED) {
-        throw new UnresumableImportException(
-            "a client has written to the cluster before the cutover (" + cause + ")");
+        throw createWriteFailure(cause);
       }
       System.out.println(
           "  the certifiers do not accept writes (" + cause + "); see lazyrep status");

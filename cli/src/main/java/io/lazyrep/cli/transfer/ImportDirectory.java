@@ -66,11 +66,14 @@ final class ImportDirectory implements AutoCloseable {
     RecordFiles.writeRecord(path.resolve(type.getSimpleName()), type, value);
   }
 
-  /** Deletes everything but the lock. The import's state goes first, so that none resumes. */
+  /**
+   * Deletes everything but the lock and a request for the cutover. The import's state goes first,
+   * so that none resumes.
+   */
   void deleteContents() throws IOException {
     Files.deleteIfExists(path.resolve(ImportState.class.getSimpleName()));
     for (Path entry : RecordFiles.listDirectory(path)) {
-      if (!entry.endsWith(LOCK_NAME)) {
+      if (!entry.endsWith(LOCK_NAME) && !entry.endsWith(CutoverRequest.FILE_NAME)) {
         RecordFiles.deleteTree(entry);
       }
     }

@@ -9,6 +9,7 @@ import io.lazyrep.engine.postgres.migration.SourcePublication;
 import io.lazyrep.engine.postgres.migration.StagingDatabase;
 import io.lazyrep.engine.postgres.migration.TableFiles;
 import io.lazyrep.engine.postgres.migration.UnresumableImportException;
+import io.lazyrep.engine.postgres.migration.ViewVersions;
 import io.lazyrep.engine.postgres.migration.decoding.ChangeId;
 import io.lazyrep.engine.postgres.migration.decoding.SourceMessage;
 import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
@@ -31,6 +32,7 @@ record InitialCopy(
   /** Checks the source, and publishes its tables. */
   ImportState.Schema publishSource() throws IOException {
     Files.createDirectories(getDumpDirectory());
+    directory.writeRecord(ViewVersions.class, publication.readViewVersions());
     try (SourceDatabase source = options.openSnapshot();
         WorkDirectory work = WorkDirectory.create(directory.getPath())) {
       SourceCheck check = SourceCheck.checkSource(options, loop, source, publication, work.path());
@@ -117,6 +119,10 @@ record InitialCopy(
       database.restoreDatabase(source, getArchive(), files, options.jobCount());
       openingSql = database.holdClients();
       database.activateReplication(ImportOptions.createImportedPosition());
+    }
+    if (!state.truncations().isEmpty()) {
+      // The views were computed without the rows of the truncated tables.
+      directory.writeRecord(ViewVersions.class, new ViewVersions(Map.of()));
     }
     compareWithSnapshot(state, database);
     return new ImportState(

@@ -22,6 +22,11 @@ public final class OfflineImport {
           new StagingEngine(
               loop, check.locale().applyTo(options.cluster()), work.path().resolve("engine"))) {
         copySource(options, check, engine, source, work.path());
+        source
+            .fetchTransactionIdCommand()
+            .ifPresent(command -> BlockingReactor.waitForResult(loop.submitCommand(command)));
+        source.releaseSnapshot();
+        engine.start();
         seeder.seedCluster(engine, Map.of(), false);
       }
     }
@@ -58,7 +63,5 @@ public final class OfflineImport {
             source.summarizeContent(check.summaryNames(), jobCount), System.out::println)) {
       throw new CommandException("nothing was imported, because the copy differs from the source");
     }
-    source.releaseSnapshot();
-    engine.start();
   }
 }

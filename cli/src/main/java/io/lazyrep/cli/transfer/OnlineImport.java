@@ -12,6 +12,7 @@ import io.lazyrep.engine.postgres.migration.UnresumableImportException;
 import io.lazyrep.engine.postgres.migration.decoding.SpoolWriter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * while clients already write to the cluster.
  */
 public final class OnlineImport {
+  public static final int DEFAULT_CUTOVER_TIMEOUT_SECONDS = 8;
+
   private final ImportOptions options;
   private final ImportDirectory directory;
   private final SourcePublication publication;
@@ -42,7 +45,7 @@ public final class OnlineImport {
   }
 
   public static void runImport(
-      ImportOptions options, boolean isCutoverRequested, Duration cutoverTimeout)
+      ImportOptions options, boolean isCutoverRequested, @Nullable Duration cutoverTimeout)
       throws IOException {
     try (ImportDirectory directory = new ImportDirectory(options)) {
       if (directory.tryLock()) {
@@ -51,11 +54,12 @@ public final class OnlineImport {
           new OnlineImport(
                   new InitialCopy(options, directory, publication, loop),
                   isCutoverRequested,
-                  cutoverTimeout)
+                  Objects.requireNonNullElse(
+                      cutoverTimeout, Duration.ofSeconds(DEFAULT_CUTOVER_TIMEOUT_SECONDS)))
               .runAndCleanUp();
         }
       } else if (isCutoverRequested) {
-        new CutoverRequest(directory).waitForCutover(directory);
+        new CutoverRequest(directory).waitForCutover(directory, cutoverTimeout);
       } else {
         throw new CommandException("an import is already running in " + directory.getPath());
       }
@@ -174,6 +178,8 @@ public final class OnlineImport {
         .orElse(false)) {
       // The process may have been killed during a cutover.
       publication.reopenDatabase();
+    } else {
+      System.out.println("The source stays closed, because the cutover may have committed");
     }
     try (SpoolWriter spool = startSpool()) {
       return completeImport(state, spool);
@@ -246,6 +252,8 @@ public final class OnlineImport {
                           stream,
                           follower,
                           database),
+                      new ViewRefresher(
+                          directory, publication, database, translator, follower, committer),
                       committer,
                       database.readSequences(),
                       cutoverTimeout)
@@ -254,10 +262,6 @@ public final class OnlineImport {
         FinalComparison comparison = new FinalComparison(options, publication);
         boolean isEqual = comparison.compareWithSource(state.schema().check(), database);
         comparison.compareReplicas(client, engine, committer.getVersion(), checksums);
-        for (String view : database.listMaterializedViews()) {
-          System.out.println(
-              "  refresh materialized view " + view + ", which dates from the first copy");
-        }
         return comparison.checkLaterWrites(stream) && isEqual;
       }
     }

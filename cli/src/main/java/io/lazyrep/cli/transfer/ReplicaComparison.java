@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 final class ReplicaComparison {
   static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(1);
 
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
 
   private ReplicaComparison() {}

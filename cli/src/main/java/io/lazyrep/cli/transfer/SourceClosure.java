@@ -1,62 +1,126 @@
 package io.lazyrep.cli.transfer;
 
+import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.engine.postgres.migration.SourcePublication;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time in which the source is closed to its clients. Unless {@link #makePermanent} comes first,
- * it ends at a timeout, whatever the cutover is waiting for, or when the JVM is asked to exit.
+ * it ends with the request, at a timeout, or when the JVM is asked to exit, whatever the cutover is
+ * waiting for.
  */
 final class SourceClosure implements AutoCloseable {
+  /** Tells whether a command of the operator still asks for the cutover. Any thread may call it. */
+  @FunctionalInterface
+  interface RequestCheck {
+    boolean isPending() throws IOException;
+  }
+
+  static final String REQUEST_ENDED = "the command that requested it has ended";
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
   private final SourcePublication publication;
   private final Duration timeout;
-  private final Thread shutdownHook = new Thread(this::cancelClosure);
-  private boolean isCancelled;
+  private final RequestCheck request;
+  private final long startNanos = System.nanoTime();
+  private final Thread shutdownHook = new Thread(() -> cancelClosure("the import was stopped"));
+  private @Nullable String cancellationCause;
   private boolean isPermanent;
+  private boolean isReopened;
 
-  SourceClosure(SourcePublication publication, Duration timeout) {
+  SourceClosure(SourcePublication publication, Duration timeout, RequestCheck request) {
     this.publication = publication;
     this.timeout = timeout;
+    this.request = request;
   }
 
   void closeSource() throws IOException {
+    System.out.println(
+        "Closing the source. If this process is killed, it stays closed until you repeat the command or use --abort");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
-    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(this::cancelClosure);
+    Thread monitor = new Thread(this::monitorClosure, "source-closure");
+    monitor.setDaemon(true);
+    monitor.start();
     publication.closeDatabase();
-  }
-
-  /** Returns false if the source has been opened again. */
-  synchronized boolean makePermanent() throws IOException {
-    if (!isCancelled) {
-      publication.markCutOver();
-      isPermanent = true;
-    }
-    return isPermanent;
-  }
-
-  private synchronized void cancelClosure() {
-    if (!isPermanent && !isCancelled) {
-      isCancelled = true;
-      try {
-        publication.reopenDatabase();
-        System.out.println("The source is open again");
-      } catch (IOException failure) {
-        System.err.println("lazyrep: cannot open the source again: " + failure.getMessage());
+    synchronized (this) {
+      if (cancellationCause != null) {
+        cancelClosure(cancellationCause);
       }
     }
   }
 
-  @Override
-  public synchronized void close() throws IOException {
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    if (!isPermanent) {
-      // Also after a cancellation, which can have preceded the closing.
-      isCancelled = true;
-      publication.reopenDatabase();
+  /** Returns null on success, and otherwise why the source is opened again. */
+  synchronized @Nullable String makePermanent() throws IOException {
+    if (checkClosure()) {
+      publication.markCutOver();
+      isPermanent = true;
     }
+    return cancellationCause;
+  }
+
+  private void monitorClosure() {
+    while (checkClosure()) {
+      Polling.sleep(POLL_INTERVAL);
+    }
+    while (!completeCancellation()) {
+      Polling.sleep(RETRY_INTERVAL);
+    }
+  }
+
+  /** Returns false if a cancellation has not been able to open the source yet. */
+  private synchronized boolean completeCancellation() {
+    return cancellationCause == null || isReopened || cancelClosure(cancellationCause);
+  }
+
+  /** Cancels the closure if that is due. Returns whether it is neither cancelled nor permanent. */
+  private synchronized boolean checkClosure() {
+    if (isPermanent || cancellationCause != null) {
+      return false;
+    }
+    try {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        cancelClosure("it took longer than --cutover-timeout, " + timeout.toSeconds() + " s");
+      } else if (!request.isPending()) {
+        cancelClosure(REQUEST_ENDED);
+      }
+    } catch (IOException failure) {
+      cancelClosure("cannot read the request: " + failure);
+    }
+    return cancellationCause == null;
+  }
+
+  /** Returns false if the source should be open, and could not be opened. */
+  private synchronized boolean cancelClosure(String cause) {
+    if (isPermanent) {
+      return true;
+    }
+    cancellationCause = cause;
+    try {
+      if (publication.reopenDatabase()) {
+        System.out.println("The source is open again");
+      }
+      isReopened = true;
+      return true;
+    } catch (IOException failure) {
+      System.err.println(
+          "lazyrep: the source is still closed, and cannot be opened: "
+              + failure.getMessage()
+              + "\nIf this process ends first, repeat the command or use --abort to open it.");
+      return false;
+    }
+  }
+
+  /** Waits until the source is open, because the cluster admits no client either. */
+  @Override
+  public void close() {
+    // Also after a cancellation, which can have preceded the closing.
+    while (!cancelClosure("it has failed")) {
+      Polling.sleep(RETRY_INTERVAL);
+    }
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
 }

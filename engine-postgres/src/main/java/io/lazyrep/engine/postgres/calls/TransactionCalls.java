@@ -29,7 +29,7 @@ public final class TransactionCalls {
   private static final String CALL_CONTEXT = "PL/pgSQL function lazyrep_internal.send_to_agent(";
 
   /** Transaction ids start above the native ones that an imported database can have stored. */
-  private static final SequenceDefinition TRANSACTION_IDS =
+  public static final SequenceDefinition TRANSACTION_IDS =
       new SequenceDefinition(
           "transaction ids",
           new SequenceDefinition.Origin(1L << 40, false, 1),

@@ -20,6 +20,7 @@ import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterFile;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.transport.NettyReactor;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,15 @@ public final class ChangeTranslator implements AutoCloseable {
           SELECT FROM pg_partition_tree(c.oid::regclass) WHERE isleaf AND relid::oid <> ALL ($1::oid[]))
         ELSE c.oid = ANY ($1::oid[]) END
       FROM tables t JOIN pg_class c ON c.oid = t.oid JOIN pg_namespace n ON n.oid = relnamespace""";
+
+  private static final int VIEW_FETCH_ROW_COUNT = 100;
+  private static final long VIEW_BATCH_BYTES = 16 << 20;
+
+  /** Commits {@code Writeset.changes}. */
+  @FunctionalInterface
+  public interface ChangeConsumer {
+    void acceptChanges(byte[] changes) throws IOException;
+  }
 
   private final NettyReactor reactor;
   private final BackendConnection connection;
@@ -109,6 +119,67 @@ public final class ChangeTranslator implements AutoCloseable {
       }
     }
     return Optional.of(new Changes(steps).encode());
+  }
+
+  /**
+   * Returns the changes that make the materialized view with the SQL name {@code view} unpopulated.
+   */
+  public static byte[] translateUnpopulatedView(String view) {
+    return new Changes(
+            List.of(new Step.AgentStatement("REFRESH MATERIALIZED VIEW " + view + " WITH NO DATA")))
+        .encode();
+  }
+
+  /** Passes the changes that replace the rows of {@code view} with the engine's, in batches. */
+  public void translateViewRows(String view, ChangeConsumer consumer) throws IOException {
+    Row description =
+        runStep(
+                () ->
+                    connection.query(
+                        """
+                        SELECT nspname::text, relname::text, lazyrep_internal.get_image_expression(oid)
+                        FROM lazyrep_internal.user_relations WHERE oid = $1::text::regclass""",
+                        view))
+            .getOnlyRow();
+    TableName name = new TableName(description.getString(0), description.getString(1));
+    Table table = Objects.requireNonNull(catalog.findTable(name), view);
+    // A held cursor keeps its rows while the engine applies the batches.
+    runStep(
+        () ->
+            connection.query(
+                "DECLARE view_rows CURSOR WITH HOLD FOR SELECT NULL::bytea, %s FROM %s t"
+                    .formatted(description.getString(2), view)));
+    String literal = SqlText.quoteLiteral(view);
+    String startSql = "SELECT lazyrep_internal.begin_view_copy(" + literal + ")";
+    Step end = new Step.AgentStatement("SELECT lazyrep_internal.end_view_copy(" + literal + ")");
+    Step.Rows rows = fetchViewRows(table);
+    do {
+      consumer.acceptChanges(
+          new Changes(List.of(new Step.AgentStatement(startSql), rows, end)).encode());
+      // Unlike begin_view_copy, this keeps the rows of the earlier batches.
+      startSql =
+          "UPDATE pg_class SET relkind = 'r', relhasrules = false WHERE oid = %s::regclass"
+              .formatted(literal);
+      rows = fetchViewRows(table);
+    } while (!rows.inserted().isEmpty());
+    runStep(() -> connection.query("CLOSE view_rows"));
+  }
+
+  private Step.Rows fetchViewRows(Table table) throws IOException {
+    Step.Rows step =
+        new Step.Rows(table.name(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    long byteCount = 0;
+    List<Row> rows;
+    do {
+      rows =
+          runStep(() -> connection.query("FETCH " + VIEW_FETCH_ROW_COUNT + " FROM view_rows"))
+              .rows();
+      for (Row row : rows) {
+        addImages(table, row, step);
+        byteCount += getLength(row, 1);
+      }
+    } while (!rows.isEmpty() && byteCount < VIEW_BATCH_BYTES);
+    return step;
   }
 
   /** Whether replicas must apply {@code changes} as a schema change. */

@@ -21,7 +21,7 @@ public record SchemaFingerprint(Map<String, Long> hashesByObject) {
               + "|ALTER TABLE ONLY .* REPLICA IDENTITY .*;");
 
   private static final Pattern CUTOVER_TRIGGER =
-      Pattern.compile("TRIGGER .* lazyrep_cutover in schema .*");
+      Pattern.compile("TRIGGER .* " + SourcePublication.CUTOVER_NAME + " in schema .*");
 
   /** {@code script} is the plain output of pg_dump. */
   static SchemaFingerprint computeHashes(

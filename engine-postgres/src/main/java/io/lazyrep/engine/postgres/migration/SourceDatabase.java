@@ -1,7 +1,10 @@
 package io.lazyrep.engine.postgres.migration;
 
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
 import io.lazyrep.sql.SqlText;
@@ -11,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -33,6 +37,11 @@ public final class SourceDatabase implements AutoCloseable {
         AND coalesce((SELECT context = 'user' FROM pg_settings WHERE lower(name) = lower(setting_name)),
           setting_name LIKE '%.%')
         AND (setrole, setting_name) <> (0, 'default_transaction_read_only'))""";
+
+  /** The result of server-defaults.sql, as a table. */
+  private static final String SERVER_DEFAULTS =
+      "json_to_recordset(:'server_defaults')"
+          + " defaults (setrole oid, setting_name text, setting_value text, affects_results boolean)";
 
   private static final int MAX_LOCK_ATTEMPTS = 60;
 
@@ -66,8 +75,14 @@ public final class SourceDatabase implements AutoCloseable {
     this.cluster = cluster;
     programs = new ClientPrograms(PostgresInstallation.locate(cluster), connectionString, Map.of());
     session = new PsqlSession(programs);
-    session.executeScript(beginScript);
     boolean isCluster = Boolean.parseBoolean(session.queryValue(IS_CLUSTER));
+    // The servers of all clusters have the same defaults.
+    session.executeScript(
+        isCluster
+            ? "\\set server_defaults []"
+            : PsqlSession.readScript("server-defaults.sql")
+                .replace("@SESSION_SETTINGS@", PsqlSession.formatSettings()));
+    session.executeScript(beginScript);
     snapshotId = isCluster ? null : session.queryValue("SELECT pg_export_snapshot()");
     dumpOptions = new ArrayList<>(exclusions);
     if (snapshotId != null) {
@@ -76,6 +91,7 @@ public final class SourceDatabase implements AutoCloseable {
     dumpOptions.addAll(
         List.of(
             "--exclude-schema=" + SourcePublication.NAME,
+            "--exclude-schema=" + SourcePublication.CUTOVER_NAME,
             "--no-blobs",
             "--no-publications",
             "--no-subscriptions"));
@@ -106,6 +122,23 @@ public final class SourceDatabase implements AutoCloseable {
 
   public SourceLocale fetchLocale() throws IOException {
     return SourceLocale.fetchLocale(session);
+  }
+
+  /**
+   * Returns the command that continues the cluster's transaction ids after the source's, or nothing
+   * if they start above them.
+   */
+  public Optional<Command> fetchTransactionIdCommand() throws IOException {
+    long lastId =
+        Long.parseLong(
+            session.queryValue(
+                snapshotId == null
+                    ? "SELECT txid_current()::text"
+                    : "SELECT txid_snapshot_xmax(txid_current_snapshot())::text"));
+    SequenceDefinition ids = TransactionCalls.TRANSACTION_IDS;
+    return lastId < ids.origin().value()
+        ? Optional.empty()
+        : Optional.of(new Command.SetValue(ids, lastId, true, lastId));
   }
 
   public long countLargeObjects() throws IOException {
@@ -174,7 +207,7 @@ public final class SourceDatabase implements AutoCloseable {
 
   public SchemaFingerprint fetchFingerprint(boolean excludesLargeObjects) throws IOException {
     return SchemaFingerprint.computeHashes(
-        runSchemaDump("--schema-only", "--exclude-schema=lazyrep_cutover"),
+        runSchemaDump("--schema-only"),
         session.queryColumn(readQuery("source-roles.sql")),
         !excludesLargeObjects && countLargeObjects() > 0);
   }
@@ -274,6 +307,7 @@ public final class SourceDatabase implements AutoCloseable {
   private String readQuery(String name) throws IOException {
     return PsqlSession.readScript(name)
         .replace("@IS_IMPORTED_SETTING@", IS_IMPORTED_SETTING)
+        .replace("@SERVER_DEFAULTS@", SERVER_DEFAULTS)
         .replace("@AGENT@", SqlText.quoteLiteral(Connector.SUPERUSER))
         .replace("@OWNER@", SqlText.quoteLiteral(cluster.owner()))
         .replace("@DATABASE@", SqlText.quoteLiteral(cluster.database()));

@@ -27,6 +27,9 @@ public final class SourcePublication implements AutoCloseable {
   /** Of the schema, the publication and the event trigger. */
   static final String NAME = "lazyrep_import";
 
+  /** Of the schema and the triggers that refuse writes after a cutover. */
+  static final String CUTOVER_NAME = "lazyrep_cutover";
+
   /** Slots belong to the server, not to a database. */
   static final String SLOT_NAME_QUERY =
       "SELECT 'lazyrep_import_' || oid FROM pg_database WHERE datname = current_database()";
@@ -80,20 +83,21 @@ public final class SourcePublication implements AutoCloseable {
 
   /** Returns the owner that {@link #createPublication} has recorded, if there is a publication. */
   public Optional<String> findOwner() throws IOException {
-    return readState("owner");
+    return readState(getSession(), "owner");
   }
 
   public boolean isCutOver() throws IOException {
-    return readState("is_cut_over").isPresent();
+    return readState(getSession(), "is_cut_over").isPresent();
   }
 
   /** Returns the statements that undo {@link #closeDatabase}, if it is in effect. */
   public Optional<String> findReopeningStatements() throws IOException {
-    return readState("reopening_sql");
+    return readState(getSession(), "reopening_sql");
   }
 
-  private Optional<String> readState(String key) throws IOException {
-    return queryColumn(
+  private static Optional<String> readState(PsqlSession session, String key) throws IOException {
+    return session
+        .queryColumn(
             """
             SELECT value FROM pg_namespace, jsonb_each_text(obj_description(oid, 'pg_namespace')::jsonb)
             WHERE nspname = 'lazyrep_import' AND key = '%s'"""
@@ -203,14 +207,22 @@ public final class SourcePublication implements AutoCloseable {
     executeScript(PsqlSession.readScript("refuse-source-writes.sql"));
   }
 
-  /** Undoes {@link #closeDatabase}, if that is in effect. Any thread may call it. */
-  public void reopenDatabase() throws IOException {
+  /**
+   * Undoes {@link #closeDatabase}, and returns whether that was in effect. Any thread may call it.
+   */
+  public boolean reopenDatabase() throws IOException {
     try (PsqlSession session = openSession()) {
-      session.executeScript(
-          """
-          SELECT 'SELECT lazyrep_import.reopen_database()'
-          FROM pg_namespace WHERE nspname = 'lazyrep_import' \\gexec""");
+      boolean isClosed = readState(session, "reopening_sql").isPresent();
+      if (isClosed) {
+        session.executeScript(PsqlSession.readScript("reopen-source.sql"));
+      }
+      return isClosed;
     }
+  }
+
+  /** Returns the current versions of the materialized views. */
+  public ViewVersions readViewVersions() throws IOException {
+    return ViewVersions.readVersions(getSession());
   }
 
   /** Returns the states of the sequences with the SQL names {@code sequences}. */

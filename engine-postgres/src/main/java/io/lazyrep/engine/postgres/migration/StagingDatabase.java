@@ -37,7 +37,9 @@ public final class StagingDatabase {
   private static final Pattern PRIVILEGE_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ ACL (.*)");
 
   private static final Pattern IMPORT_TRIGGER_ENTRY =
-      Pattern.compile("\\d+; \\d+ \\d+ EVENT TRIGGER - " + SourcePublication.NAME + " .*");
+      Pattern.compile(
+          "\\d+; \\d+ \\d+ (?:EVENT TRIGGER - %s|TRIGGER \\S+ .* %s) .*"
+              .formatted(SourcePublication.NAME, SourcePublication.CUTOVER_NAME));
 
   private static final Pattern RESTORE_ERROR =
       Pattern.compile("could not execute query: ERROR: +(.*)(?s:.*?)Command was: (.*)");
@@ -165,8 +167,23 @@ public final class StagingDatabase {
     return listRelations('r');
   }
 
+  /** Returns their SQL names. A view follows those that its query names. */
   public List<String> listMaterializedViews() throws IOException {
-    return listRelations('m');
+    try (PsqlSession session = new PsqlSession(programs)) {
+      return session.queryColumn(
+          """
+          WITH RECURSIVE inputs (view_id, input_id) AS (
+            SELECT oid, oid FROM lazyrep_internal.user_relations WHERE relkind = 'm'
+            UNION SELECT view_id, refobjid FROM inputs JOIN pg_rewrite r ON ev_class = input_id AND ev_type = '1'
+              JOIN pg_depend ON classid = r.tableoid AND objid = r.oid AND refclassid = 'pg_class'::regclass)
+          SELECT view_id::regclass::text FROM inputs GROUP BY view_id ORDER BY count(*), inputs.view_id""");
+    }
+  }
+
+  /** Runs the query of {@code view} with the database's defaults, and captures nothing. */
+  public void refreshView(String view) throws IOException {
+    executeScript(
+        "RESET ALL; SET session_replication_role = replica; REFRESH MATERIALIZED VIEW " + view);
   }
 
   public SequenceStates readSequences() throws IOException {

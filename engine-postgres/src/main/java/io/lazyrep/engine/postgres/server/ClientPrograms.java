@@ -30,6 +30,8 @@ public record ClientPrograms(
     }
     builder.environment().putAll(environment);
     builder.environment().put("PGCLIENTENCODING", "UTF8");
+    // It tells the sessions of an import from those of the source's clients.
+    builder.environment().put("PGAPPNAME", "lazyrep");
     builder.environment().put("LC_ALL", "C.UTF-8");
     return builder;
   }

@@ -1,11 +1,26 @@
 -- What the import changes or leaves out, apart from extensions and passwords.
 SELECT format('role %I loses the attribute %s', rolname, attribute)
 FROM pg_roles, LATERAL (VALUES (rolsuper, 'SUPERUSER'), (rolbypassrls AND NOT rolsuper, 'BYPASSRLS'),
-  (rolreplication AND NOT rolsuper, 'REPLICATION')) attributes (is_set, attribute)
+  (rolreplication AND NOT rolsuper, 'REPLICATION'), (rolcreatedb AND NOT rolsuper, 'CREATEDB'))
+  attributes (is_set, attribute)
 WHERE is_set AND rolname !~ '^pg_' AND rolname <> @AGENT@
 UNION ALL
 SELECT format('role %s loses its membership in %s', member::regrole, roleid::regrole)
 FROM pg_auth_members WHERE pg_get_userbyid(roleid) ~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'
+UNION ALL
+SELECT format('from PostgreSQL 16 on, the owner cannot alter or drop its own member %s', member::regrole)
+FROM pg_auth_members WHERE pg_get_userbyid(roleid) = @OWNER@
+UNION ALL
+SELECT format('from PostgreSQL 16 on, role %I administers only the roles for which it has ADMIN OPTION', rolname)
+FROM pg_roles
+WHERE rolcreaterole AND NOT rolsuper AND rolname <> @OWNER@ AND current_setting('server_version_num')::integer < 160000
+UNION ALL
+SELECT 'every role may create temporary tables'
+WHERE NOT has_database_privilege('public', current_database(), 'TEMPORARY')
+UNION ALL
+SELECT format('the server''s default for %s is left out%s', setting_name,
+  CASE WHEN setting_value IS NULL THEN ', because this connection overrides it' END)
+FROM @SERVER_DEFAULTS@ WHERE NOT (affects_results AND setting_value IS NOT NULL AND @IS_IMPORTED_SETTING@)
 UNION ALL
 SELECT format('the stored default for %s of %s is left out', setting_name,
   CASE setrole WHEN 0 THEN 'the database' ELSE 'role ' || setrole::regrole END)

@@ -2,11 +2,17 @@
 -- database. No role keeps an attribute with which it could write without being replicated.
 WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database()),
 roles AS (SELECT * FROM pg_roles WHERE rolname !~ '^pg_' AND rolname NOT IN (@OWNER@, @AGENT@)),
-stored_settings AS (
-  SELECT setrole, setdatabase, setting
+own_settings AS (
+  SELECT setrole, setdatabase, setting, setting_name
   FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name
   WHERE setdatabase IN (0, (SELECT oid FROM this_database))
-    AND (setrole = 0 OR pg_get_userbyid(setrole) !~ '^pg_') AND @IS_IMPORTED_SETTING@)
+    AND (setrole = 0 OR pg_get_userbyid(setrole) !~ '^pg_') AND @IS_IMPORTED_SETTING@),
+stored_settings AS (
+  SELECT setrole, setdatabase, setting FROM own_settings
+  UNION ALL
+  SELECT setrole, (SELECT oid FROM this_database), setting_name || '=' || setting_value FROM @SERVER_DEFAULTS@
+  WHERE affects_results AND setting_value IS NOT NULL AND @IS_IMPORTED_SETTING@
+    AND lower(setting_name) NOT IN (SELECT lower(own.setting_name) FROM own_settings own WHERE own.setrole = 0))
 SELECT statement FROM (
   SELECT 1, format('CREATE ROLE %I %sINHERIT %sCREATEROLE %sLOGIN CONNECTION LIMIT %s', rolname,
       CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
@@ -15,12 +21,15 @@ SELECT statement FROM (
       rolconnlimit) || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), '')
   FROM roles
   UNION ALL
+  -- A membership has one row for each grantor, and the options of all of them.
   SELECT 2, format('GRANT %s TO %s', roleid::regrole, member::regrole) || CASE
-      WHEN options ? 'set_option' THEN format(' WITH ADMIN %s, INHERIT %s, SET %s',
-        admin_option::text, options ->> 'inherit_option', options ->> 'set_option')
-      WHEN admin_option THEN ' WITH ADMIN OPTION' ELSE '' END
+      WHEN bool_or(options ? 'set_option') THEN format(' WITH ADMIN %s, INHERIT %s, SET %s',
+        bool_or(admin_option)::text, bool_or((options -> 'inherit_option')::boolean)::text,
+        bool_or((options -> 'set_option')::boolean)::text)
+      WHEN bool_or(admin_option) THEN ' WITH ADMIN OPTION' ELSE '' END
   FROM pg_auth_members membership, to_jsonb(membership) options
   WHERE pg_get_userbyid(roleid) !~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'
+  GROUP BY roleid, member
   UNION ALL
   SELECT 3, format('GRANT CREATE ON DATABASE %I TO %I', @DATABASE@, rolname)
   FROM roles WHERE has_database_privilege(oid, current_database(), 'CREATE')
@@ -30,7 +39,22 @@ SELECT statement FROM (
   FROM roles WHERE oid = (SELECT datdba FROM this_database)
   UNION ALL
   SELECT 5, format('SELECT lazyrep_internal.store_role_settings(%L::regrole, %L, %L)',
-    setrole::regrole, setdatabase <> 0, array_agg(setting))
+    setrole::regrole, setdatabase <> 0, array_agg(setting ORDER BY setting))
   FROM stored_settings GROUP BY setrole, setdatabase
+  UNION ALL
+  -- A superuser's views, rules and routines keep their access to the objects of the other roles.
+  SELECT 6, format('DO %L', format($$
+    DECLARE
+      role_id regrole;
+    BEGIN
+      FOR role_id IN
+        SELECT r.oid FROM pg_roles r JOIN pg_database ON datname = current_database()
+        WHERE r.oid >= 16384 AND rolname <> ALL (%2$L)
+          AND NOT pg_has_role(r.oid, %1$L::name, 'MEMBER') AND NOT pg_has_role(r.oid, datdba, 'MEMBER')
+      LOOP
+        EXECUTE format('GRANT %%s TO %%I', role_id, %1$L);
+      END LOOP;
+    END$$, rolname, ARRAY(SELECT rolname FROM roles WHERE rolsuper ORDER BY 1)))
+  FROM roles WHERE rolsuper
 ) statements (rank, statement)
 ORDER BY rank

@@ -1,0 +1,57 @@
+package io.lazyrep.cli.transfer;
+
+import io.lazyrep.engine.postgres.migration.ChangeTranslator;
+import io.lazyrep.engine.postgres.migration.SourcePublication;
+import io.lazyrep.engine.postgres.migration.StagingDatabase;
+import io.lazyrep.engine.postgres.migration.ViewVersions;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Repeats the source's refreshes of materialized views. The copy runs each query once, and the
+ * cluster receives its rows.
+ */
+record ViewRefresher(
+    ImportDirectory directory,
+    SourcePublication publication,
+    StagingDatabase database,
+    ChangeTranslator translator,
+    ChangeFollower follower,
+    ImportCommitter committer) {
+
+  /** Afterwards no view is older than the source's was before this call. */
+  void refreshChangedViews() throws IOException {
+    Map<String, String> imported =
+        directory.readRecord(ViewVersions.class).map(ViewVersions::versionsByName).orElse(Map.of());
+    Map<String, String> current = publication.readViewVersions().versionsByName();
+    if (current.equals(imported)) {
+      return;
+    }
+    follower.catchUp();
+    Predicate<String> isUnpopulated = view -> ViewVersions.UNPOPULATED.equals(current.get(view));
+    // The unpopulated views come last, because another view can have read them before.
+    List<String> views =
+        database.listMaterializedViews().stream()
+            .filter(view -> !Objects.equals(current.get(view), imported.get(view)))
+            .sorted(Comparator.comparing(isUnpopulated::test))
+            .toList();
+    for (String view : views) {
+      System.out.println("Refreshing materialized view " + view);
+      if (isUnpopulated.test(view)) {
+        commitChanges(ChangeTranslator.translateUnpopulatedView(view));
+      } else {
+        database.refreshView(view);
+        translator.translateViewRows(view, this::commitChanges);
+      }
+    }
+    directory.writeRecord(ViewVersions.class, new ViewVersions(current));
+  }
+
+  private void commitChanges(byte[] changes) throws IOException {
+    committer.commitChanges(committer.getPosition(), changes);
+  }
+}
