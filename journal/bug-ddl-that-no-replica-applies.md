@@ -13,6 +13,11 @@ Two proposals were not taken. One key for all schema changes would make the tria
 different tables are promised not to conflict. Aborting older snapshots would not remove the rows that a checksum
 or the transaction itself keeps.
 
+A model that retested the fix found that the rewrite failed if another table stored the row type. The new primary key
+then became invalid, and that replica silently skipped updates, as it did with a key of `json[]`. The rewrite now hides that
+dependency. An invalid index still identifies rows, a key without equality is compared as text, and an update without a key
+stops the replica. So does a constraint's index of plain columns that cannot be built.
+
 ## Cost
 
 Reasoned, not measured: a plain `CREATE TABLE` runs once more. The rewrite copies the table twice under an exclusive
@@ -20,4 +25,4 @@ lock, and only after a failed build. Writesets carry two more settings in an exi
 
 ## Tests
 
-`DdlReplayTest` and `RandomReplayTest`.
+`DdlReplayTest`, `RowFallbackTest`, `RandomReplayTest` and `apply_invalid_primary_key_skips_updates.py`.

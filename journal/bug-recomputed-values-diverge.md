@@ -18,6 +18,11 @@ The row statements compare each value that they compute with the origin's, and f
 The origin also names the columns without a stored default. A replica clears its own value of those that the command
 has added. It must keep that of an older column, which a `VACUUM FULL` of the origin can have moved into the rows.
 
+A model that retested the fix found that an older log could no longer be replayed: its deletion from a table without a
+key had the value that replicas had computed then. Computed values now only decide between otherwise identical rows.
+An older log in which such a value is part of the primary key still fails. A replica that replays an older log gets the
+origin's values, so take a base backup after the upgrade.
+
 ## Cost
 
 Reasoned, not measured: tables with a computed column use neither `MERGE` nor `COPY` for their apply. Rows that

@@ -5,8 +5,12 @@ The project's records admitted a part of it, and a model that tested the applier
 acknowledged, and every replica stored the row without that update.
 
 A statement's row is captured after its routines' changes, so DDL between the two puts them into steps in the wrong order.
-`TriggerOrderCheck` refuses that, but recorded only the steps that ended at the start of a DDL command. Once any DDL of
-a transaction may have interrupted a statement, it now records every step, also in a large transaction.
+`TriggerOrderCheck` refuses that, but recorded only the steps that ended at the start of a DDL command. It now records
+every step that ends before or inside such a command, also in a large transaction.
 
-Such a transaction gets `0A000`. So does one with DDL in a trigger that elsewhere deletes a row, runs DDL and inserts an
-identical row (reasoned). The test is `TriggerOrderTest.refusesAnyStepBetweenChangesOfFunctionAndStatement`.
+A first fix recorded all steps of the transaction, and a model that retested it found ordinary migrations refused. It also
+found that the rename of an enum label hid the restored image. After nested DDL that changes labels, attributes or
+names, any later row of a table that can contain them is refused, if the table was written just before. A new column
+of a table whose row type is stored is not covered.
+
+Such a transaction gets `0A000`. The tests are `TriggerOrderTest` and `apply_k5_routine_update_lost.py`.

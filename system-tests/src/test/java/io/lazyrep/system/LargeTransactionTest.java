@@ -68,7 +68,8 @@ class LargeTransactionTest {
       })
   void everyReplicaGetsWhatTheTransactionSaw(String script) throws SQLException {
     // An origin that commits in place is ready at once, so its commit awaits no early apply.
-    String label = script.contains("TEMP") ? "applied" : "early";
+    boolean isInPlace = script.contains("TEMP");
+    String label = isInPlace ? "applied" : "early";
     long commitCount = countLargeCommits(label);
     try (Connection connection = cluster.connect()) {
       Sql.execute(connection, "BEGIN; " + script);
@@ -76,7 +77,12 @@ class LargeTransactionTest {
       Sql.execute(connection, "COMMIT");
       assertContent(expectedContent);
     }
-    assertThat(countLargeCommits(label)).isGreaterThan(commitCount);
+    long addedCount = countLargeCommits(label) - commitCount;
+    if (isInPlace) {
+      assertThat(addedCount).as("replicas that have applied the parts").isOne();
+    } else {
+      assertThat(addedCount).isPositive();
+    }
   }
 
   @Test

@@ -109,7 +109,10 @@ class DdlReplayTest {
 
   @Test
   void buildsIndexThatRejectsRowOfOlderSnapshot() {
-    PAIR.commit("CREATE TABLE t (label text)", "INSERT INTO t VALUES ('unknown'), ('17')");
+    PAIR.commit(
+        "CREATE TABLE t (label text)",
+        "CREATE TABLE history (old_row t)",
+        "INSERT INTO t VALUES ('unknown'), ('17')");
     PAIR.second.execute("BEGIN; SELECT 1");
     try {
       PAIR.commit("DELETE FROM t WHERE label = 'unknown'");

@@ -2,6 +2,8 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.writeset.Writeset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,35 @@ class RowFallbackTest {
         "SET LOCAL timezone_abbreviations = 'India'",
         "INSERT INTO t VALUES ('2027-02-01 12:00+00')");
     assertThat(PAIR.queryRows("SELECT local FROM t")).containsExactly("2027-02-01 17:30:00");
+  }
+
+  @Test
+  void updatesRowWhoseKeyHasNoEquality() {
+    PAIR.commit("CREATE TABLE t (terms json[] PRIMARY KEY, use_count int)");
+    PAIR.commit("INSERT INTO t VALUES ('{1}', 0)");
+    // The index is invalid on the first replica, whose catalog this command reloads.
+    PAIR.commit("ALTER TABLE t ADD note text");
+    List<Writeset> update = List.of(PAIR.second.capture("UPDATE t SET use_count = 1"));
+    PAIR.apply(PAIR.first, update);
+    PAIR.apply(PAIR.second, update);
+    assertThat(PAIR.queryRows("SELECT use_count FROM t")).containsExactly("1");
+  }
+
+  /** Up to format 3, replicas stored their own value, which the image of a deletion then had. */
+  @Test
+  void deletesRowWhoseGeneratedValueDiffersFromLog() {
+    String utc = "SET LOCAL TimeZone = 'UTC'";
+    PAIR.commit(
+        "CREATE TABLE t ("
+            + PERIOD
+            + ", duration interval GENERATED ALWAYS AS (age(ends_at, starts_at)) STORED)");
+    PAIR.commit(BERLIN, "INSERT INTO t DEFAULT VALUES");
+    PAIR.commit(utc, "INSERT INTO t DEFAULT VALUES");
+    List<Writeset> deletion = List.of(PAIR.commit("DELETE FROM t WHERE duration = '28 days'"));
+    assertThat(PAIR.queryRows("SELECT duration FROM t")).containsExactly("1 mon");
+    PAIR.apply(PAIR.first, deletion);
+    PAIR.apply(PAIR.second, deletion);
+    assertThat(PAIR.queryRows("TABLE t")).isEmpty();
   }
 
   @Test

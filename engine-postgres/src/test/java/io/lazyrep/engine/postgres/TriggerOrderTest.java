@@ -76,6 +76,28 @@ class TriggerOrderTest {
   }
 
   @Test
+  void acceptsRestorationOutsideNestedDdl() {
+    PAIR.commit("CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 6)");
+    PAIR.commit(
+        "/* 42 */ DO 'BEGIN CREATE TABLE audit (); END'",
+        "DELETE FROM t",
+        "CREATE INDEX ON t (v)",
+        "INSERT INTO t VALUES (1, 6)");
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1|6");
+  }
+
+  @Test
+  void refusesRenameOfLabelBetweenChangesOfOneRow() {
+    PAIR.commit(
+        "CREATE TYPE tier AS ENUM ('guest')",
+        "CREATE TABLE t (id int PRIMARY KEY, tier tier, v int)",
+        "INSERT INTO t VALUES (1, 'guest', 6)",
+        "CREATE FUNCTION rewrite() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE t SET v = 8;"
+            + " ALTER TYPE tier RENAME VALUE 'guest' TO 'member'; RETURN 0; END $$");
+    assertThat(PAIR.getSqlState("UPDATE t SET v = 7 RETURNING rewrite()")).isEqualTo("0A000");
+  }
+
+  @Test
   void refusesDdlBetweenReorderedChangesOfOneRow() {
     String trigger =
         "CREATE TRIGGER a AFTER UPDATE ON t FOR EACH ROW WHEN (NEW.v = 7) EXECUTE FUNCTION fire()";

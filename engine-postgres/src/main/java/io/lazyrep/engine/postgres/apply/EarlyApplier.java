@@ -366,6 +366,29 @@ public final class EarlyApplier {
   }
 
   /**
+   * Rolls back the early apply with {@code blockerProcessId} if that with {@code waiterProcessId}
+   * has a lower id. Two can wait for a catalog row, in another order on each replica, and neither
+   * would become ready on enough of them.
+   */
+  public void resolveWait(int waiterProcessId, int blockerProcessId) {
+    Optional<Long> waiterId = findLargeId(waiterProcessId);
+    if (waiterId.isPresent()
+        && findLargeId(blockerProcessId).filter(id -> id > waiterId.get()).isPresent()) {
+      preemptApply(blockerProcessId);
+    }
+  }
+
+  private Optional<Long> findLargeId(int processId) {
+    return transactions.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().apply != null
+                    && entry.getValue().apply.getProcessId() == processId)
+        .map(Map.Entry::getKey)
+        .findAny();
+  }
+
+  /**
    * Announces a transaction of this replica before its first part. The future completes with its
    * early apply here, which is also the trial of a schema change. {@link #removeOrigin} must
    * follow.

@@ -34,6 +34,10 @@ final class RowCoalescer {
   }
 
   void add(Step.Rows step) {
+    if (table.identity().isEmpty() && !step.updated().isEmpty()) {
+      throw new IllegalStateException(
+          "the log updates table " + table.name() + ", which has no key here");
+    }
     steps.add(step);
   }
 

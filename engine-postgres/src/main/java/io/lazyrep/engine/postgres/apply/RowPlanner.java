@@ -200,7 +200,7 @@ final class RowPlanner {
     boolean isDirect = mode == ApplyMode.DIRECT;
     Table table = isDirect ? getTable(rows.table()) : getTable(rows.table()).toFallback();
     RowStatements tableStatements = isDirect ? getStatements(table) : RowStatements.create(table);
-    addCalls(calls, table, tableStatements.delete(), rows.deleted());
+    addCalls(calls, table, getStatements(getTable(rows.table())).delete(), rows.deleted());
     addCalls(calls, table, tableStatements.update(), rows.updated());
     addCalls(calls, table, tableStatements.insert(), rows.inserted());
   }

@@ -199,23 +199,55 @@ record RowStatements(
     return buildDeleteByImage(table, source, "");
   }
 
+  /**
+   * Writesets of formats 1 to 3 can delete a row with other generated values than they have
+   * inserted. So those only decide between rows that are otherwise identical.
+   */
   private static String buildDeleteByImage(Table table, String source, String test) {
-    String image = encodeRow(table, table.selectStoredRow("t"));
+    int[] fields = streamStoredFields(table).toArray();
+    String image =
+        encodeRow(
+            table,
+            table.hasComputedColumns()
+                ? "ROW(%s)"
+                    .formatted(
+                        joinFields(
+                            fields,
+                            field ->
+                                "t."
+                                    + quoteColumn(table, field)
+                                    + table.columns().get(field).imageCast()))
+                : table.selectStoredRow("t"));
+    String rankedSource =
+        table.hasComputedColumns()
+            ? """
+              (SELECT *, row_number() OVER (PARTITION BY image, computed ORDER BY row_id)
+                > count(*) FILTER (WHERE row_id IS NULL) OVER (PARTITION BY image, computed) AS differs
+              FROM candidates) compared"""
+            : "candidates";
     return """
         WITH expected AS MATERIALIZED (
-          SELECT %4$s AS image FROM %2$s t),
+          SELECT %4$s AS image, %6$s AS computed FROM %2$s t),
         candidates AS (
-          SELECT t.ctid AS row_id, %4$s AS image FROM ONLY %1$s t
+          SELECT t.ctid AS row_id, %4$s AS image, %6$s AS computed FROM ONLY %1$s t
           WHERE (%4$s IN (SELECT image FROM expected)) %5$s
-          UNION ALL SELECT NULL, image FROM expected)
+          UNION ALL SELECT NULL, image, computed FROM expected)
         DELETE FROM ONLY %1$s WHERE ctid = ANY (ARRAY(
           SELECT coalesce(row_id, %3$s) FROM (
-            SELECT row_id, row_number() OVER (PARTITION BY image ORDER BY row_id) AS ordinal,
+            SELECT row_id, row_number() OVER (PARTITION BY image ORDER BY %8$s row_id) AS ordinal,
               count(*) FILTER (WHERE row_id IS NULL) OVER (PARTITION BY image) AS expected_count
-            FROM candidates) ranked
+            FROM %7$s) ranked
           WHERE ordinal <= expected_count))
         """
-        .formatted(table.name().toSql(), source, buildMissingRowCall(table), image, test);
+        .formatted(
+            table.name().toSql(),
+            source,
+            buildMissingRowCall(table),
+            image,
+            test,
+            table.hasComputedColumns() ? encodeComputedValues(table) : "true",
+            rankedSource,
+            table.hasComputedColumns() ? "row_id IS NULL, differs," : "");
   }
 
   private static String buildLookup(Table table) {

@@ -17,9 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Turns the events of a transaction into the steps that replicas apply. */
 final class StepBuilder {
@@ -37,7 +39,9 @@ final class StepBuilder {
 
   private final List<CaptureEvent> events;
   private final TriggerOrderCheck orderCheck = new TriggerOrderCheck();
-  private boolean hasInterruptingDdl;
+
+  /** Whether a command may have run inside a DML statement, by the ids of its start and end. */
+  private final NavigableMap<Integer, Boolean> interruptions = new TreeMap<>();
 
   /** The {@code events} are in command order. */
   StepBuilder(Catalog catalog, List<CaptureEvent> events) {
@@ -48,7 +52,7 @@ final class StepBuilder {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.DDL_START) {
         start = event;
-        hasInterruptingDdl |= Boolean.parseBoolean(event.getText(2));
+        interruptions.put(event.commandId(), Boolean.parseBoolean(event.getText(2)));
       } else if (event.kind() == CaptureEvent.AGENT_STATEMENT) {
         ddlSteps.put(event, new Step.AgentStatement(event.getText(0)));
       } else if (event.kind() == CaptureEvent.DDL_END) {
@@ -59,6 +63,7 @@ final class StepBuilder {
                 List.of(
                     new String(Objects.requireNonNull(event.first()), StandardCharsets.UTF_8)
                         .split("\0", -1)));
+        interruptions.put(event.commandId(), Boolean.parseBoolean(start.getText(2)));
         if (sql != null) {
           ddlSteps.put(event, new Step.Ddl(start.getText(0), sql));
         }
@@ -72,9 +77,10 @@ final class StepBuilder {
     return changesSchema;
   }
 
-  /** Whether DDL may have run inside a DML statement, so that any step can end within that. */
-  boolean hasInterruptingDdl() {
-    return changesSchema && hasInterruptingDdl;
+  /** Whether the DDL that contains or follows {@code event} may have run inside a DML statement. */
+  boolean mayInterruptDml(CaptureEvent event) {
+    Map.Entry<Integer, Boolean> next = interruptions.ceilingEntry(event.commandId());
+    return changesSchema && next != null && next.getValue();
   }
 
   Changes build() {
@@ -95,7 +101,10 @@ final class StepBuilder {
             names.put(oid, new TableName(event.getText(0), event.getText(1)));
         case CaptureEvent.DDL_START, CaptureEvent.DDL_END, CaptureEvent.AGENT_STATEMENT -> {
           if (changesSchema) {
-            flushPendingSteps(hasInterruptingDdl);
+            flushPendingSteps(mayInterruptDml(event));
+            if (mayInterruptDml(event) && ddlSteps.get(event) instanceof Step.Ddl ddl) {
+              orderCheck.recordInterruptingDdl(ddl.sql(), catalog);
+            }
             Optional.ofNullable(ddlSteps.get(event)).ifPresent(steps::add);
           }
         }

@@ -182,7 +182,7 @@ final class StepStreamer {
 
   /** Whether DDL may have interrupted a statement, and the table has rows after the next step. */
   private boolean precedesInterruptingDdl(CaptureEvent sample) {
-    return builder.hasInterruptingDdl()
+    return builder.mayInterruptDml(sample)
         && events.stream()
             .anyMatch(
                 event ->

@@ -2,11 +2,17 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.ByteString;
 import io.lazyrep.engine.postgres.changes.Step;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.Token;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A row is captured after the functions of its statement and earlier triggers, so a routine's
@@ -18,6 +24,32 @@ final class TriggerOrderCheck {
   private record Image(long tableOid, ByteString bytes) {}
 
   private final Set<Image> replacedImages = new HashSet<>(0);
+  private final Set<Long> interruptedOids = new HashSet<>(0);
+
+  /** The tables in which one row can have different images before and after the DDL. */
+  private final Set<Long> incomparableOids = new HashSet<>(0);
+
+  /** Must follow the steps before each command that may have run inside a DML statement. */
+  void recordInterruptingDdl(String sql, Catalog catalog) {
+    List<Token> tokens = SqlLexer.tokenize(sql);
+    Predicate<String> hasWord = word -> tokens.stream().anyMatch(token -> token.isWord(word));
+    boolean changesValues =
+        tokens.size() > 1
+            && tokens.get(0).isWord("alter")
+            && tokens.get(1).isWord("type")
+            && ((hasWord.test("rename") && hasWord.test("value")) || hasWord.test("attribute"));
+    boolean changesNames = hasWord.test("rename") || hasWord.test("schema");
+    for (long oid : interruptedOids) {
+      Table table = catalog.findTable(oid);
+      boolean hasUserTypes =
+          table == null || table.hasTextImages() || !table.enumLabelHashes().isEmpty();
+      boolean hasNames =
+          table != null && table.columns().stream().anyMatch(Table.Column::hasObjectReferences);
+      if ((changesValues && hasUserTypes) || (changesNames && hasNames)) {
+        incomparableOids.add(oid);
+      }
+    }
+  }
 
   /** Must be called for each step in order. Throws if {@code rows} restores a replaced image. */
   void checkStep(long tableOid, Step.Rows rows, boolean mayInterruptDml) {
@@ -27,7 +59,11 @@ final class TriggerOrderCheck {
                 image -> replacedImages.contains(new Image(tableOid, new ByteString(image))))) {
       throw createRefusal(rows.table());
     }
+    if (incomparableOids.contains(tableOid) && !rows.inserted().isEmpty()) {
+      throw createRefusal(rows.table());
+    }
     if (mayInterruptDml) {
+      interruptedOids.add(tableOid);
       rows.deleted()
           .forEach(image -> replacedImages.add(new Image(tableOid, new ByteString(image))));
     }

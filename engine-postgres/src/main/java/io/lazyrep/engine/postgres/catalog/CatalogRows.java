@@ -206,7 +206,8 @@ record CatalogRows(
         """
         SELECT indexrelid::int8, indrelid::int8,
           coalesce(pg_partition_root(indexrelid), indexrelid::regclass)::text, indisexclusion,
-          indimmediate AND indisvalid, NOT indnullsnotdistinct, pg_get_expr(indpred, indrelid),
+          indimmediate AND (indisvalid OR NOT indisready), NOT indnullsnotdistinct,
+          pg_get_expr(indpred, indrelid),
           array_to_string(ARRAY(SELECT match[1]
             FROM regexp_matches(concat(indexprs, indpred), ':varattno (\\d+)', 'g') match), ' '),
           indkey[k - 1], CASE indkey[k - 1] WHEN 0 THEN pg_get_indexdef(indexrelid, k, false) END,

@@ -99,6 +99,18 @@ final class KeyTypes {
         || form.directTypeNames().contains(getBaseType(typeOid).name());
   }
 
+  /** Whether it is a container whose comparison can fail, as that of {@code json[]} does. */
+  boolean mayLackEquality(long typeOid) {
+    return streamComponents(getBaseType(typeOid))
+        .anyMatch(
+            part ->
+                part.components().isEmpty()
+                    ? !part.hasHashFunction()
+                        && !holdsObjectIds(part)
+                        && !BYTEWISE.contains(part.name())
+                    : mayLackEquality(part.oid()));
+  }
+
   boolean hasObjectReferences(long typeOid) {
     DataType type = getBaseType(typeOid);
     return type.isObjectReference()

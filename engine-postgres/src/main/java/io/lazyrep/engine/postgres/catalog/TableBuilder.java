@@ -74,13 +74,22 @@ final class TableBuilder {
   Table build() {
     List<IndexColumn> identityIndex =
         indexes.stream().filter(this::identifiesRows).findFirst().orElse(List.of());
-    needsDerivation = relation.hasTextImages();
+    needsDerivation =
+        relation.hasTextImages()
+            || identityIndex.stream()
+                .anyMatch(column -> keyTypes.mayLackEquality(column.typeOid()));
     TableKeys keys = buildKeys(identityIndex, false);
     if (needsDerivation) {
       keys = buildKeys(identityIndex, true);
     }
     List<Table.IdentityColumn> identity = new ArrayList<>();
     for (IndexColumn column : identityIndex) {
+      if (keyTypes.mayLackEquality(column.typeOid())) {
+        identity.add(
+            new Table.IdentityColumn(
+                getField(column.number()), "OPERATOR(pg_catalog.=)", "::pg_catalog.text"));
+        continue;
+      }
       String collation = column.collation() == null ? "" : "COLLATE " + column.collation() + " ";
       // The parser does not match a domain with the operand type anyenum.
       CatalogRows.DataType baseType = keyTypes.getBaseType(column.typeOid());

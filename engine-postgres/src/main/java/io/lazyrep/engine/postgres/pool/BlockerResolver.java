@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.pool;
 
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.execution.ExecutionErrors;
@@ -135,13 +136,19 @@ public final class BlockerResolver {
       return;
     }
     long startNanos = scheduler.getNanoTime();
-    monitor
-        .findBlockers(processIds)
-        .thenAccept(
-            blockers -> {
-              blockers.forEach(processId -> resolveBlocker(processId, startNanos));
-              scheduler.schedule(EARLY_POLL_DELAY, this::pollEarly);
-            });
+    Futures.forEachInOrder(
+            processIds,
+            waiter ->
+                monitor
+                    .findBlockers(List.of(waiter))
+                    .thenAccept(
+                        blockers -> {
+                          for (int blocker : blockers) {
+                            database.getEarlyApplier().resolveWait(waiter, blocker);
+                            resolveBlocker(blocker, startNanos);
+                          }
+                        }))
+        .thenRun(() -> scheduler.schedule(EARLY_POLL_DELAY, this::pollEarly));
   }
 
   private void schedulePoll(Duration delay) {

@@ -44,12 +44,17 @@ END $$;
 -- method omits them. As after any rewrite, an older transaction that reads the table is aborted.
 CREATE OR REPLACE FUNCTION lazyrep_internal.remove_dead_rows(table_id regclass) RETURNS void
 LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    type_id oid := (SELECT reltype FROM pg_class WHERE oid = table_id);
 BEGIN
+    -- ALTER TABLE refuses any rewrite if a column has the row type, although this one keeps that type.
+    UPDATE pg_depend SET refclassid = 0 WHERE refclassid = 'pg_type'::regclass AND refobjid = type_id;
     EXECUTE format(
         'CREATE ACCESS METHOD %1$I TYPE TABLE HANDLER heap_tableam_handler;'
             'ALTER TABLE ONLY %2$s SET ACCESS METHOD %1$I; ALTER TABLE ONLY %2$s SET ACCESS METHOD heap;'
             'DROP ACCESS METHOD %1$I',
         'lazyrep_heap_' || table_id::oid, table_id);
+    UPDATE pg_depend SET refclassid = 'pg_type'::regclass WHERE refclassid = 0 AND refobjid = type_id;
 END $$;
 
 -- Exchanges the files of two relations, as CLUSTER does.
@@ -61,6 +66,15 @@ DECLARE
 BEGIN
     UPDATE pg_class SET relfilenode = CASE oid WHEN first_id THEN second_node ELSE first_node END
     WHERE oid IN (first_id, second_id);
+END $$;
+
+-- Whether a replica may serve while the index is invalid. If it enforces a constraint, that needs the
+-- refusal of writes by run_as_owner, which only a table with derived conflict keys gets.
+CREATE OR REPLACE FUNCTION lazyrep_internal.can_invalidate_index(index_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT NOT (indisunique OR indisexclusion) OR coalesce(indexprs, indpred) IS NOT NULL
+        OR lazyrep_internal.has_fallible_keys(index_id) FROM pg_index WHERE indexrelid = index_id);
 END $$;
 
 -- Builds again the indexes of the table that this transaction has written. One that rejects a row
@@ -158,6 +172,7 @@ DECLARE
     column_counts smallint[] := ARRAY(
         SELECT (SELECT relnatts FROM pg_class WHERE oid = to_regclass(null_columns[entry][1]))
         FROM generate_subscripts(null_columns, 1) entry);
+    failure text;
     context text;
 BEGIN
     BEGIN
@@ -167,7 +182,8 @@ BEGIN
         IF is_trial OR lazyrep_internal.is_server_error(SQLSTATE, context) THEN
             RAISE;
         END IF;
-        RAISE WARNING 'repeating a schema change without its checks: %', SQLERRM;
+        failure := SQLERRM;
+        RAISE WARNING 'repeating a schema change without its checks: %', failure;
         PERFORM lazyrep_internal.run_unchecked_ddl(settings, statement, table_names);
     END;
     -- An older column keeps its value, which a VACUUM FULL of the origin can have moved into the rows.
@@ -178,6 +194,13 @@ BEGIN
             PERFORM lazyrep_internal.set_missing_value(null_columns[entry][1]::regclass, null_columns[entry][2], NULL);
         END IF;
     END LOOP;
+    IF failure IS NOT NULL AND EXISTS (
+        SELECT FROM pg_index WHERE NOT indisready AND lazyrep_internal.is_own_row(xmin)
+            AND NOT lazyrep_internal.is_pending_index(indexrelid)
+            AND NOT lazyrep_internal.can_invalidate_index(indexrelid))
+    THEN
+        RAISE 'the index of a constraint cannot be built: %', failure;
+    END IF;
 END $$;
 
 -- Follows a start of the engine. A crash and a base backup keep the temporary objects of sessions that no
@@ -193,12 +216,19 @@ BEGIN
             AND refobjid = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_temp_\d+$'))
     LOOP
         -- The identity is null if an earlier drop has cascaded to the object.
-        SELECT format('DROP %s ', replace(type, 'statistics object', 'statistics')) || identity || ' CASCADE'
+        SELECT format('DROP %s ', replace(type, 'statistics object', 'statistics'))
+            || CASE type WHEN 'aggregate' THEN regexp_replace(identity, '\(\)$', '(*)') ELSE identity END
+            || ' CASCADE'
         INTO statement FROM pg_identify_object(object.classid, object.objid, 0)
         WHERE NOT EXISTS (SELECT FROM pg_depend
             WHERE classid = object.classid AND objid = object.objid AND objsubid = 0 AND deptype IN ('i', 'e'));
         CONTINUE WHEN statement IS NULL;
-        EXECUTE statement;
+        BEGIN
+            EXECUTE statement;
+        EXCEPTION WHEN OTHERS THEN
+            -- The object prevents at most some DDL, so the engine starts anyway.
+            RAISE WARNING '% failed: %', statement, SQLERRM;
+        END;
         COMMIT;
     END LOOP;
 END $$;

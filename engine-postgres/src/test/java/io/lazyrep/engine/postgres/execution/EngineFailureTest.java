@@ -63,6 +63,7 @@ class EngineFailureTest {
           "CREATE TEMP TABLE staging (LIKE orders INCLUDING DEFAULTS, number int GENERATED ALWAYS AS IDENTITY)",
           "CREATE TEMP VIEW report AS SELECT * FROM orders NATURAL JOIN staging",
           "CREATE TYPE pg_temp.span AS RANGE (subtype = int)",
+          "CREATE AGGREGATE pg_temp.count_rows(*) (sfunc = int8inc, stype = bigint, initcond = 0)",
           "CREATE TYPE pg_temp.pair AS (item orders)",
           "CREATE FUNCTION pg_temp.get_id(orders) RETURNS int RETURN $1.id");
       BackendConnection beforeCrash = replica.connectSuperuser();

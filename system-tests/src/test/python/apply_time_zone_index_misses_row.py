@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""An index on age() misses a committed row in a session whose TimeZone is not UTC.
+
+Class: wrong answer.
+Trigger: an index on age(ends_at, starts_at), and an INSERT and a query with TimeZone = 'Europe/Berlin'.
+  The control uses UTC.
+Expected: an index scan finds the row, as it does on one server whose sessions share a time zone.
+Actual: it finds none.
+Cause: PostgreSQL declares age() immutable although it depends on TimeZone. Replicas compute index entries
+  in UTC, because a writeset does not carry the settings of its session.
+"""
+
+from harness import Cluster, execute, run_reproducer
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, dispatchers=1) as cluster:
+        connection = cluster.connect()
+        execute(connection, f"SET TimeZone = '{'UTC' if is_control else 'Europe/Berlin'}'")
+        execute(connection, "SET enable_seqscan = off")
+        execute(connection, "CREATE TABLE passes (id int PRIMARY KEY, starts_at timestamptz, ends_at timestamptz)")
+        execute(connection, "CREATE INDEX ON passes (age(ends_at, starts_at))")
+        execute(connection, "INSERT INTO passes VALUES (1, '2027-02-01', '2027-03-01')")
+        rows = execute(connection, "SELECT id FROM passes WHERE age(ends_at, starts_at) = '1 month'")
+        return rows == [(1,)], f"expected [(1,)], got {rows}"
+
+
+run_reproducer(reproduce)
