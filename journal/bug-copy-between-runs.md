@@ -12,5 +12,5 @@ run of a `COPY` while a call is pending. A cancel request turns the next run int
 **Cost** (reasoned, not measured). A `COPY` whose client pauses makes no progress past a call until the client
 continues. It reports a cancellation with its next message.
 
-**Tests.** `clients_copy_into_serial_table_hangs.py`, `clients_copy_trigger_output_dropped.py` and
+**Tests.** `CopyWithSequenceTest`, `clients_copy_trigger_output_dropped.py` and
 `clients_cancel_of_copy_is_ignored.py`.
