@@ -44,4 +44,6 @@ read-only after it has locked rows gets `0A000` if its scan needs the view.
 
 `AgentIsolationTest` puts a function that reports its role and context into 14 kinds of definitions, and runs DML, locks,
 `COPY`, DDL, `verify` and a backup in a seeded order. It also pauses an early apply during `CREATE STATISTICS`.
-`CapturePrivilegeTest` changes a column's type before a key derivation. Each of these fails without the fix.
+`CapturePrivilegeTest` changes a column's type before a key derivation. Each of these fails without the fix. The last
+one changes the type directly, because a version with the real applier also passed without the fix. So no test covers the
+applier's own call of `exclude_row_type_readers`.

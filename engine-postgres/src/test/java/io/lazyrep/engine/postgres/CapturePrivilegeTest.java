@@ -3,9 +3,8 @@ package io.lazyrep.engine.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lazyrep.core.writeset.Writeset;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.schema.SessionSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,14 +59,16 @@ class CapturePrivilegeTest {
         "CREATE DOMAIN checked AS text CHECK (1 / length(VALUE) >= 0)",
         "CREATE TABLE t (name text, note text)",
         "CREATE UNIQUE INDEX ON t (lower(name))");
-    Writeset change = PAIR.second.capture("ALTER TABLE t ALTER note TYPE checked");
-    CompletableFuture<Void> start = new CompletableFuture<>();
-    CompletableFuture<Void> applied =
-        start.thenRunAsync(() -> PAIR.apply(PAIR.first, List.of(change)));
-    // The applier waits for the client's rollback, and so commits during the derivation.
+    TestPostgres server = PAIR.first.server;
+    BackendConnection applier =
+        server.await(
+            () -> PAIR.first.connector.connectAsSuperuser(SessionSettings.createAgentSettings()));
+    String change =
+        "SELECT lazyrep_internal.exclude_row_type_readers(); ALTER TABLE public.t ALTER note TYPE ";
+    // The change waits for the client's rollback, and the catalog does not learn of it.
     Runnable queueChange =
         () -> {
-          start.complete(null);
+          server.getEventLoop().execute(() -> applier.executeScript(change + "public.checked"));
           while (PAIR.first
               .queryRows("SELECT 1 FROM pg_lock_status() WHERE NOT granted")
               .isEmpty()) {
@@ -77,8 +78,7 @@ class CapturePrivilegeTest {
     // The domain's check, which the superuser must not run, would reject the empty note.
     assertThatThrownBy(() -> PAIR.first.capture(queueChange, "INSERT INTO t VALUES ('a', '')"))
         .hasMessageStartingWith("40001");
-    applied.join();
-    PAIR.apply(PAIR.second, List.of(change));
+    server.await(() -> applier.executeScript(change + "text").thenRun(applier::close));
   }
 
   @Test
