@@ -8,4 +8,5 @@ Found by a model that tested isolation.
 | Cause | A later statement waited only for the tables of its analysis, unless a flag said that names had changed. The flag was kept only at READ COMMITTED. `SET CONSTRAINTS` had no barrier, and `COMMIT` had one only with that flag. |
 | Fix | Every later batch has a barrier and waits for all tables. The exceptions are `COPY` data and commands that can run neither a query nor a trigger. The flag is deleted, and so is `StatementSpeculation`, which ran later statements during their barrier: with all tables required, it would nearly always fail under load. |
 | Cost (reasoned) | Each later statement, and the `COMMIT` of an update, waits for a round trip to the certifiers and for the replica's whole backlog, while the transaction holds its locks. |
+| Cost (measured) | pgbench TPC-B at READ COMMITTED, with scale 4 and 8 clients, made 448 to 553 transactions per second at c1b740d, and 165 to 227 with this fix, [WAL tracking](bug-row-lock-without-conflict-key.md) and the other fixes since. Those are three alternating runs of 12 s after a warm-up, on 4 cores of a machine with a load average of about 80. None failed. |
 | Tests | `ReadCommittedTest` (five cases with `IsFresh` in their names, which failed before the fix), and `HomeReplicaTest.aLaterBatchAtReadCommittedWaitsForAllTables`, which replaces the test of the deleted speculation. |
