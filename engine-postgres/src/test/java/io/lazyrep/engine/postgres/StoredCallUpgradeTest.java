@@ -32,13 +32,18 @@ class StoredCallUpgradeTest {
         "CREATE POLICY own_rows ON audit USING (id = lazyrep_txid_current())");
     List<String> stored = PAIR.queryRows(LIST_EXPRESSIONS);
     assertThat(stored).hasSize(6).allMatch(expression -> expression.contains("lazyrep_"));
+    String triggerQuery =
+        "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'audit'::regclass ORDER BY 1";
+    List<String> triggers = PAIR.queryRows(triggerQuery);
 
     PAIR.first.reopenDatabase();
+    PAIR.second.reopenDatabase();
 
-    assertThat(PAIR.first.queryRows(LIST_EXPRESSIONS))
+    assertThat(PAIR.queryRows(LIST_EXPRESSIONS))
         .containsExactlyInAnyOrderElementsOf(
             stored.stream().map(expression -> expression.replace("lazyrep_", "")).toList());
-    // The capture of rows still uses the native transaction ids.
+    // The agent's own expressions keep the original functions.
+    assertThat(PAIR.queryRows(triggerQuery)).isNotEmpty().isEqualTo(triggers);
     PAIR.commit("INSERT INTO audit VALUES (1)");
     assertThat(PAIR.queryRows("TABLE audit")).containsExactly("1");
   }

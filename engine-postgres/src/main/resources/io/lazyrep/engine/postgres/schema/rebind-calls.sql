@@ -21,6 +21,9 @@ BEGIN
             CASE tree_column.catalog_id WHEN 'pg_proc'::regclass THEN 'pronamespace'
                 WHEN 'pg_type'::regclass THEN 'typnamespace' WHEN 'pg_class'::regclass THEN 'relnamespace'
                 WHEN 'pg_constraint'::regclass THEN 'connamespace'
+                -- The agent's triggers on users' tables need the originals.
+                WHEN 'pg_trigger'::regclass
+                THEN '(SELECT relnamespace FROM pg_class c WHERE c.oid = tgrelid AND NOT tgisinternal)'
                 ELSE format('(SELECT relnamespace FROM pg_class c WHERE c.oid = %s)', tree_column.relation_column) END)
         USING field_map;
     END LOOP;
