@@ -654,6 +654,8 @@ public final class Applier {
       boolean isReplaced = namesake != null && namesake.oid() != table.oid();
       if (isRewritten || isReplaced || truncatedNames.contains(table.name())) {
         rewrites.recordRewrite(table, version);
+      } else {
+        rewrites.recordRootName(table);
       }
     }
   }

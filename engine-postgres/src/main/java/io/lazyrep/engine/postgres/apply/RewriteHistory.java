@@ -32,6 +32,14 @@ public final class RewriteHistory {
     latestVersion = version;
   }
 
+  /** Must follow each schema change, which can have given a rewritten table another root name. */
+  void recordRootName(Table table) {
+    Long version = versionsByOid.get(table.oid());
+    if (version != null) {
+      versions.merge(table.rootName(), version, Math::max);
+    }
+  }
+
   /** Whether a completed statement on {@code tables}, or on unknown ones, saw their right rows. */
   public boolean isSnapshotValid(long snapshotVersion, @Nullable List<String> tables) {
     return snapshotVersion >= latestVersion

@@ -34,6 +34,7 @@ final class ReachableCode {
 
   private boolean hasConstraintTrigger;
   private boolean setsNamedConstraints;
+  private boolean mayHaveDeferredTriggers;
 
   /** Whether each draw updates the storage of its sequence, which takes a round trip. */
   private boolean alignsDraws;
@@ -70,6 +71,7 @@ final class ReachableCode {
     }
     // The marker would give a transaction that only reads an id.
     if (hasConstraintTrigger && reach.mayWrite()) {
+      mayHaveDeferredTriggers = true;
       connection.writeInternalStatement("SELECT lazyrep_internal.queue_marker()", handler);
     }
     Set<Long> sequenceOids = new HashSet<>(definedSequenceOids);
@@ -86,6 +88,11 @@ final class ReachableCode {
           handler,
           sequenceOids.stream().map(Object::toString).collect(Collectors.joining(",", "{", "}")));
     }
+  }
+
+  /** Whether a client's trigger can run at the commit. */
+  boolean mayHaveDeferredTriggers() {
+    return mayHaveDeferredTriggers;
   }
 
   /** Must precede the other deferred checks. The extraction fails with the error of a trigger. */

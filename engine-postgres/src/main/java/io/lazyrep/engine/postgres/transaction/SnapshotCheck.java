@@ -101,13 +101,27 @@ public final class SnapshotCheck {
         .connection
         .query(
             "SELECT lazyrep_internal.list_read_relations($1::pg_catalog.bool)",
-            isPinned
-                || executor.isSchemaChanging()
-                || backend.schemaEpoch != executor.getSchemaEpoch()
-                || backend.code.privateEffects.mayReleaseLocks()
-                || executor.getSchemaFacts().routines().effects().mayReleaseLocks())
+            canRoutinesReleaseLocks(isPinned))
         .thenAccept(
             result -> lockedOids = result.rows().stream().map(row -> row.getLong(0)).toList());
+  }
+
+  /**
+   * Must precede the deferred triggers. Certification covers the tables that they leave locked, but
+   * an exception handler releases locks.
+   */
+  void addDeferredTriggers(boolean isPinned) {
+    if (canRoutinesReleaseLocks(isPinned)) {
+      runFacts.add(StatementFacts.UNKNOWN);
+    }
+  }
+
+  private boolean canRoutinesReleaseLocks(boolean isPinned) {
+    return isPinned
+        || executor.isSchemaChanging()
+        || backend.schemaEpoch != executor.getSchemaEpoch()
+        || backend.code.privateEffects.mayReleaseLocks()
+        || executor.getSchemaFacts().routines().effects().mayReleaseLocks();
   }
 
   /** Whether no table of the current run was truncated or rewritten after the snapshot. */

@@ -72,6 +72,9 @@ final class TransactionFinisher {
     TransactionCapture capture = effects.getCapture();
     if (capture != null && effects.needsExtraction()) {
       effects.getTrace().start();
+      if (effects.getReachableCode().mayHaveDeferredTriggers()) {
+        writer.getSnapshotCheck().addDeferredTriggers(start.isPinned());
+      }
       effects.getReachableCode().enqueueDeferredTriggers();
       capture.enqueueDeferredChecks(backend.connection);
       effects.getTrace().stop();
