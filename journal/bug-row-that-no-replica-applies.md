@@ -26,8 +26,9 @@ SQLSTATE that a function raised. Two forms were errors in the applier's own SQL.
 ## Cost and limits
 
 Reasoned, not measured: a batch that needs the fallback runs twice, and updates catalog rows. No format changes.
-An index expression cannot be disabled, and replicas evaluate it in UTC. A unique index on `age()` whose keys are equal
-only there becomes invalid, and its table's writes get `0A000` until the index is dropped or rebuilt.
+An index expression cannot be disabled, so replicas evaluate it [in the origin's time zone](bug-index-in-other-time-zone.md).
+An invalid index shows in `pg_index` and in the server's log, but not in `status`. If it is unique, its table's writes get
+`0A000` until it is dropped or rebuilt.
 
 ## Tests
 

@@ -1,13 +1,11 @@
 #!/usr/bin/python3
-"""An index on age() misses a committed row in a session whose TimeZone is not UTC.
+"""An index on age() must find a committed row in a session whose TimeZone is not UTC.
 
 Class: wrong answer.
 Trigger: an index on age(ends_at, starts_at), and an INSERT and a query with TimeZone = 'Europe/Berlin'.
   The control uses UTC.
 Expected: an index scan finds the row, as it does on one server whose sessions share a time zone.
-Actual: it finds none.
-Cause: PostgreSQL declares age() immutable although it depends on TimeZone. Replicas compute index entries
-  in UTC, because a writeset does not carry the settings of its session.
+PostgreSQL declares age() immutable although it depends on TimeZone, so replicas need the origin's.
 """
 
 from harness import Cluster, execute, run_reproducer

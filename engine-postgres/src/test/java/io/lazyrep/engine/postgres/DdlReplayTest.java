@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -213,6 +214,16 @@ class DdlReplayTest {
             PAIR.getSqlState(
                 "ALTER TABLE t ADD v int", "SELECT lazyrep_internal.run_lost_command()"))
         .isEqualTo("0A000");
+  }
+
+  @Test
+  void copiesRowsThatViolateUnvalidatedNotNull() {
+    assumeTrue(Integer.parseInt(PAIR.first.queryRows("SHOW server_version_num").get(0)) >= 180_000);
+    PAIR.commit(
+        "CREATE TABLE t AS SELECT NULL::int AS cents",
+        "ALTER TABLE t ADD NOT NULL cents NOT VALID");
+    PAIR.commit("ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
+    assertThat(PAIR.queryRows("SELECT cents, token IS NULL FROM t")).containsExactly("null|f");
   }
 
   @Test

@@ -142,6 +142,19 @@ class RowFallbackTest {
         BERLIN,
         "INSERT INTO t VALUES (1, DEFAULT, DEFAULT), (2, '2027-01-02 12:00', '2027-01-30 12:00')");
     assertThat(PAIR.queryRows("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
+    assertThat(PAIR.queryRows(INVALID_INDEXES)).isEmpty();
+    assertThat(PAIR.getSqlState(BERLIN, "INSERT INTO t VALUES (3)")).isEqualTo("23505");
+  }
+
+  @Test
+  void derivesConflictKeysInTimeZoneOfOrigin() {
+    PAIR.commit(
+        "CREATE TABLE t (" + PERIOD + ")", "CREATE UNIQUE INDEX ON t (age(ends_at, starts_at))");
+    assertThat(
+            ReplicaPair.haveConflict(
+                PAIR.first.capture(BERLIN, "INSERT INTO t DEFAULT VALUES"),
+                PAIR.second.capture(BERLIN, "INSERT INTO t VALUES ('2027-01-05', '2027-02-05')")))
+        .isTrue();
   }
 
   @Test

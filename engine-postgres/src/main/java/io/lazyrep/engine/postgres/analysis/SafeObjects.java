@@ -90,6 +90,9 @@ public final class SafeObjects {
         UNION ALL SELECT 'READ', conrelid, conbin::text FROM pg_constraint
           WHERE conrelid %1$s AND contype = 'c'
         UNION ALL SELECT 'READ', stxrelid, stxexprs::text FROM pg_statistic_ext WHERE stxrelid %1$s
+        UNION ALL SELECT 'WRITE', indrelid, '{UNKNOWN' FROM pg_index
+          WHERE indrelid %1$s AND coalesce(indexprs, indpred) IS NOT NULL
+            AND lazyrep_internal.has_time_zone_index(indrelid)
         UNION ALL SELECT 'WRITE', tgrelid, '{UNKNOWN' FROM pg_trigger WHERE tgrelid %1$s AND NOT tgisinternal
         UNION ALL SELECT 'WRITE', ev_class, '{UNKNOWN' FROM pg_rewrite WHERE ev_class %1$s AND ev_type <> '1'
         UNION ALL SELECT 'WRITE', attrelid, ':type ' || atttypid FROM pg_attribute

@@ -75,6 +75,9 @@ final class RowPlanner {
         positions.add(step);
       } else if (step instanceof Step.Large large) {
         calls.add(() -> PartStore.createCall(large.record()));
+      } else if (step instanceof Step.IndexSettings next) {
+        addMergedCalls(calls, coalescers, mode);
+        calls.add(() -> new Call(Step.IndexSettings.SQL, new Object[] {next.settings()}));
       } else if (step instanceof Step.Truncate truncate) {
         truncate.tables().forEach(coalescers::remove);
         calls.add(() -> new Call(buildTruncate(truncate), new Object[0]));
@@ -82,6 +85,13 @@ final class RowPlanner {
         throw new IllegalStateException("a writeset has DDL but is not marked as a schema change");
       }
     }
+    addMergedCalls(calls, coalescers, mode);
+    addPositionCalls(calls, positions);
+    return calls;
+  }
+
+  private void addMergedCalls(
+      List<Supplier<Call>> calls, Map<TableName, RowCoalescer> coalescers, ApplyMode mode) {
     for (RowCoalescer coalescer : coalescers.values()) {
       Step.Rows rows = coalescer.merge();
       addRowCalls(calls, rows, mode);
@@ -89,8 +99,7 @@ final class RowPlanner {
         addAnalysisCall(calls, rows);
       }
     }
-    addPositionCalls(calls, positions);
-    return calls;
+    coalescers.clear();
   }
 
   /**

@@ -100,6 +100,9 @@ record CaptureEvent(
   /** The result of {@code lazyrep_internal.hash_own_definitions}. */
   static final char DEFINITION_HASHES = 'V';
 
+  /** The settings of a {@code Step.IndexSettings}. */
+  static final char INDEX_SETTINGS = 'Z';
+
   /** A relation that a confined change has locked in any mode. */
   static final char USED_RELATION = 'p';
 

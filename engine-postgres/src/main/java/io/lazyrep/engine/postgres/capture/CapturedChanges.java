@@ -150,6 +150,7 @@ public final class CapturedChanges {
           && event.kind() != CaptureEvent.MAINTENANCE_LOCK
           && event.kind() != CaptureEvent.TABLE_LOCK
           && event.kind() != CaptureEvent.BULK_COPY
+          && event.kind() != CaptureEvent.INDEX_SETTINGS
           && event.kind() != CaptureEvent.NOTIFICATION) {
         return false;
       }
@@ -454,8 +455,12 @@ public final class CapturedChanges {
 
     @Override
     public ConflictKeyBuilder createKeyBuilder(Catalog catalog, List<CaptureEvent> keyedEvents) {
+      List<CaptureEvent> input = new ArrayList<>(keyedEvents);
+      otherEvents.stream()
+          .filter(event -> event.kind() == CaptureEvent.INDEX_SETTINGS)
+          .forEach(input::add);
       return new ConflictKeyBuilder(
-          catalog, keyedEvents, expectedHash != null, snapshotVersion, statementVersions);
+          catalog, input, expectedHash != null, snapshotVersion, statementVersions);
     }
 
     @Override

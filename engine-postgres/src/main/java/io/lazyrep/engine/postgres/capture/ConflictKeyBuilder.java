@@ -9,6 +9,7 @@ import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.RowImage;
+import io.lazyrep.engine.postgres.changes.Step;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ final class ConflictKeyBuilder {
 
   private final Catalog catalog;
   private final long snapshotVersion;
+  private final Step.IndexSettings indexSettings;
   private final Map<String, Access> accesses = new LinkedHashMap<>();
   private final Set<Long> truncatedOids = new HashSet<>(0);
   private final List<CaptureEvent> keyedEvents = new ArrayList<>();
@@ -83,6 +85,7 @@ final class ConflictKeyBuilder {
       Map<String, Long> statementVersions) {
     this.catalog = catalog;
     this.snapshotVersion = snapshotVersion;
+    indexSettings = StepBuilder.findIndexSettings(events);
     for (CaptureEvent event : events) {
       if (!changesSchema && event.kind() == CaptureEvent.TRUNCATE) {
         truncatedOids.add(event.relationOid());
@@ -246,7 +249,11 @@ final class ConflictKeyBuilder {
         images.entrySet(),
         entry ->
             deriver.deriveKeyRecords(
-                catalog, getTable(entry.getKey()), entry.getValue(), derivedRecords));
+                catalog,
+                getTable(entry.getKey()),
+                entry.getValue(),
+                indexSettings,
+                derivedRecords));
   }
 
   List<TableAccess> build() {

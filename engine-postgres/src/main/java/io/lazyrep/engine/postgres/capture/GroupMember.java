@@ -159,7 +159,8 @@ final class GroupMember {
       derived =
           context
               .keyDeriver()
-              .deriveKeyRecords(context.applier().getCatalog(), table, images, records);
+              .deriveKeyRecords(
+                  context.applier().getCatalog(), table, images, Step.IndexSettings.NONE, records);
     }
     return derived.thenApply(
         done -> {

@@ -7,6 +7,7 @@ import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.RowImage;
+import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.sql.SqlText;
 import java.nio.ByteBuffer;
@@ -38,7 +39,11 @@ public final class KeyDeriver {
 
   /** Puts the key record of each of {@code images} into {@code keyRecords}. */
   CompletableFuture<Void> deriveKeyRecords(
-      Catalog catalog, Table table, List<byte[]> images, Map<byte[], RowImage> keyRecords) {
+      Catalog catalog,
+      Table table,
+      List<byte[]> images,
+      Step.IndexSettings settings,
+      Map<byte[], RowImage> keyRecords) {
     if (!catalog.equals(preparedCatalog)) {
       preparedCatalog = catalog;
       connection.clearStatementCache();
@@ -61,6 +66,9 @@ public final class KeyDeriver {
             ImageArrays.splitIntoChunks(images),
             chunk -> {
               Call call = ImageArrays.bindImages(table, statement, chunk, true);
+              if (!settings.equals(Step.IndexSettings.NONE)) {
+                connection.enqueue(Step.IndexSettings.SQL, settings.settings());
+              }
               return ImageReader.runCall(connection, table, call)
                   .thenAccept(
                       result -> {

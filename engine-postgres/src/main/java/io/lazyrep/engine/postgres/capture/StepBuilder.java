@@ -38,6 +38,7 @@ final class StepBuilder {
   private final Map<CaptureEvent, Step> ddlSteps = new HashMap<>();
 
   private final List<CaptureEvent> events;
+  private final Step.IndexSettings indexSettings;
   private final TriggerOrderCheck orderCheck = new TriggerOrderCheck();
 
   /** Whether a command may have run inside a DML statement, by the ids of its start and end. */
@@ -47,6 +48,7 @@ final class StepBuilder {
   StepBuilder(Catalog catalog, List<CaptureEvent> events) {
     this.catalog = catalog;
     this.events = events;
+    indexSettings = findIndexSettings(events);
     DdlResolver resolver = new DdlResolver();
     CaptureEvent start = null;
     for (CaptureEvent event : events) {
@@ -81,6 +83,15 @@ final class StepBuilder {
   boolean mayInterruptDml(CaptureEvent event) {
     Map.Entry<Integer, Boolean> next = interruptions.ceilingEntry(event.commandId());
     return changesSchema && next != null && next.getValue();
+  }
+
+  static Step.IndexSettings findIndexSettings(List<CaptureEvent> events) {
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.INDEX_SETTINGS) {
+        return new Step.IndexSettings(event.getText(0));
+      }
+    }
+    return Step.IndexSettings.NONE;
   }
 
   Changes build() {
@@ -122,6 +133,10 @@ final class StepBuilder {
       steps.add(new Step.Truncate(pendingTruncations.stream().map(this::getName).toList()));
       pendingTruncations.clear();
     }
+    boolean hasSettings = !pendingRows.isEmpty() && !indexSettings.equals(Step.IndexSettings.NONE);
+    if (hasSettings) {
+      steps.add(indexSettings);
+    }
     pendingRows.forEach(
         (oid, rowEvents) -> {
           Step.Rows rows = buildRowStep(oid, rowEvents);
@@ -132,6 +147,9 @@ final class StepBuilder {
           // v.
           steps.add(rows);
         });
+    if (hasSettings) {
+      steps.add(Step.IndexSettings.NONE);
+    }
     pendingRows.clear();
   }
 

@@ -69,6 +69,8 @@ record CatalogRows(
               OR NOT lazyrep_internal.is_repeatable(expression))
             UNION ALL SELECT indrelid FROM pg_index
               WHERE indrelid = ANY ($1) AND indrelid >= 16384 AND lazyrep_internal.has_fallible_keys(indexrelid)
+            UNION ALL SELECT indrelid FROM pg_index WHERE indrelid = ANY ($1)
+              AND coalesce(indexprs, indpred) IS NOT NULL AND lazyrep_internal.has_time_zone_index(indrelid)
             UNION ALL SELECT table_id FROM lazyrep_internal.index_changes WHERE runs_user_code
             UNION ALL SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgenabled IN ('A', 'R')
             UNION ALL SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1) AND ev_enabled IN ('A', 'R')),

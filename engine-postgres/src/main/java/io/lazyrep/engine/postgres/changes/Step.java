@@ -60,6 +60,22 @@ public sealed interface Step {
   record SequencePosition(String counterName, long epoch, long value, boolean isCalled)
       implements Step {}
 
+  /**
+   * The settings under which the origin has computed the index entries of the rows that follow.
+   *
+   * @param settings a JSON object
+   */
+  @Tag(0x3c71)
+  record IndexSettings(String settings) implements Step {
+    public static final IndexSettings NONE = new IndexSettings("{}");
+
+    /**
+     * Passes {@code settings} to {@code run_as_owner}, until the next DDL or the transaction's end.
+     */
+    public static final String SQL =
+        "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.index_settings', $1::text, true)";
+  }
+
   /** Stands for a version that belongs to a large transaction. It is never encoded. */
   @Tag(0x1a01)
   record Large(LargeRecord record) implements Step {}

@@ -123,7 +123,9 @@ EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
     THEN
         RAISE;
     END IF;
-    IF NOT has_succeeded THEN
+    IF NOT has_succeeded AND NOT lazyrep_internal.can_invalidate_index(index_id) THEN
+        RAISE;
+    ELSIF NOT has_succeeded THEN
         RAISE WARNING 'invalidating index %, which rejects a row: %', index_id::regclass, SQLERRM;
     END IF;
     RETURN NOT has_succeeded;
@@ -139,8 +141,9 @@ DECLARE
     saved record;
     domain_checks oid[] := ARRAY(
         SELECT oid FROM pg_constraint WHERE oid >= 16384 AND contypid <> 0 AND contype = 'c');
-    virtual_columns smallint[] := ARRAY(
-        SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 'v' AND attnotnull);
+    not_null_columns smallint[] := ARRAY(
+        SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 'v' AND attnotnull
+        UNION SELECT conkey[1] FROM pg_constraint WHERE conrelid = table_id AND contype = 'n' AND NOT convalidated);
     statistics_ids oid[] := ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = table_id);
     index_ids oid[];
     context text;
@@ -149,7 +152,7 @@ BEGIN
     -- The planner evaluates the constant parts of their expressions.
     UPDATE pg_statistic_ext SET stxrelid = 0 WHERE oid = ANY (statistics_ids);
     UPDATE pg_constraint SET contype = 't' WHERE oid = ANY (domain_checks);
-    UPDATE pg_attribute SET attnotnull = false WHERE attrelid = table_id AND attnum = ANY (virtual_columns);
+    UPDATE pg_attribute SET attnotnull = false WHERE attrelid = table_id AND attnum = ANY (not_null_columns);
     UPDATE pg_class SET relchecks = 0, relispartition = false WHERE oid = table_id;
     LOOP
         BEGIN
@@ -175,7 +178,7 @@ BEGIN
             PERFORM lazyrep_internal.invalidate_table(table_id);
         END;
     END LOOP;
-    UPDATE pg_attribute SET attnotnull = true WHERE attrelid = table_id AND attnum = ANY (virtual_columns);
+    UPDATE pg_attribute SET attnotnull = true WHERE attrelid = table_id AND attnum = ANY (not_null_columns);
     UPDATE pg_statistic_ext SET stxrelid = table_id WHERE oid = ANY (statistics_ids);
     UPDATE pg_constraint SET contype = 'c' WHERE oid = ANY (domain_checks);
     UPDATE pg_class SET relchecks = saved.relchecks, relispartition = saved.relispartition
@@ -225,7 +228,8 @@ DECLARE
         WHEN stores_all_values
             THEN ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 's')
         ELSE lazyrep_internal.list_copied_columns(table_id) END;
-    settings jsonb := '{}';
+    index_settings text := nullif(current_setting('lazyrep_internal.index_settings', true), '');
+    settings jsonb := coalesce(index_settings, '{}');
     has_named_schemas boolean := false;
     has_result boolean := false;
     result bytea;
@@ -268,6 +272,9 @@ BEGIN
             THEN
                 -- An index entry can fit only with the compression of the client.
                 settings := settings || '{"default_toast_compression": "lz4"}';
+            ELSIF SQLSTATE = '22023' AND settings ? 'TimeZone' THEN
+                -- This host can lack the origin's time zone.
+                settings := settings - 'TimeZone' - 'timezone_abbreviations';
             ELSIF SQLSTATE = '42501' AND NOT has_named_schemas THEN
                 has_named_schemas := true;
                 saved_schemas := saved_schemas || lazyrep_internal.grant_schema_usage(
@@ -280,6 +287,8 @@ BEGIN
             END IF;
         END;
     END LOOP;
+    -- run_as has reset it.
+    PERFORM lazyrep_set_config('lazyrep_internal.index_settings', index_settings, true);
     IF copied_columns <> '{}' THEN
         UPDATE pg_attribute SET attgenerated = 's'
         WHERE attrelid = table_id AND attnum = ANY (copied_columns);

@@ -71,6 +71,15 @@ BEGIN
     END IF;
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, NULL::bytea, NULL::bytea
     FROM lazyrep_internal.list_table_locks(is_writer) l;
+    IF is_writer AND (current_setting('TimeZone'), current_setting('timezone_abbreviations')) <> ('UTC', 'Default')
+    THEN
+        RETURN QUERY SELECT 'Z'::"char", 0::oid, last_command,
+            convert_to(jsonb_build_object('TimeZone', current_setting('TimeZone'),
+                'timezone_abbreviations', current_setting('timezone_abbreviations'))::text, 'UTF8'), NULL::bytea
+        WHERE EXISTS (SELECT FROM lazyrep_internal.own_locks l
+            WHERE CASE WHEN may_write_rows OR blocks_writers
+                THEN lazyrep_internal.has_time_zone_index(l.relation_id) END);
+    END IF;
     -- A query that uses the snapshot locks its tables in one of these modes.
     IF is_writer AND EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('L', 'T')) THEN
         RETURN QUERY SELECT 'q'::"char", l.relation, last_command, NULL::bytea, NULL::bytea
