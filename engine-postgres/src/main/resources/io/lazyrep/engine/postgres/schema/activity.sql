@@ -70,7 +70,8 @@ RETURN timestamptz 'epoch' + nullif(micros, 0) * interval '1 microsecond';
 
 -- Shows what pg_stat_activity would show to the current user, with the dispatcher and the replica.
 CREATE OR REPLACE VIEW lazyrep_internal.sessions AS
-SELECT pid, u.oid AS usesysid, rolname AS usename, application_name, dispatcher, replica, advisory_locks,
+SELECT pid, u.oid AS usesysid, rolname COLLATE "default" AS usename, application_name, dispatcher, replica,
+  advisory_locks,
   CASE WHEN is_visible THEN client_addr END AS client_addr,
   CASE WHEN is_visible THEN client_port END AS client_port,
   CASE WHEN is_visible THEN tls_version IS NOT NULL END AS ssl,
