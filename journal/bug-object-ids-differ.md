@@ -17,34 +17,41 @@ After each DDL step, the applier renumbers the new relations and types in the ca
 `renumber.sql`). The step carries the first id, and each object, in the order of names, takes the next unused one.
 The trial apply runs the same code and compares the printed expressions with the origin's.
 
-Older logs carry no ids. Until a replica has applied a step with one, an object's id is a hash of its current name.
-That state is the same whether a replica was upgraded in place, restored from a backup or built from the log.
-Arrays, composite values, ranges, `regclass` and `regtype` store ids, so the upgrade rewrites the tables that have
-them, and compares their text before it commits.
+No id is used twice: a table lists the assigned ones, and a trial takes its ids from the local counter.
+
+## Failed attempts
+
+A model that tested the first version found two faults of its design.
+
+- It reused the id of a dropped object. Backends keep cache entries by id, so the applier rounded the values of a new
+  domain to the scale of a dropped one.
+- It also renumbered the objects of older releases, to a hash of their names. Arrays, composite values, ranges and
+  `regclass` store ids, so the upgrade rewrote those tables. That evaluates users' expressions and reads their values
+  from text: several valid databases did not open, and one got a wrong index. Replaying an old log also reused ids, and
+  once made the server panic. That part was removed.
 
 | alternative | why not |
 |---|---|
-| Advance all counters to an agreed value | This was done for types, and is removed. A counter cannot go back, and other backends take ids in between. |
+| Advance all counters to an agreed value | Older releases did this for types. A counter cannot go back, and other backends take ids in between. |
 | One replica for every statement that exposes an id | Not built. SQLAlchemy's cache outlives its connections, so a failover would still give wrong answers. A trigger can lock `TG_RELID` in any write. |
 | Translate ids in messages | Not built. Catalog queries pass them as ordinary numbers. |
 
-The server's caches assume that ids never change. Replaying the rename of an enum first failed with "type with
-OID does not exist", and passed once a domain or range was renumbered together with its base type. `renumber.sql`
-describes two more such cases, for new relations and their indexes.
-
 ## What remains
 
+- In an upgraded cluster, all three wrong answers remain possible for the objects from before the upgrade. An import into a
+  new cluster ends that.
+- Reasoned: if the applier repeats a transaction after an error, it uses the same ids again. A range type whose
+  difference function that transaction has created can then fail in that backend, until the replica restarts.
 - Indexes, constraints, routines, schemas, roles and enum values still have the ids of one replica. An index that is
   built concurrently could be renumbered only under an exclusive lock of its table.
 - Inside the transaction that creates it, an object has a provisional id.
 - After 2^30 local ids, a server's counter enters the range of the assigned ones. If one of its own objects then
-  holds exactly the id of a new one, that replica assigns another id, and nothing reports it. The same holds if a large
-  transaction wants the id of an object that is dropped while it is applied early.
+  holds exactly the id of a new one, that replica assigns another id, and nothing reports it.
 
 ## Cost
 
 Reasoned: a statement that creates a relation or a type scans the catalogs that it has written, on every replica.
-The first start after the upgrade takes as long as the rewrites. Ids follow the order of creation only within a
+Each such object leaves one small row for ever. Ids follow the order of creation only within a
 cycle of 11.6 days. The settings of a DDL step have one more key.
 
 ## Tests

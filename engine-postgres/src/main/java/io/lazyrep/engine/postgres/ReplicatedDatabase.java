@@ -88,50 +88,35 @@ public final class ReplicatedDatabase {
     keySettings.put("lock_timeout", KEY_LOCK_TIMEOUT);
     keySettings.put("default_transaction_isolation", "read committed");
     keySettings.put("max_stack_depth", KEY_STACK_DEPTH);
-    Map<String, String> applierSettings =
-        SessionSettings.createApplierSettings(cluster.get(PostgresSettings.FILLFACTOR));
-    byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
     return SchemaInstaller.createDatabase(connector, cluster)
-        .thenCompose(created -> connector.connectAsSuperuser(applierSettings))
-        .thenCompose(connection -> prepareDatabase(connection, secret))
-        .thenCompose(prepared -> connector.connectAsSuperuser(keySettings))
+        .thenCompose(created -> connector.connectAsSuperuser(keySettings))
         .thenCompose(
             keyConnection ->
                 connector
-                    .connectAsSuperuser(applierSettings)
+                    .connectAsSuperuser(
+                        SessionSettings.createApplierSettings(
+                            cluster.get(PostgresSettings.FILLFACTOR)))
                     .thenCompose(
                         connection ->
-                            load(
-                                connector,
-                                cluster,
-                                metrics,
-                                large,
-                                secret,
-                                connection,
-                                keyConnection)));
+                            install(
+                                connector, cluster, metrics, large, connection, keyConnection)));
   }
 
-  /** Closes {@code connection}, whose backend can have cached the object ids that it replaces. */
-  private static CompletableFuture<?> prepareDatabase(BackendConnection connection, byte[] secret) {
-    return SchemaInstaller.installObjects(connection, secret)
-        .thenCompose(
-            installed -> connection.executeScript("CALL lazyrep_internal.drop_temporary_objects()"))
-        .thenCompose(
-            dropped -> connection.executeScript("CALL lazyrep_internal.upgrade_object_ids()"))
-        .whenComplete((result, failure) -> connection.close());
-  }
-
-  private static CompletableFuture<ReplicatedDatabase> load(
+  private static CompletableFuture<ReplicatedDatabase> install(
       Connector connector,
       ClusterConfig cluster,
       MeterRegistry metrics,
       @Nullable LargeContext large,
-      byte[] secret,
       BackendConnection applierConnection,
       BackendConnection keyConnection) {
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
     Executor eventLoop = connector.getEventLoop();
-    return Applier.open(applierConnection, connector, cluster, metrics)
+    return SchemaInstaller.installObjects(applierConnection, secret)
+        .thenCompose(
+            installed ->
+                applierConnection.executeScript("CALL lazyrep_internal.drop_temporary_objects()"))
+        .thenCompose(dropped -> Applier.open(applierConnection, connector, cluster, metrics))
         .thenCompose(
             applier ->
                 WalTracker.open(connector)

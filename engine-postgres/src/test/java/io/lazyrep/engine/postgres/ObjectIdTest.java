@@ -26,8 +26,6 @@ class ObjectIdTest {
       UNION ALL SELECT typname, oid FROM pg_type WHERE typnamespace = 'public'::regnamespace
       ORDER BY 1, 2
       """;
-  private static final String REMOVE_MARKER = "DELETE FROM lazyrep_internal.id_assignment_marker";
-  private static final String UPGRADE = "CALL lazyrep_internal.upgrade_object_ids()";
 
   @Test
   void assignsEqualIdsAndKeepsDefinitions() throws IOException {
@@ -47,34 +45,63 @@ class ObjectIdTest {
     PAIR.commit("CREATE TABLE t (id int)");
     List<String> id = PAIR.queryRows("SELECT 't'::regclass::oid");
     PAIR.commit("ALTER TABLE t RENAME TO renamed");
-    executeAsAgent(PAIR.second, UPGRADE);
+    PAIR.second.reopenDatabase();
     assertThat(PAIR.queryRows("SELECT 'renamed'::regclass::oid")).isEqualTo(id);
     PAIR.commit("DROP TABLE renamed", "CREATE TABLE t (id int)");
     assertThat(PAIR.queryRows("SELECT 't'::regclass::oid")).isNotEqualTo(id);
   }
 
   @Test
-  void upgradedReplicaAgreesWithOneThatReplaysOldLog() throws IOException {
-    executeAsAgent(PAIR.first, REMOVE_MARKER);
-    executeAsAgent(PAIR.second, REMOVE_MARKER);
-    // The first replica applies the log as format 3 did, with the ids of its own counter.
-    executeAsAgent(PAIR.first, "INSERT INTO lazyrep_internal.id_assignment_marker DEFAULT VALUES");
-    for (String statement : readStatements("schema.sql")) {
-      commitWithoutIds(statement);
+  void keepsObjectsOfOldLogAndNumbersNewOnes() {
+    for (String statement :
+        List.of(
+            "CREATE TYPE mood AS ENUM ('sad')",
+            "CREATE TABLE fans (id int PRIMARY KEY, moods mood[])",
+            "INSERT INTO fans VALUES (1, '{sad}')")) {
+      commitWithSetting("\"lazyrep_internal.unused\": \"\"", statement);
     }
-    executeAsAgent(PAIR.first, "ANALYZE");
-    executeAsAgent(PAIR.second, "ANALYZE");
-    commitWithoutIds("ALTER TYPE mood RENAME TO feeling");
-    commitWithoutIds("ALTER TABLE venues RENAME TO halls");
-    commitWithoutIds("ALTER SEQUENCE numbers RENAME TO serials");
-    List<String> expected = PAIR.first.queryRows(readScript("describe.sql"));
-    assertThat(PAIR.first.queryRows(LIST_IDS))
-        .doesNotContainAnyElementsOf(PAIR.second.queryRows(LIST_IDS));
-
-    executeAsAgent(PAIR.first, REMOVE_MARKER);
+    List<String> oldIds = PAIR.first.queryRows(LIST_IDS);
     PAIR.first.reopenDatabase();
+    PAIR.commit(
+        "CREATE TABLE guests (id int REFERENCES fans, fan fans)",
+        "INSERT INTO guests SELECT id, f FROM fans f");
 
-    assertIntactSchema(expected);
+    assertThat(PAIR.first.queryRows(LIST_IDS)).containsAll(oldIds);
+    assertThat(PAIR.queryRows("SELECT tableoid, (fan).moods FROM guests"))
+        .singleElement()
+        .asString()
+        .endsWith("|{sad}");
+  }
+
+  @Test
+  void doesNotGiveIdOfDroppedDomainToAnother() {
+    for (String statement :
+        List.of(
+            "CREATE DOMAIN price AS numeric(10, 2)",
+            "CREATE TABLE t (price price)",
+            "INSERT INTO t VALUES (1.2345)",
+            "DROP TABLE t",
+            "DROP DOMAIN price",
+            "CREATE DOMAIN price AS numeric(12, 4)",
+            "CREATE TABLE t (price price)",
+            "INSERT INTO t VALUES (1.2345)")) {
+      commitWithSetting("\"lazyrep_internal.first_object_id\": \"2100000000\"", statement);
+    }
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly("1.2345");
+  }
+
+  @Test
+  void trialUsesNoIdOfTheCluster() {
+    executeAsAgent(
+        PAIR.first,
+        """
+        BEGIN;
+        SET LOCAL lazyrep_internal.fillfactor = 100;
+        SELECT lazyrep_internal.apply_ddl(
+            '{"role": "lazyrep"}' || lazyrep_internal.propose_object_ids(), 'CREATE TABLE public.t ()', true);
+        DO $$ BEGIN ASSERT 'public.t'::regtype::bigint < 1 << 30; END $$;
+        ROLLBACK
+        """);
   }
 
   @Test
@@ -109,7 +136,8 @@ class ObjectIdTest {
     assertThat(PAIR.queryRows("TABLE secrets")).containsExactly("{sad}");
   }
 
-  private static void commitWithoutIds(String statement) {
+  /** Commits {@code statement} with {@code setting} in the place of its first object id. */
+  private static void commitWithSetting(String setting, String statement) {
     Writeset captured = PAIR.first.capture(statement);
     List<Step> steps =
         Changes.decode(captured.changes()).steps().stream()
@@ -117,7 +145,10 @@ class ObjectIdTest {
                 step ->
                     step instanceof Step.Ddl ddl
                         ? new Step.Ddl(
-                            ddl.settings().replace("first_object_id", "unused"), ddl.sql())
+                            ddl.settings()
+                                .replaceFirst(
+                                    "\"lazyrep_internal.first_object_id\": \"\\d+\"", setting),
+                            ddl.sql())
                         : step)
             .toList();
     Writeset writeset =

@@ -113,6 +113,8 @@ public final class EarlyApplier {
     settings = SessionSettings.createApplierSettings(cluster.get(PostgresSettings.FILLFACTOR));
     // A closed connection then frees its locks even during a long statement.
     settings.put("client_connection_check_interval", "50ms");
+    // Unlike other trials, that of a large transaction commits. See object-ids.sql.
+    settings.put("lazyrep_internal.commits_trial", "on");
     store = new PartStore(connector);
     earlyCommits = metrics.counter("lazyrep.postgres.large_commits", "applied", "early");
     lateCommits = metrics.counter("lazyrep.postgres.large_commits", "applied", "late");

@@ -66,6 +66,13 @@ final class StepRunner {
         onlyAddsObjects = true;
       } else if (step instanceof Step.Confinement) {
         isConfined = true;
+      } else if (step instanceof Step.AlignOids alignment) {
+        previous =
+            previous.thenCompose(
+                done ->
+                    connection.query(
+                        "SELECT lazyrep_internal.advance_oid_counter($1::int8)",
+                        alignment.nextOid()));
       } else if (step instanceof Step.AgentStatement statement) {
         previous =
             previous.thenCompose(
@@ -73,7 +80,7 @@ final class StepRunner {
                   isPlannerStale = true;
                   return connection.executeScript(statement.sql());
                 });
-      } else if (!(step instanceof Step.AlignOids)) {
+      } else {
         while (index < steps.size() && isRowStep(steps.get(index))) {
           index++;
         }

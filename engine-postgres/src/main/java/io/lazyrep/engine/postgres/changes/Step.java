@@ -29,7 +29,10 @@ public sealed interface Step {
   @Tag(0x66b8)
   record Ddl(String settings, String sql) implements Step {}
 
-  /** Changes nothing. Only writesets of formats 1 to 3 contain it. */
+  /**
+   * Advances the OID counter, so that new types can get equal OIDs. Only writesets of formats 1 to
+   * 3 contain it.
+   */
   @Tag(0x41a6)
   record AlignOids(long nextOid) implements Step {}
 

@@ -44,7 +44,6 @@ public final class SchemaInstaller {
           "trace.sql",
           "apply.sql",
           "renumber-trees.sql",
-          "renumber-values.sql",
           "renumber.sql",
           "object-ids.sql",
           "index-changes.sql",

@@ -7,9 +7,6 @@ COMMIT;
 
 SET session_replication_role = replica;
 
--- Every replica starts from a copy of these files, and so has their object ids.
-INSERT INTO lazyrep_internal.id_assignment_marker DEFAULT VALUES;
-
 -- One transaction for each object, because the lock table is too small for a large schema.
 SELECT format('SELECT lazyrep_internal.install_capture_triggers(%L)', ARRAY[oid])
 FROM lazyrep_internal.user_relations WHERE relkind IN ('r', 'p') \gexec

@@ -8,7 +8,6 @@ DECLARE
 BEGIN
     FOR function_id IN
         SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
-            'advance_oid_counter(bigint)',
             'extract_row_locks(bytea, text, pg_lsn[])',
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
             'require_lossless_text(anyelement, text)', 'run_as_owner(oid, text, anyelement, boolean)']) signature
@@ -382,7 +381,7 @@ BEGIN
     LOOP
         EXECUTE format('ALTER TABLE %s SET (fillfactor = %s)', table_id, fillfactor);
     END LOOP;
-    PERFORM lazyrep_internal.assign_object_ids(settings, first_id, last_id);
+    PERFORM lazyrep_internal.assign_object_ids(settings, is_trial, first_id, last_id);
 END $$;
 
 -- Empties a table before DDL whose rows the log carries. The foreign keys to it become NOT VALID,

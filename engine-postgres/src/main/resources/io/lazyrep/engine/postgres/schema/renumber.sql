@@ -1,5 +1,6 @@
--- Changes the object ids of relations and types. PostgreSQL lets only pg_upgrade choose them, so this
--- updates every catalog row that holds one. An id map is a JSON object from old to new ids.
+-- Changes the object ids of the relations and types that the last statement has created. PostgreSQL lets
+-- only pg_upgrade choose them, so this updates every catalog row that holds one. Only rows of this
+-- transaction can. An id map is a JSON object from old to new ids.
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.map_id(id oid, id_map jsonb) RETURNS oid
 LANGUAGE sql IMMUTABLE RETURN coalesce((id_map ->> id::text)::oid, id);
@@ -11,7 +12,7 @@ LANGUAGE sql IMMUTABLE STRICT AS $$
 $$;
 
 -- Takes exclusive locks with commands that change nothing. LOCK accepts only tables and views.
-CREATE OR REPLACE FUNCTION lazyrep_internal.lock_relations(relation_ids oid[]) RETURNS void
+CREATE OR REPLACE FUNCTION lazyrep_internal.lock_renumbered_relations(relation_ids oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     statement text;
@@ -65,7 +66,7 @@ $$;
 -- The server keeps the cache entry of a relation that its transaction has created or truncated, and
 -- fails if that has no row in pg_class. So each old id passes to an empty view, which is then dropped.
 CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_catalog_rows(
-    relation_map jsonb, type_map jsonb, relation_ids oid[], type_ids oid[], are_new boolean)
+    relation_map jsonb, type_map jsonb, relation_ids oid[], type_ids oid[])
 RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE
     changed_ids oid[];
@@ -82,7 +83,7 @@ BEGIN
             string_agg(format('new_%s AS (%s)', catalog_id, statement), ', '),
             string_agg(format('TABLE new_%s', catalog_id), ' UNION ALL '))
         FROM lazyrep_internal.list_catalog_updates()
-        WHERE NOT are_new OR catalog_id = 'pg_class'::regclass OR lazyrep_internal.may_have_written(catalog_id))
+        WHERE catalog_id = 'pg_class'::regclass OR lazyrep_internal.may_have_written(catalog_id))
     INTO changed_ids USING relation_map, type_map, relation_ids, type_ids;
     IF relation_ids <> '{}' THEN
         EXECUTE 'DROP VIEW ' || array_to_string(relation_ids::regclass[], ', ');
@@ -108,30 +109,45 @@ BEGIN
     UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (relation_ids) AND relkind NOT IN ('i', 'I', 't');
 END $$;
 
--- Replaces the ids in all definitions. Constants of constant_type_ids are read again from their text.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_definitions(
-    relation_map jsonb, type_map jsonb, constant_type_ids oid[], are_new boolean)
-RETURNS void LANGUAGE plpgsql AS $$
+-- Whether a stored value can hold one of the ids, as a regclass, an array or a composite value does. Only a
+-- statement with subcommands, such as the script of an extension, can have stored one.
+CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_stored_ids(relation_ids oid[], type_ids oid[]) RETURNS boolean
+LANGUAGE sql AS $$
+    SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY (relation_ids)
+            AND CASE WHEN relkind IN ('r', 'm') AND oid = ANY (relation_ids) THEN pg_relation_size(oid) > 0 END)
+        OR EXISTS (SELECT FROM pg_depend
+            WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (type_ids) AND classid = 'pg_class'::regclass
+                AND objsubid > 0 AND (SELECT relkind FROM pg_class WHERE oid = objid) IN ('r', 'm'))
+$$;
+
+-- Gives relations and types the unused ids that the maps name, unless that would invalidate stored values.
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_objects(relation_map jsonb, type_map jsonb)
+RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_bitmapscan = on AS $$
 DECLARE
     relation_ids oid[] := ARRAY(SELECT jsonb_object_keys(relation_map)::oid);
     type_ids oid[] := ARRAY(SELECT jsonb_object_keys(type_map)::oid);
-    pattern text := lazyrep_internal.build_id_pattern((relation_ids || type_ids || constant_type_ids)::bigint[]);
+    -- The constants of these types are read again from their text.
+    constant_type_ids oid[] := type_ids || '{regclass[], regtype[]}'::regtype[]::oid[];
+    pattern text := lazyrep_internal.build_id_pattern((relation_ids || constant_type_ids)::bigint[]);
     tree_column record;
     literals jsonb;
     new_values jsonb;
     changed_ids oid[];
 BEGIN
+    IF lazyrep_internal.may_have_stored_ids(relation_ids, type_ids) THEN
+        RETURN;
+    END IF;
     EXECUTE (
         SELECT format($sql$
             SELECT jsonb_object_agg(node, pg_get_expr(lazyrep_internal.cast_to_tree(node), 0))
             FROM (%s) trees (tree), lazyrep_internal.list_constants(tree) WHERE is_varlena AND type_id = ANY ($1)$sql$,
             string_agg(format('SELECT %I::text FROM %s WHERE %s', column_name, catalog_id, row_filter), ' UNION ALL '))
-        FROM lazyrep_internal.list_tree_columns(pattern, are_new))
+        FROM lazyrep_internal.list_tree_columns(pattern, true))
     INTO literals USING constant_type_ids;
-    changed_ids := lazyrep_internal.renumber_catalog_rows(relation_map, type_map, relation_ids, type_ids, are_new);
+    changed_ids := lazyrep_internal.renumber_catalog_rows(relation_map, type_map, relation_ids, type_ids);
     SELECT coalesce(jsonb_object_agg(key, lazyrep_internal.encode_literal(value)), '{}') INTO new_values
     FROM jsonb_each_text(literals);
-    FOR tree_column IN SELECT * FROM lazyrep_internal.list_tree_columns(pattern, are_new) LOOP
+    FOR tree_column IN SELECT * FROM lazyrep_internal.list_tree_columns(pattern, true) LOOP
         EXECUTE format($sql$
             WITH changed AS (
                 UPDATE %1$s SET %2$I = lazyrep_internal.cast_to_tree(lazyrep_internal.renumber_tree(%2$I, $1, $2, $3))
@@ -143,67 +159,5 @@ BEGIN
     END LOOP;
     PERFORM lazyrep_internal.invalidate_relations(changed_ids);
     -- The agent reloads the relations that the transaction has locked.
-    PERFORM lazyrep_internal.lock_relations(
-        CASE WHEN are_new THEN lazyrep_internal.map_ids(relation_ids, relation_map) ELSE changed_ids END);
-END $$;
-
--- Gives relations and types the unused ids that the maps name. With are_new, the last statement has
--- created them all, so only rows of this transaction refer to them.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_objects(relation_map jsonb, type_map jsonb, are_new boolean)
-RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_bitmapscan = on AS $$
-DECLARE
-    type_ids oid[] := ARRAY(SELECT jsonb_object_keys(type_map)::oid);
-    reference_array_ids CONSTANT oid[] := '{regclass[], regtype[]}'::regtype[];
-    converted_type_ids oid[];
-    affected_ids oid[];
-    copied_ids oid[];
-    missing_values jsonb;
-    domain_checks oid[];
-BEGIN
-    IF are_new AND NOT EXISTS (SELECT FROM pg_depend
-        WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (type_ids) AND classid = 'pg_class'::regclass
-            AND objsubid > 0)
-    THEN
-        PERFORM lazyrep_internal.renumber_definitions(relation_map, type_map, type_ids || reference_array_ids, true);
-        RETURN;
-    END IF;
-    SELECT array_agg(type_id), array_agg(type_id) FILTER (WHERE holds_id) INTO type_ids, converted_type_ids
-    FROM lazyrep_internal.list_containing_types(
-        type_ids || CASE WHEN NOT are_new THEN '{regclass, regtype}'::regtype[]::oid[] END);
-    SELECT array_agg(DISTINCT c.oid), array_agg(DISTINCT c.oid) FILTER (
-        WHERE is_stored AND type_id = ANY (converted_type_ids) AND relkind IN ('r', 'm') AND relispopulated)
-    INTO affected_ids, copied_ids
-    FROM (
-        SELECT attrelid, atttypid, true FROM pg_attribute
-        UNION ALL SELECT table_id, match[1]::oid, is_stored
-        FROM (SELECT indrelid, concat(indexprs, indpred), true FROM pg_index
-            UNION ALL SELECT stxrelid, stxexprs::text, false FROM pg_statistic_ext
-        ) expressions (table_id, tree, is_stored), regexp_matches(tree, 'type(?:id)? (\d+)', 'g') match
-    ) uses (table_id, type_id, is_stored)
-    JOIN pg_class c ON c.oid = table_id JOIN lazyrep_internal.user_schemas n ON n.oid = relnamespace
-    WHERE type_id IN (SELECT unnest(type_ids));
-
-    PERFORM lazyrep_internal.lock_relations(affected_ids || ARRAY(SELECT jsonb_object_keys(relation_map)::oid));
-    PERFORM lazyrep_internal.save_rows(table_id) FROM unnest(copied_ids) table_id;
-    PERFORM lazyrep_internal.delete_statistics(affected_ids);
-    SELECT jsonb_agg(jsonb_build_object('table_id', lazyrep_internal.map_id(attrelid, relation_map),
-        'column_number', attnum, 'value', attmissingval::text))
-    INTO missing_values FROM pg_attribute
-    WHERE attrelid = ANY (affected_ids) AND atttypid = ANY (type_ids) AND atthasmissing;
-
-    PERFORM lazyrep_internal.renumber_definitions(relation_map, type_map, type_ids || reference_array_ids, are_new);
-
-    IF copied_ids IS NOT NULL OR missing_values IS NOT NULL THEN
-        domain_checks := lazyrep_internal.disable_domain_checks();
-        UPDATE pg_attribute SET attmissingval = array_in(textout(value), atttypid, atttypmod)
-        FROM jsonb_to_recordset(missing_values) saved (table_id oid, column_number smallint, value text)
-        WHERE attrelid = table_id AND attnum = column_number;
-        PERFORM lazyrep_internal.restore_rows(table_id, lazyrep_internal.map_id(table_id, relation_map))
-        FROM unnest(copied_ids) table_id;
-        UPDATE pg_constraint SET contype = 'c' WHERE oid = ANY (domain_checks);
-        TRUNCATE lazyrep_internal.saved_rows;
-    END IF;
-    PERFORM lazyrep_internal.analyze_as_owner(table_id) FROM unnest(ARRAY(
-        SELECT oid FROM pg_class WHERE oid = ANY (lazyrep_internal.map_ids(affected_ids, relation_map))
-            AND (relkind = 'p' OR (relkind IN ('r', 'm') AND pg_relation_size(oid) > 0)))) table_id;
+    PERFORM lazyrep_internal.lock_renumbered_relations(lazyrep_internal.map_ids(relation_ids, relation_map));
 END $$;
