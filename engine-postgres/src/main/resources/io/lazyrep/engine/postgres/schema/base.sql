@@ -153,6 +153,16 @@ DECLARE
     schemas oid[] := ARRAY['lazyrep_internal'::regnamespace, 'lazyrep_private'::regnamespace];
     object record;
 BEGIN
+    -- pg_dump prints the privileges that a member has changed since it was added, as in an upgrade.
+    FOR object IN
+        SELECT p.oid::regprocedure AS signature
+        FROM pg_proc p
+            JOIN pg_depend ON (classid, objid, deptype) = (p.tableoid, p.oid, 'e')
+            LEFT JOIN pg_init_privs ON (classoid, objoid) = (p.tableoid, p.oid)
+        WHERE pronamespace = ANY (schemas) AND proacl IS DISTINCT FROM initprivs
+    LOOP
+        EXECUTE format('ALTER EXTENSION plpgsql DROP ROUTINE %s', object.signature);
+    END LOOP;
     FOR object IN
         SELECT identified.type, identified.identity
         FROM (
