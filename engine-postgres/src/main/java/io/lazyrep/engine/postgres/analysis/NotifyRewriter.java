@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.analysis;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
@@ -58,9 +59,11 @@ public final class NotifyRewriter {
   private static String rewriteBody(String source, String statementFormat) {
     List<Token> tokens = SqlLexer.tokenize(source);
     StringBuilder result = new StringBuilder();
+    BitSet declarations = RoutineRefusals.findDeclarations(tokens);
     int copiedEnd = 0;
     for (int index = 0; index < tokens.size(); index++) {
       if (!tokens.get(index).isWord("notify")
+          || declarations.get(index)
           || (index > 0 && WORDS_BEFORE_RULE_ACTION.contains(tokens.get(index - 1).value()))
           || !RoutineRefusals.isChannelCommand(tokens, index)) {
         continue;

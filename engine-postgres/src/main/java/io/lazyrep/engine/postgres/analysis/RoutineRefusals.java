@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.analysis;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -95,9 +96,13 @@ public final class RoutineRefusals {
 
   private static @Nullable SqlError scanCommands(List<Token> tokens, int depth) {
     SqlError refusal = null;
+    BitSet declarations = findDeclarations(tokens);
     int index = 0;
     while (index < tokens.size() && refusal == null) {
-      if (isStatementStart(tokens, index) && definesRoutine(tokens.subList(index, tokens.size()))) {
+      if (declarations.get(index)) {
+        index++;
+      } else if (isStatementStart(tokens, index)
+          && definesRoutine(tokens.subList(index, tokens.size()))) {
         int end = findStatementEnd(tokens, index);
         refusal = findDefinitionRefusal(tokens.subList(index, end), depth + 1);
         index = end;
@@ -106,6 +111,28 @@ public final class RoutineRefusals {
       }
     }
     return refusal;
+  }
+
+  /**
+   * Returns the indexes of the tokens in the DECLARE sections of PL/pgSQL, which have no commands.
+   * No BEGIN follows the DECLARE command of an SQL routine.
+   */
+  static BitSet findDeclarations(List<Token> tokens) {
+    BitSet declarations = new BitSet();
+    int start = -1;
+    for (int index = 0; index < tokens.size(); index++) {
+      if (start < 0) {
+        if (isWord(tokens, index, "declare")
+            && (isStatementStart(tokens, index) || tokens.get(index - 1).value().endsWith(">"))) {
+          start = index;
+        }
+      } else if (isWord(tokens, index, "begin")
+          && (tokens.get(index - 1).isSymbol(";") || isWord(tokens, index - 1, "declare"))) {
+        declarations.set(start, index);
+        start = -1;
+      }
+    }
+    return declarations;
   }
 
   private static int findStatementEnd(List<Token> tokens, int start) {

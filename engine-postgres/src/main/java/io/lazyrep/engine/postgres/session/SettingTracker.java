@@ -70,6 +70,11 @@ public final class SettingTracker {
 
   private final Set<String> nestedLocalNames = new HashSet<>();
 
+  /**
+   * The parameters of the session-level SET commands that the server has reported from routines.
+   */
+  private final Set<String> tracedNames = new HashSet<>();
+
   private final List<CompletableFuture<QueryResult>> probesBeforeReset = new ArrayList<>(0);
 
   /** The effects of the statements' own text, such as DO blocks. */
@@ -201,6 +206,8 @@ public final class SettingTracker {
   public boolean acceptNestedChange(SettingChange change) {
     if (change.isLocal()) {
       nestedLocalNames.add(change.name());
+    } else {
+      tracedNames.add(change.name());
     }
     return !resetsStartupParameter(change)
         && (change.isLocal()
@@ -231,7 +238,7 @@ public final class SettingTracker {
   /** Must directly precede {@code RESET ALL}, which keeps the role but erases its journal entry. */
   public void beforeResetAll(ReplyHandler handler) {
     backend.connection.writeInternalStatement("SELECT lazyrep_internal.check_reset_all()", handler);
-    probesBeforeReset.add(enqueueProbe(List.of(RESET_INDEX)));
+    probesBeforeReset.add(enqueueProbe(List.of()));
   }
 
   /** Writes the statements that journal {@code change}, right behind its command. */
@@ -277,9 +284,6 @@ public final class SettingTracker {
     }
     Set<String> names = new HashSet<>(baselines.keySet());
     names.addAll(nestedLocalNames);
-    if (!probesBeforeReset.isEmpty()) {
-      names.add(RESET_INDEX);
-    }
     return enqueueProbe(names);
   }
 
@@ -292,8 +296,10 @@ public final class SettingTracker {
   }
 
   private CompletableFuture<QueryResult> enqueueProbe(Collection<String> names) {
+    List<String> probedNames = new ArrayList<>(names);
+    probedNames.add(RESET_INDEX);
     return backend.connection.enqueue(
-        GET_STATE, (Object) PooledBackend.toBytes(String.join(",", names)));
+        GET_STATE, (Object) PooledBackend.toBytes(String.join(",", probedNames)));
   }
 
   /** Throws {@link SqlErrorException} if the transaction must not commit. */
@@ -323,7 +329,15 @@ public final class SettingTracker {
           }
         });
     isProbed = true;
-    baselines.forEach((name, baseline) -> applyNestedChange(name, baseline, entries, settings));
+    baselines.forEach(
+        (name, baseline) -> {
+          if (hasNestedChange(name, baseline, entries, assignedNames.contains(name))) {
+            if (nestedLocalNames.contains(name) || mayBeReverted(name, entries)) {
+              throw createScopeError(name);
+            }
+            assign(settings, name, entries.get("C" + name));
+          }
+        });
     entries.keySet().stream()
         .filter(key -> key.startsWith("X"))
         .forEach(key -> applyExtensionChange(key.substring(1), entries, settings));
@@ -366,17 +380,16 @@ public final class SettingTracker {
   /** Returns the parameters that the code which has run can assign with a session-level SET. */
   private Set<String> listNestedAssignments() {
     SessionEffects effects = statementEffects;
-    if (firstCalls != null
-        && lastCalls != null
-        && routines != null
-        && !firstCalls.isCompletedExceptionally()) {
+    if (firstCalls != null && lastCalls != null && routines != null) {
+      RoutineCalls earlierCalls =
+          firstCalls.exceptionally(failure -> new RoutineCalls(Map.of())).join();
       effects =
           effects.mergeWith(
               lastCalls
                   .join()
-                  .findEffectsSince(firstCalls.join(), routines, backend.code.privateEffects));
+                  .findEffectsSince(earlierCalls, routines, backend.code.privateEffects));
     }
-    Set<String> names = new HashSet<>();
+    Set<String> names = new HashSet<>(tracedNames);
     for (SettingChange change : effects.getNestedChanges()) {
       if (resetsStartupParameter(change)) {
         throw new SqlErrorException(Objects.requireNonNull(findResetRefusal(change.name())));
@@ -419,29 +432,38 @@ public final class SettingTracker {
             "Use set_config() in the routine."));
   }
 
-  /** A value that neither the journal nor the baseline explains comes from a routine's SET. */
-  private void applyNestedChange(
+  /**
+   * Whether the current value of {@code name} can come from a routine's SET.
+   *
+   * @param hasAssignerRun whether code with such a SET has run
+   */
+  private static boolean hasNestedChange(
       String name,
       CompletableFuture<QueryResult> baseline,
       Map<String, @Nullable String> entries,
-      Map<String, String> settings) {
+      boolean hasAssignerRun) {
     String current = entries.get("C" + name);
-    String expected;
-    if (entries.containsKey("L" + name)) {
-      expected = entries.get("L" + name);
-    } else if (baseline.isCompletedExceptionally()
-        || entries.containsKey("S" + SettingChange.ALL)) {
-      return;
-    } else {
-      expected = readEntries(baseline.join()).get("C" + name);
+    if (current == null) {
+      return false;
+    } else if (entries.containsKey("L" + name)) {
+      return !current.equals(Objects.requireNonNullElse(entries.get("L" + name), ""))
+          && (hasAssignerRun || !mayBeReverted(name, entries));
+    } else if (baseline.isCompletedExceptionally()) {
+      return hasAssignerRun;
     }
-    if (current == null || current.equals(Objects.requireNonNullElse(expected, ""))) {
-      return;
-    }
-    if (nestedLocalNames.contains(name)) {
-      throw createScopeError(name);
-    }
-    assign(settings, name, current);
+    Map<String, @Nullable String> earlier = readEntries(baseline.join());
+    // A rollback or RESET ALL has replaced the baseline's value, without an entry for the new one.
+    boolean isBaselineOutdated =
+        earlier.containsKey("L" + name)
+            || !Objects.equals(earlier.get("C" + RESET_INDEX), entries.get("C" + RESET_INDEX));
+    return isBaselineOutdated
+        ? hasAssignerRun
+        : !current.equals(Objects.requireNonNullElse(earlier.get("C" + name), ""));
+  }
+
+  /** Whether the end of a SET clause can have reverted the last journaled value of {@code name}. */
+  private static boolean mayBeReverted(String name, Map<String, @Nullable String> entries) {
+    return Boolean.parseBoolean(entries.get("R" + name));
   }
 
   /** A seeded random generator cannot move to another backend, so it pins its session too. */

@@ -27,8 +27,9 @@ END $$;
 -- Every client transaction is rolled back, and its SET with it. PostgreSQL does not tell SET from
 -- SET LOCAL before a commit, so assignments are journaled in a setting, which follows savepoints.
 -- The journal is a JSON object: "S<name>" is the session value or null after a reset, "L<name>" is
--- the last assigned value, and "S*" marks RESET ALL. A client that forges it changes only its own
--- settings, with its own rights.
+-- the last assigned value, and "S*" marks RESET ALL. "R<name>" tells whether a routine has assigned
+-- that value locally, so that the end of a SET clause can have reverted it. A client that forges the
+-- journal changes only its own settings, with its own rights.
 
 SELECT lazyrep_internal.rename_built_in('set_config');
 
@@ -50,21 +51,27 @@ RETURN CASE
                   'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')
 END;
 
-CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_add_journal_entry(name text, is_local boolean, is_reset boolean)
+DROP FUNCTION IF EXISTS pg_catalog.lazyrep_add_journal_entry(text, boolean, boolean);
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_add_journal_entry(
+  name text, is_local boolean, is_reset boolean, context text)
 RETURNS jsonb LANGUAGE sql STABLE
 RETURN lazyrep_get_setting_journal()
-  || jsonb_build_object('L' || lower(name), current_setting(name, true))
+  || jsonb_build_object('L' || lower(name), current_setting(name, true),
+                        'R' || lower(name), is_local AND strpos(context, E'\n') > 0)
   || CASE WHEN is_local THEN '{}'
           ELSE jsonb_build_object('S' || lower(name),
                                   CASE WHEN NOT is_reset THEN current_setting(name, true) END) END;
 
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_record_setting(name text, is_local boolean, is_reset boolean)
 RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  context pg_catalog.text;
 BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
   PERFORM pg_catalog.lazyrep_check_settings(),
           pg_catalog.lazyrep_set_config(
             'lazyrep_internal.setting_journal',
-            pg_catalog.lazyrep_add_journal_entry(name, is_local, is_reset)::pg_catalog.text, true);
+            pg_catalog.lazyrep_add_journal_entry(name, is_local, is_reset, context)::pg_catalog.text, true);
   -- Unlike the journal, the notice and a new custom parameter outlast a rollback.
   RAISE INFO USING ERRCODE = 'LZ101',
     MESSAGE = pg_catalog.encode(pg_catalog.convert_to(pg_catalog.lower(name), 'UTF8'), 'hex');

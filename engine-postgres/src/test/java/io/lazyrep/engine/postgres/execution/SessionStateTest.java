@@ -64,6 +64,62 @@ class SessionStateTest extends SharedReplica {
   }
 
   @Test
+  void discardsALocalValueThatASetClauseRestores() {
+    session.query(
+        """
+        CREATE FUNCTION use_paris() RETURNS text LANGUAGE plpgsql SET TimeZone = 'UTC'
+        AS $$ BEGIN RETURN set_config('TimeZone', 'Europe/Paris', true); END $$""",
+        """
+        CREATE PROCEDURE use_rome(is_enabled boolean) LANGUAGE plpgsql
+        AS $$ BEGIN IF is_enabled THEN SET TimeZone = 'Europe/Rome'; END IF; END $$""");
+    String setLocal = "SET LOCAL TimeZone = 'Asia/Tokyo'";
+    session.query(setLocal, "SELECT use_paris()");
+    assertThat(session.query("SHOW TimeZone")).containsExactly("UTC");
+    assertThat(session.run(setLocal, "SELECT use_paris()", "CALL use_rome(false)").getSqlState())
+        .isEqualTo("0A000");
+    assertThat(session.query("SHOW TimeZone")).containsExactly("UTC");
+    session.query("DROP ROUTINE use_paris, use_rome");
+  }
+
+  @Test
+  void keepsARoutinesAssignmentAfterResetAllOrARollback() {
+    session.query(
+        "CREATE PROCEDURE use_memory() LANGUAGE plpgsql AS 'BEGIN SET work_mem = 9216; END'");
+    String call = "CALL use_memory()";
+    // In the second round, the value before RESET ALL equals the routine's.
+    for (int round = 0; round < 2; round++) {
+      session.query("DO 'BEGIN END'", "RESET ALL", call);
+      assertThat(session.query("SHOW work_mem")).containsExactly("9MB");
+    }
+    session.query("RESET ALL", call);
+    assertThat(session.query("SHOW work_mem")).containsExactly("9MB");
+    session.query(call, "RESET ALL");
+    assertThat(session.query("SHOW work_mem")).isEqualTo(otherSession.query("SHOW work_mem"));
+    session.query("SAVEPOINT s", "SET work_mem = '9MB'", "DO 'BEGIN END'", "ROLLBACK TO s", call);
+    assertThat(session.query("SHOW work_mem")).containsExactly("9MB");
+    session.query("DROP PROCEDURE use_memory");
+  }
+
+  @Test
+  void acceptsVariablesNamedLikeChannelCommands() {
+    session.query(
+        """
+        CREATE FUNCTION get_preference() RETURNS boolean LANGUAGE plpgsql AS $$
+        DECLARE user_id int; notify boolean; listen boolean;
+        BEGIN
+          <<nested>> DECLARE BEGIN NOTIFY first_channel; END;
+          <<labelled>> DECLARE id int; notify text; BEGIN NOTIFY second_channel; END;
+          notify := true;
+          RETURN notify;
+        END $$""");
+    assertThat(session.query("SELECT get_preference()")).containsExactly("t");
+    assertThat(session.query("SELECT prosrc FROM pg_proc WHERE proname = 'get_preference'").get(0))
+        .contains("pg_notify")
+        .doesNotContain("NOTIFY");
+    session.query("DROP FUNCTION get_preference");
+  }
+
+  @Test
   void resetsToStartupParameters() {
     TestSession configured = replica.openSession(Map.of("timezone", "Asia/Tokyo"));
     assertThat(
