@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.readgroup;
 
+import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.engine.postgres.execution.AnalysisContext;
@@ -74,11 +75,19 @@ public final class ReadGrouper {
       if (entry != null
           && !(entry.speed.isShort()
               && SignatureWriter.acceptsSettings(entry.profile.statement(), context.settings())
-              && executor.getAnalyzer().findFacts(entry.profile, context).isPlainRead())) {
+              && canShareTransaction(
+                  read, executor.getAnalyzer().findFacts(entry.profile, context).analysis()))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** A group has the default transaction modes, which only a deterministic read cannot observe. */
+  private static boolean canShareTransaction(GroupableTransaction read, Analysis analysis) {
+    return analysis.isPlainRead()
+        && (analysis.isDeterministic()
+            || !(read.start.isReadCommitted() || read.start.isReadOnly()));
   }
 
   /**
