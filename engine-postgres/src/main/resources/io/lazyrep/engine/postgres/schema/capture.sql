@@ -199,7 +199,6 @@ BEGIN
     LOOP
         PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_truncate',
             'AFTER TRUNCATE', 'STATEMENT', 'lazyrep_internal.capture_truncate');
-        PERFORM lazyrep_internal.install_identity_triggers(relation.oid, relation.relkind = 'r');
         CONTINUE WHEN relation.relkind = 'p';
         PERFORM lazyrep_internal.install_trigger(relation.oid, 'lazyrep_capture_row',
             'AFTER INSERT OR UPDATE OR DELETE', 'ROW',
@@ -209,4 +208,13 @@ BEGIN
                 THEN 'lazyrep_internal.capture_plain_text_row'::regproc
                 ELSE 'lazyrep_internal.capture_text_row'::regproc END);
     END LOOP;
+    -- ADD GENERATED and INHERIT give identity columns to descendants that they do not change.
+    PERFORM lazyrep_internal.install_identity_triggers(oid, relkind = 'r')
+    FROM lazyrep_internal.user_relations WHERE relkind IN ('r', 'p') AND oid = ANY (ARRAY(
+        WITH RECURSIVE tables (id) AS (
+            SELECT unnest(relation_ids)
+            UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM tables
+            WHERE pg_partition_root(id) IS NULL)
+        TABLE tables))
+    ORDER BY nspname, relname;
 END $$;

@@ -5,7 +5,8 @@
 -- sequence with the previous one, which a setting keeps for each sequence's storage:
 --   native    the backend's native currval
 --   stored    the last value in the storage, which other backends advance too
---   reads     the backend's count of reads of the storage; a draw that misses its cache makes one
+--   reads     the backend's count of reads of the storage, less its scans; a draw that misses its cache makes one
+--   ticket    the backend's native lastval
 --   depth     the call depth of the last statement or row
 --   pending   the draws of rows whose expressions are still running, and may insert other rows:
 --             a list of {first, last, depth, value}. value is the shared value if one is assigned.
@@ -16,12 +17,17 @@
 
 -- Like draw_tickets, it shows that a rollback has restored an outdated setting.
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS lazyrep_internal.identity_tickets CACHE 1000;
+-- is_value_repeated needs tickets that differ from the values of clients' sequences.
+ALTER SEQUENCE lazyrep_internal.identity_tickets START 7123456789000000000 RESTART;
 
--- The identity columns of a table and of the tables that it is a partition of.
+-- The identity columns of a table and of its ancestors.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_identity_columns(table_id oid)
 RETURNS TABLE (sequence oid, column_name name, is_inherited boolean) LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE tables (id) AS (
+    SELECT table_id UNION SELECT pg_catalog.pg_partition_ancestors(table_id)::oid
+    UNION SELECT pg_catalog.unnest(ARRAY(SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = id)) FROM tables)
   SELECT objid, attname, id <> table_id
-  FROM (SELECT table_id UNION SELECT pg_catalog.pg_partition_ancestors(table_id)::oid) tables (id)
+  FROM pg_catalog.unnest(ARRAY(TABLE tables)) id
   JOIN pg_catalog.pg_attribute ON attrelid = id AND attidentity <> ''
   JOIN pg_catalog.pg_depend ON refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = id
     AND refobjsubid = attnum AND classid = refclassid AND deptype = 'i'
@@ -38,20 +44,25 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.get_identity_states() RETURNS jsonb LANGUAGE sql STABLE
 RETURN nullif(current_setting('lazyrep_internal.identity_values', true), '')::jsonb;
 
+-- A scan reads the storage's only block, and returns its only tuple.
+CREATE OR REPLACE FUNCTION lazyrep_internal.count_storage_reads(sequence regclass) RETURNS bigint LANGUAGE sql
+RETURN pg_stat_get_xact_blocks_fetched(sequence) - pg_stat_get_xact_tuples_returned(sequence);
+
 -- Stores "state" with a new observation.
 CREATE OR REPLACE FUNCTION lazyrep_internal.store_identity_state(
   sequence regclass, state jsonb, native_value bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stored_value bigint := pg_sequence_last_value(sequence);
+  ticket bigint := lazyrep_nextval('lazyrep_internal.identity_tickets');
   ignored text;
 BEGIN
   ignored := lazyrep_set_config('lazyrep_internal.identity_values', (
     coalesce(lazyrep_internal.get_identity_states(), '{}') || jsonb_build_object(
-      'ticket', lazyrep_nextval('lazyrep_internal.identity_tickets'),
+      'ticket', ticket,
       pg_relation_filenode(sequence), state || jsonb_build_object(
         'sequence', sequence::oid, 'native', native_value, 'stored', stored_value,
-        'reads', pg_stat_get_xact_blocks_fetched(sequence))))::text, true);
+        'ticket', ticket, 'reads', lazyrep_internal.count_storage_reads(sequence))))::text, true);
 END $$;
 
 -- Whether no rollback has undone an observation. Otherwise a new native value can be that of a row
@@ -194,6 +205,16 @@ BEGIN
   END IF;
 END $$;
 
+-- A native draw fails at the bound, although a setval that no commit has reported can have moved the
+-- counter back. So storage with fewer than 10,000 remaining values takes the counter's position.
+CREATE OR REPLACE FUNCTION lazyrep_internal.align_near_bound(sequence regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM lazyrep_internal.align_storage(sequence) FROM pg_sequence
+  WHERE seqrelid = sequence AND 10000 >
+    (CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END - pg_sequence_last_value(sequence)::numeric) / seqincrement;
+END $$;
+
 -- A statement inherits the pending draws of its callers.
 CREATE OR REPLACE FUNCTION lazyrep_internal.begin_identity_statement(sequence regclass, depth int)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -217,13 +238,33 @@ BEGIN
   FROM pg_sequence WHERE seqrelid = sequence;
 END $$;
 
+-- Whether the backend has drawn native_value again since the observation "state", as it can after
+-- setval or the applier has moved the storage back. pg_sequence_last_value reads the storage too.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_value_repeated(sequence regclass, state jsonb, native_value bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  last_drawn_value bigint := lazyrep_lastval();
+  observed_value bigint := state ->> 'stored';
+BEGIN
+  IF last_drawn_value = (state ->> 'ticket')::bigint THEN
+    RETURN false;
+  ELSIF last_drawn_value = native_value OR (
+    pg_sequence_last_value(sequence) IS DISTINCT FROM observed_value
+    AND (observed_value + (state ->> 'step')::numeric = native_value) IS NOT FALSE)
+  THEN
+    RETURN true;
+  END IF;
+  RAISE serialization_failure USING MESSAGE = format(
+    'value %s may or may not have been drawn from sequence %s', native_value, sequence);
+END $$;
+
 -- Returns the final value of a row's column, or null if the row has an explicit value.
 CREATE OR REPLACE FUNCTION lazyrep_internal.resolve_identity(
   new_row anyelement, column_name text, sequence regclass, depth int)
 RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
   state jsonb := lazyrep_internal.get_identity_states() -> pg_relation_filenode(sequence)::text;
-  read_count bigint := pg_stat_get_xact_blocks_fetched(sequence) - (state ->> 'reads')::bigint;
+  read_count bigint := lazyrep_internal.count_storage_reads(sequence) - (state ->> 'reads')::bigint;
   native_value bigint := lazyrep_internal.find_native_value(sequence);
   pending jsonb := state -> 'pending';
   draws jsonb;
@@ -234,7 +275,12 @@ BEGIN
   IF state IS NULL OR native_value IS NULL THEN
     RETURN NULL;
   END IF;
-  -- setval and the applier can move the storage back, so a native value can repeat.
+  IF native_value = (state ->> 'native')::bigint AND read_count > 0
+    AND lazyrep_internal.has_value(new_row, column_name, native_value)
+    AND NOT lazyrep_internal.is_value_repeated(sequence, state, native_value)
+  THEN
+    read_count := 0;
+  END IF;
   IF native_value IS DISTINCT FROM (state ->> 'native')::bigint OR read_count > 0 THEN
     draws := lazyrep_internal.find_unobserved_draws(sequence, state, native_value, read_count);
     -- A client's own statement without a WITH query shows each of its draws to this trigger.
@@ -293,6 +339,7 @@ BEGIN
         context := lazyrep_set_config('lazyrep_internal.identity_values', '', true);
         value := lazyrep_nextval('lazyrep_internal.identity_tickets');
       END IF;
+      PERFORM lazyrep_internal.align_near_bound(plan[1]::oid);
       RETURN NULL;
     ELSIF plan[3] <> '' THEN
       value := plan[3];
@@ -313,6 +360,7 @@ BEGIN
       IF pg_partition_root(TG_RELID) IS NOT NULL THEN
         PERFORM lazyrep_internal.align_hash_key(TG_RELID, target.column_name, target.sequence);
       END IF;
+      PERFORM lazyrep_internal.align_near_bound(target.sequence);
       PERFORM lazyrep_internal.begin_identity_statement(target.sequence, depth);
       CONTINUE;
     END IF;
@@ -349,6 +397,22 @@ BEGIN
     WHERE tgrelid = table_id AND tgfoid = 'lazyrep_internal.replace_identity'::regproc);
 END $$;
 
+-- A rule's reference to NEW copies the column's default into a statement that has no such trigger.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_identity_rules(relation_ids oid[]) RETURNS void
+LANGUAGE plpgsql SET quote_all_identifiers = off AS $$
+BEGIN
+  PERFORM lazyrep_internal.refuse(
+    format('rule %I would draw values of identity column %I that other replicas repeat', rulename, attname),
+    'Use a serial column, or a trigger instead of the rule.')
+  FROM pg_rewrite r JOIN pg_attribute ON attrelid = ev_class AND attidentity <> '' AND NOT attisdropped
+  WHERE ev_class = ANY (relation_ids || ARRAY(
+      SELECT ev_class FROM pg_event_trigger_ddl_commands() JOIN pg_rewrite ON oid = objid
+      WHERE classid = 'pg_rewrite'::regclass))
+    AND (ev_type = '3' OR (ev_type = '2' AND is_instead)) AND EXISTS (
+    SELECT FROM regexp_matches(pg_get_ruledef(r.oid), '\mnew\.((?:"[^"]*")+|\w+|\*)', 'g') reference
+    WHERE reference[1] IN (quote_ident(attname), '*'));
+END $$;
+
 -- to_jsonb would run the casts that clients define on other columns with this function's rights.
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_value(new_row anyelement, column_name text, value bigint)
 RETURNS boolean LANGUAGE sql
@@ -359,5 +423,5 @@ REVOKE ALL ON FUNCTION
   lazyrep_internal.store_identity_state, lazyrep_internal.exchange_value,
   lazyrep_internal.assign_pending_identities, lazyrep_internal.skip_native_value,
   lazyrep_internal.begin_identity_statement(regclass, int), lazyrep_internal.resolve_identity,
-  lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key
+  lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key, lazyrep_internal.align_near_bound
 FROM PUBLIC;
