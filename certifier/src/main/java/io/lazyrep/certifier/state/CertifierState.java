@@ -142,6 +142,8 @@ public final class CertifierState {
       return newPosition;
     } else if (command instanceof Command.ReplaceEpoch replace) {
       return replaceEpoch(replace);
+    } else if (command instanceof Command.ReplaceExpectedEpoch replace) {
+      return counters.findRejection(replace).orElseGet(() -> replaceEpoch(replace.replacement()));
     } else if (command instanceof Command.ReadPosition read) {
       return counters.readPosition(read.sequence());
     } else if (command instanceof Command.ReturnValues values) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The positions of the sequence counters. Snapshots and backups store them as one map of numbers,
@@ -156,10 +157,31 @@ final class CounterTable {
     }
   }
 
+  /** Returns the result of {@code command} if its condition is false. */
+  Optional<CommandResult> findRejection(Command.ReplaceExpectedEpoch command) {
+    Command.SetValue change = command.replacement().change();
+    CommandResult.Position position = readPosition(change.sequence());
+    long distance =
+        BigInteger.valueOf(position.value())
+            .subtract(BigInteger.valueOf(command.expectedValue()))
+            .abs()
+            .min(BigInteger.valueOf(Long.MAX_VALUE))
+            .longValueExact();
+    return isRepetition(change)
+            || (position.epoch() == command.expectedEpoch() && distance <= command.maxDistance())
+        ? Optional.empty()
+        : Optional.of(new CommandResult.Value(distance));
+  }
+
+  private boolean isRepetition(Command.SetValue command) {
+    String name = command.sequence().counterName();
+    return getField(Field.EPOCH, name) != 0 && getField(Field.SET_TOKEN, name) == command.token();
+  }
+
   /** The caller must invalidate the caches that the result reports. */
   CommandResult.Position setValue(Command.SetValue command) {
     String name = command.sequence().counterName();
-    if (getField(Field.EPOCH, name) == 0 || getField(Field.SET_TOKEN, name) != command.token()) {
+    if (!isRepetition(command)) {
       long replacedValue = readPosition(command.sequence()).value();
       fields.merge(Field.LOWEST_REPLACED.prefix + name, replacedValue, Math::min);
       fields.merge(Field.HIGHEST_REPLACED.prefix + name, replacedValue, Math::max);

@@ -63,6 +63,22 @@ class CertifierStateTest {
     assertThat(certify(0, drawCachedValue(newEpoch))).isEqualTo(new Verdict.Committed(2));
   }
 
+  @Test
+  void delayedSetvalUndoesNoLaterDrawOrSetval() {
+    var definition =
+        new SequenceDefinition("s", new SequenceDefinition.Origin(1, true, 1), 1, 1, 999, false);
+    var replace = new Command.ReplaceEpoch(new Command.SetValue(definition, 5, true, 1), "s.s");
+    var delayed = new Command.ReplaceExpectedEpoch(replace, 0, 1, 0);
+    apply(new Command.DrawValues(definition, 10, false, SESSION));
+    assertThat(state.applyCommand(1, 1, delayed)).isEqualTo(new CommandResult.Value(10));
+    apply(new Command.SetValue(definition, 1, true, 2));
+    assertThat(state.applyCommand(1, 1, delayed)).isEqualTo(new CommandResult.Value(0));
+    for (int transmission = 0; transmission < 2; transmission++) {
+      assertThat(state.applyCommand(1, 1, new Command.ReplaceExpectedEpoch(replace, 2, 1, 0)))
+          .isEqualTo(new CommandResult.Position(5, true, 3, false));
+    }
+  }
+
   private static TableAccess drawCachedValue(long epoch) {
     long[] keys = {SequenceCaches.createEpochKey("s", epoch)};
     return new TableAccess("s.s", TableAccess.Mode.REFERENCE, 0, NO_KEYS, keys);

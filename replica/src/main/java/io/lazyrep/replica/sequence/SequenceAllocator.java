@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lease normally comes from the certifier, so values rise across the cluster without gaps.
  * While several sessions draw concurrently the counter is busy, and the replica caches twice the
- * values that it took from its previous cache.
+ * values that it took from its previous cache. A cache serves only the transactions that began
+ * before it was requested, so their values follow those of all transactions that had ended by then.
  */
 public final class SequenceAllocator {
   /** Limits how far a cached value can lag behind those of other replicas. */
@@ -45,12 +47,18 @@ public final class SequenceAllocator {
     Cancellable submit(Command command, Consumer<CommandResult> callback);
   }
 
-  /** {@code sessionValue} is the session's last value of the sequence, if it has one. */
+  /**
+   * A request for {@code count} values.
+   *
+   * @param sessionValue the session's last value of the sequence, if it has one
+   * @param minCacheNumber the result of {@link #getNextCacheNumber} when the transaction began
+   */
   record Request(
       SequenceDefinition sequence,
       SessionId session,
       long count,
       @Nullable Long sessionValue,
+      long minCacheNumber,
       Consumer<@Nullable SequenceLease> callback) {}
 
   private static final class Counter {
@@ -62,6 +70,8 @@ public final class SequenceAllocator {
     boolean hasSeveralSessions;
     @Nullable SequenceLease cache;
     long cacheExpiryNanos;
+    long cacheNumber;
+    long requestedCacheNumber;
 
     /** The {@code invalidationCount} when the cache was requested. */
     long cacheGeneration;
@@ -82,6 +92,7 @@ public final class SequenceAllocator {
       Caffeine.newBuilder().maximumSize(MAX_COUNTER_COUNT).executor(Runnable::run).build();
   private final Set<String> liveCounterNames = new HashSet<>();
   private long invalidationCount;
+  private long nextCacheNumber;
 
   public SequenceAllocator(Scheduler scheduler, CommandSink certifier) {
     this.scheduler = scheduler;
@@ -133,12 +144,22 @@ public final class SequenceAllocator {
     return counter != null && !isIdle(counter) && counter.score >= BUSY_SCORE;
   }
 
-  /** Returns null unless the cache has values that follow {@code sessionValue}. */
+  /** Caches are numbered in the order of their requests. */
+  long getNextCacheNumber() {
+    return nextCacheNumber;
+  }
+
+  /** Returns null unless the cache can serve a {@link Request} with these components. */
   @Nullable SequenceLease leaseFromCache(
-      SequenceDefinition sequence, SessionId session, long count, @Nullable Long sessionValue) {
+      SequenceDefinition sequence,
+      SessionId session,
+      long count,
+      @Nullable Long sessionValue,
+      long minCacheNumber) {
     Counter counter = counters.getIfPresent(sequence.counterName());
     if (counter == null
         || counter.cache == null
+        || counter.cacheNumber < minCacheNumber
         || counter.cache.getRemainingCount() == 0
         || counter.cacheGeneration != invalidationCount
         || scheduler.getNanoTime() - counter.cacheExpiryNanos >= 0
@@ -157,7 +178,12 @@ public final class SequenceAllocator {
   void lease(Request request) {
     SequenceDefinition sequence = request.sequence();
     SequenceLease cached =
-        leaseFromCache(sequence, request.session(), request.count(), request.sessionValue());
+        leaseFromCache(
+            sequence,
+            request.session(),
+            request.count(),
+            request.sessionValue(),
+            request.minCacheNumber());
     if (cached != null) {
       request.callback().accept(cached);
       return;
@@ -172,7 +198,8 @@ public final class SequenceAllocator {
       leaseUncached(counter, request);
     } else if (counter.waiters == null) {
       fetchCache(counter, request);
-    } else if (request.count() <= counter.unclaimedCount) {
+    } else if (request.count() <= counter.unclaimedCount
+        && request.minCacheNumber() <= counter.requestedCacheNumber) {
       counter.unclaimedCount -= request.count();
       counter.waiters.add(request);
     } else {
@@ -214,17 +241,41 @@ public final class SequenceAllocator {
   /**
    * The callback gets the new epoch. {@link SequenceCaches} keeps a stale cached value from being
    * committed. The callback waits until the caches have expired, so that none is shown either.
+   *
+   * <p>The command can reach the certifier after its statement has failed, so it is conditional on
+   * a position that was read while {@code isAwaited} was true.
+   *
+   * @param maxDistance how far concurrent draws may move the counter from that position
    */
-  void setValue(Command.ReplaceEpoch command, Consumer<Long> callback) {
-    certifier.submit(
-        command,
+  void setValue(
+      Command.ReplaceEpoch command,
+      long maxDistance,
+      BooleanSupplier isAwaited,
+      Consumer<Long> callback) {
+    Consumer<CommandResult> resultHandler =
         result -> {
+          if (result instanceof CommandResult.Value distance) {
+            long doubled =
+                distance.value() > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : 2 * distance.value();
+            setValue(command, doubled, isAwaited, callback);
+            return;
+          }
           CommandResult.Position position = (CommandResult.Position) result;
           invalidationCount++;
           if (position.hasCaches()) {
             scheduler.schedule(CACHE_LIFETIME, () -> callback.accept(position.epoch()));
           } else {
             callback.accept(position.epoch());
+          }
+        };
+    readPosition(
+        command.change().sequence(),
+        expected -> {
+          if (isAwaited.getAsBoolean()) {
+            certifier.submit(
+                new Command.ReplaceExpectedEpoch(
+                    command, expected.epoch(), expected.value(), maxDistance),
+                resultHandler);
           }
         });
   }
@@ -246,6 +297,7 @@ public final class SequenceAllocator {
     counter.demandCount = 0;
     counter.unclaimedCount = cachedCount;
     long generation = invalidationCount;
+    counter.requestedCacheNumber = nextCacheNumber++;
     long expiryNanos = scheduler.getNanoTime() + CACHE_LIFETIME.toNanos();
     certifier.submit(
         new Command.DrawValues(
@@ -257,6 +309,7 @@ public final class SequenceAllocator {
           SequenceLease lease = cache.splitOff(request.count());
           counter.waiters = null;
           counter.cache = cache;
+          counter.cacheNumber = counter.requestedCacheNumber;
           counter.cacheExpiryNanos = expiryNanos;
           counter.cacheGeneration = generation;
           request.callback().accept(grant.count() == 0 ? null : lease);
@@ -269,7 +322,11 @@ public final class SequenceAllocator {
     for (Request waiter : waiters) {
       SequenceLease lease =
           leaseFromCache(
-              waiter.sequence(), waiter.session(), waiter.count(), waiter.sessionValue());
+              waiter.sequence(),
+              waiter.session(),
+              waiter.count(),
+              waiter.sessionValue(),
+              waiter.minCacheNumber());
       if (lease != null) {
         waiter.callback().accept(lease);
       } else {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,12 @@ public final class TransactionSequences {
   private final SessionId session;
   private final BiConsumer<LockCall.Claim, Runnable> claimAttempt;
   private final Map<String, Usage> usagesByCounter = new HashMap<>();
+  private final long minCacheNumber;
   private boolean isClaimed;
   private boolean isClosed;
+
+  /** Rises at the end of each run, which abandons a {@code setval} that has failed. */
+  private long releaseCount;
 
   /** {@code claimAttempt} makes the call in its first argument, and then runs the second. */
   public TransactionSequences(
@@ -49,6 +54,7 @@ public final class TransactionSequences {
     this.allocator = allocator;
     this.session = session;
     this.claimAttempt = claimAttempt;
+    minCacheNumber = allocator.getNextCacheNumber();
   }
 
   /**
@@ -78,6 +84,7 @@ public final class TransactionSequences {
             session,
             computeLeaseCount(sequence, usage.leasedCount, isBusy),
             sessionValue,
+            minCacheNumber,
             lease -> {
               if (!isClosed) {
                 usagesByCounter.putIfAbsent(sequence.counterName(), usage);
@@ -96,7 +103,7 @@ public final class TransactionSequences {
   /** Returns a lease of one value if that needs no waiting, and otherwise null. */
   public @Nullable SequenceLease leaseFromCache(
       SequenceDefinition sequence, @Nullable Long sessionValue) {
-    return allocator.leaseFromCache(sequence, session, 1, sessionValue);
+    return allocator.leaseFromCache(sequence, session, 1, sessionValue, minCacheNumber);
   }
 
   /** Implements {@code setval}, which no rollback undoes. The callback gets the new epoch. */
@@ -105,11 +112,13 @@ public final class TransactionSequences {
       String table,
       long value,
       boolean isCalled,
+      BooleanSupplier isAwaited,
       Consumer<Long> callback) {
     Usage usage = usagesByCounter.remove(sequence.counterName());
     if (usage != null && usage.lease != null) {
       allocator.release(usage.lease);
     }
+    long initialReleaseCount = releaseCount;
     long token = ThreadLocalRandom.current().nextLong();
     runAfterClaim(
         true,
@@ -117,11 +126,14 @@ public final class TransactionSequences {
             allocator.setValue(
                 new Command.ReplaceEpoch(
                     new Command.SetValue(sequence, value, isCalled, token), table),
+                0,
+                () -> releaseCount == initialReleaseCount && isAwaited.getAsBoolean(),
                 callback));
   }
 
   /** Ends the leases. The run may complete once the future has, so that no value is skipped. */
   public CompletableFuture<Void> releaseLeases() {
+    releaseCount++;
     if (usagesByCounter.isEmpty()) {
       return NOTHING_TO_RETURN;
     }

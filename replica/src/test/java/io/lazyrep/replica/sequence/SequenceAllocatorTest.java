@@ -45,23 +45,32 @@ class SequenceAllocatorTest {
   @Test
   void discardsACacheAtAnInvalidation() {
     grantValues(10);
-    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNotNull();
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null, 0)).isNotNull();
     allocator.invalidateCaches(INVALIDATION);
-    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNull();
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null, 0)).isNull();
     requestValue();
     grantValues(10);
-    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNotNull();
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null, 0)).isNotNull();
   }
 
   @Test
   void discardsACacheWhoseGrantArrivesAfterAnInvalidation() {
     allocator.invalidateCaches(INVALIDATION);
     grantValues(10);
-    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null)).isNull();
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null, 0)).isNull();
+  }
+
+  @Test
+  void servesOnlyTransactionsThatBeganBeforeTheCacheWasRequested() {
+    TransactionSequences later =
+        new TransactionSequences(allocator, SESSION, (claim, next) -> next.run());
+    grantValues(10);
+    assertThat(later.leaseFromCache(SEQUENCE, null)).isNull();
+    assertThat(allocator.leaseFromCache(SEQUENCE, SESSION, 1, null, 0)).isNotNull();
   }
 
   private void requestValue() {
-    allocator.lease(new SequenceAllocator.Request(SEQUENCE, SESSION, 1, null, lease -> {}));
+    allocator.lease(new SequenceAllocator.Request(SEQUENCE, SESSION, 1, null, 0, lease -> {}));
   }
 
   private void grantValues(long count) {

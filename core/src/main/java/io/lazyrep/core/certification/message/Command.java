@@ -115,6 +115,16 @@ public sealed interface Command {
   @Tag(0x5e07)
   record ReplaceEpoch(SetValue change, String table) implements Command {}
 
+  /**
+   * As {@code replacement}, if the counter has the epoch {@code expectedEpoch} and is at most
+   * {@code maxDistance} from {@code expectedValue}. Otherwise it changes nothing, and the result is
+   * the distance as a {@link CommandResult.Value}. A delayed command thus undoes no later ones.
+   */
+  @Tag(0x5e08)
+  record ReplaceExpectedEpoch(
+      ReplaceEpoch replacement, long expectedEpoch, long expectedValue, long maxDistance)
+      implements Command {}
+
   /** Returns the {@link CommandResult.Position} of a sequence. */
   @Tag(0x5e04)
   record ReadPosition(SequenceDefinition sequence) implements Command {}

@@ -143,7 +143,7 @@ final class SequenceCalls {
     plannedDraws.clear();
   }
 
-  void setValue(String[] fields, Consumer<String> reply) {
+  void setValue(String[] fields, Consumer<String> reply, BooleanSupplier isAwaited) {
     Sequence sequence = Sequence.parse(fields);
     long value = Long.parseLong(fields[ARGUMENT_INDEX]);
     boolean isCalled = TransactionCalls.isTrue(fields[ARGUMENT_INDEX + 1]);
@@ -152,6 +152,7 @@ final class SequenceCalls {
         sequence.name(),
         value,
         isCalled,
+        isAwaited,
         epoch -> {
           effects.removeCachedEpochs(sequence.name());
           recordPosition(sequence, epoch, value, isCalled);

@@ -116,7 +116,7 @@ public final class TransactionCalls {
           listener.onCallFailure(INVALID_LEASE);
         }
       }
-      case "setval" -> sequences.setValue(fields, reply);
+      case "setval" -> sequences.setValue(fields, reply, () -> callToken.equals(token));
       case "position" -> sequences.readPosition(fields, reply);
       case "refresh" -> refreshSequences(fields, reply);
       case "current" -> sequences.setCurrentValue(fields[1], Long.parseLong(fields[2]));

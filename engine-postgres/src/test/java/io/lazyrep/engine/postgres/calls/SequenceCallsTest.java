@@ -12,9 +12,11 @@ import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.replica.sequence.SequenceAllocator;
 import io.lazyrep.replica.sequence.TransactionSequences;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The replica's clock has stopped, so that its cache of a busy sequence never expires. */
@@ -47,6 +49,17 @@ class SequenceCallsTest {
 
   private final SequenceAllocator allocator =
       new SequenceAllocator(new StoppedScheduler(), this::grantValues);
+
+  /** A cache serves only the transactions that began before its request. */
+  private final Iterator<TransactionSequences> openTransactions =
+      IntStream.range(0, 12)
+          .mapToObj(
+              index ->
+                  new TransactionSequences(
+                      allocator, new SessionId(1, index), (claim, next) -> next.run()))
+          .toList()
+          .iterator();
+
   private long lastValue;
 
   @Test
@@ -61,9 +74,7 @@ class SequenceCallsTest {
   /** Returns the shared keys of a transaction that draws one value. */
   private long[] drawValue(boolean isFirstRun) {
     CallEffects effects = new CallEffects();
-    TransactionSequences leases =
-        new TransactionSequences(
-            allocator, new SessionId(1, lastValue), (claim, next) -> next.run());
+    TransactionSequences leases = openTransactions.next();
     new SequenceCalls(allocator, leases, effects, Map::of, () -> isFirstRun)
         .leaseValues(LEASE_CALL, reply -> {}, () -> true);
     return effects.listAccesses(Set.of(), 0, true).get(0).sharedKeys();
