@@ -7,14 +7,13 @@ An identity default draws from the replica's own storage, and a row trigger exch
 | symptom | cause | fix |
 |---|---|---|
 | Each replica counted from 1 for rows of an inheritance child. | The child had no trigger. | Descendants get the triggers, also at a replica's start. |
-| The same through a rule. | `NEW` copies the default into a statement on another table. | An `ON INSERT` or `ON UPDATE DO INSTEAD` rule that uses the column gets `0A000`. |
+| The same through a rule. | `NEW` copies the default into a statement on another table. | An `ON INSERT` or `ON UPDATE DO INSTEAD` rule that uses the column gets `0A000`. With `ON UPDATE DO ALSO`, `SET id = DEFAULT` does. |
 | An explicit value was replaced. | Every read of the storage counted as a draw. | Scans are subtracted. The native `lastval` and the storage's movement decide whether a value was drawn again, and `40001` is raised if neither does. |
 | `2200H` after a `setval` that rolled back. | Only commits move the storage of other replicas. | Storage with fewer than 10,000 remaining values takes the counter's position before each statement. |
 
 **Not covered.** The trigger still infers draws, because the default calls no function that can be replaced. By the code:
 
-- An imported or existing rule is not checked until its table is altered. A `DO ALSO` rule sees a native value after
-  `UPDATE ... SET id = DEFAULT`; `isolation_update_rule_copies_identity_default.py` shows that.
+- A rule of an earlier release is not checked until its table is altered.
 - A statement that draws more than 10,000 values can still get the false `2200H` once.
 - A statement that reads `pg_sequences` can still have an explicit value replaced, if that is the backend's previous
   value and another draw returns the same number meanwhile.

@@ -314,6 +314,12 @@ class SequenceValuesTest {
     assertFails(first, rule.formatted("NEW.*"), "0A000");
     execute(first, rule.formatted("0, NEW.n"));
     assertFails(first, "ALTER TABLE routed ALTER n ADD GENERATED ALWAYS AS IDENTITY", "0A000");
+
+    execute(first, "DROP RULE route ON routed; INSERT INTO routed VALUES (100, 1)");
+    execute(first, "CREATE RULE log AS ON UPDATE TO routed DO INSERT INTO target VALUES (NEW.*)");
+    execute(first, "UPDATE routed SET id = 101");
+    assertFails(first, "UPDATE routed SET id = DEFAULT", "0A000");
+    assertThat(queryValue(second, "SELECT sum(id) FROM target")).isEqualTo("101");
   }
 
   @Test
@@ -345,6 +351,8 @@ class SequenceValuesTest {
     execute(first, "TRUNCATE staged RESTART IDENTITY");
     execute(first, "INSERT INTO staged (n) VALUES (1), (2)");
     assertThat(queryValue(first, "SELECT lastval()")).isEqualTo("2");
+    execute(first, "BEGIN READ ONLY; INSERT INTO staged (n) VALUES (3); COMMIT");
+    assertThat(queryValue(first, "SELECT lastval()")).isEqualTo("3");
     execute(first, "ALTER TABLE staged DROP id; INSERT INTO staged VALUES (4); DROP TABLE staged");
   }
 

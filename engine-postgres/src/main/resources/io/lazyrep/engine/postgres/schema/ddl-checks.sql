@@ -73,7 +73,7 @@ DECLARE
     changes_used_function boolean := false;
 BEGIN
     PERFORM lazyrep_internal.check_referenced_indexes(relation_ids);
-    PERFORM lazyrep_internal.check_identity_rules(relation_ids);
+    PERFORM lazyrep_internal.check_identity_rules(command_tag, relation_ids);
     IF command_tag ~ '^(CREATE|ALTER) (FUNCTION|ROUTINE)' THEN
         changes_used_function := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() command,
             LATERAL (SELECT FROM pg_depend WHERE refclassid = command.classid AND refobjid = command.objid

@@ -329,6 +329,15 @@ DECLARE
   value bigint;
   plan text[] := string_to_array(current_setting('lazyrep_internal.planned_draw', true), ':');
 BEGIN
+  -- It cannot draw the ticket of an observation. Only a temporary table gets here, and keeps its values.
+  IF current_setting('transaction_read_only') = 'on' THEN
+    IF TG_LEVEL = 'ROW' THEN
+      PERFORM lazyrep_report_temporary_value(sequence, native_value, true)
+      FROM lazyrep_internal.list_identity_columns(TG_RELID), lazyrep_internal.find_native_value(sequence) native_value
+      WHERE lazyrep_internal.has_value(NEW, column_name, native_value);
+    END IF;
+    RETURN NEW;
+  END IF;
   -- With a plan, every row has the default of one identity column, and nothing else draws. No code of
   -- a client, which could change the plan, runs while the capture triggers are suspended.
   IF plan[2] <> '' AND current_setting('log_replication_commands') = 'on' THEN
@@ -366,6 +375,11 @@ BEGIN
     END IF;
     value := lazyrep_internal.resolve_identity(NEW, target.column_name, target.sequence, depth);
     CONTINUE WHEN value IS NULL;
+    IF TG_OP = 'UPDATE' THEN
+      PERFORM lazyrep_internal.check_identity_rule(oid) FROM pg_rewrite
+      WHERE ev_type = '2' AND ev_class = (SELECT refobjid FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND objid = target.sequence AND deptype = 'i');
+    END IF;
     IF target.is_inherited AND NOT lazyrep_internal.has_value(NEW, target.column_name, value) THEN
       value := lazyrep_internal.fit_partition(TG_RELID, NEW, target.column_name, target.sequence, value);
     END IF;
@@ -398,19 +412,27 @@ BEGIN
 END $$;
 
 -- A rule's reference to NEW copies the column's default into a statement that has no such trigger.
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_identity_rules(relation_ids oid[]) RETURNS void
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_identity_rule(rule_id oid) RETURNS void
 LANGUAGE plpgsql SET quote_all_identifiers = off AS $$
 BEGIN
   PERFORM lazyrep_internal.refuse(
     format('rule %I would draw values of identity column %I that other replicas repeat', rulename, attname),
     'Use a serial column, or a trigger instead of the rule.')
   FROM pg_rewrite r JOIN pg_attribute ON attrelid = ev_class AND attidentity <> '' AND NOT attisdropped
-  WHERE ev_class = ANY (relation_ids || ARRAY(
-      SELECT ev_class FROM pg_event_trigger_ddl_commands() JOIN pg_rewrite ON oid = objid
-      WHERE classid = 'pg_rewrite'::regclass))
-    AND (ev_type = '3' OR (ev_type = '2' AND is_instead)) AND EXISTS (
+  WHERE r.oid = rule_id AND EXISTS (
     SELECT FROM regexp_matches(pg_get_ruledef(r.oid), '\mnew\.((?:"[^"]*")+|\w+|\*)', 'g') reference
     WHERE reference[1] IN (quote_ident(attname), '*'));
+END $$;
+
+-- replace_identity checks the other rules of an UPDATE, if that assigns the default.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_identity_rules(command_tag text, relation_ids oid[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF command_tag = 'CREATE RULE' THEN
+    relation_ids := ARRAY(SELECT ev_class FROM pg_event_trigger_ddl_commands() JOIN pg_rewrite ON oid = objid);
+  END IF;
+  PERFORM lazyrep_internal.check_identity_rule(oid) FROM pg_rewrite
+  WHERE (ev_type = '3' OR (ev_type = '2' AND is_instead)) AND ev_class = ANY (relation_ids);
 END $$;
 
 -- to_jsonb would run the casts that clients define on other columns with this function's rights.
