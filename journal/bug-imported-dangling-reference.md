@@ -9,7 +9,7 @@ object on some replica. Each `DROP` checks that. The import loaded rows without 
 **Fix.** The import runs that check on its copy. It fails with the name of the table, before the cluster has any data.
 
 **What remains.** `import --check` reads no rows, so it does not report such a value. The changes that an online
-import streams after its first copy are not checked.
+import streams after its first copy are not checked (`adoption_streamed_dangling_regclass_blocks_drop.py`).
 
 **Cost.** Reasoned: one more scan of each table with such a column.
 
