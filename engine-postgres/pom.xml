@@ -8,6 +8,11 @@
   </parent>
   <artifactId>lazyrep-engine-postgres</artifactId>
 
+  <properties>
+    <!-- Each test class starts its own PostgreSQL servers, and uses about one core. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lazyrep</groupId>
