@@ -204,13 +204,10 @@ class PostgresSessionTest {
   }
 
   @Test
-  void aFailingHeldCursorPreventsTheCommit() throws SQLException {
+  void refusesReadOnlyModeAfterPermanentAndTemporaryWrites() throws SQLException {
     cluster.execute("CREATE TABLE divisors (id int PRIMARY KEY)");
     try (Connection connection = cluster.connect()) {
       execute(connection, "CREATE TEMP TABLE staging AS SELECT 7 AS id");
-      execute(connection, "BEGIN; INSERT INTO divisors VALUES (0)");
-      execute(connection, "DECLARE ratios CURSOR WITH HOLD FOR SELECT 1 / id FROM divisors");
-      assertFails(connection, "COMMIT", "22012");
       execute(connection, "BEGIN; INSERT INTO divisors VALUES (1); INSERT INTO staging VALUES (8)");
       assertFails(connection, "SET TRANSACTION READ ONLY; COMMIT", "0A000");
       assertThat(queryValue(connection, "SELECT count(*) FROM divisors")).isEqualTo("0");

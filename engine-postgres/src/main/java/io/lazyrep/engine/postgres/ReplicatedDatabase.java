@@ -228,8 +228,9 @@ public final class ReplicatedDatabase {
         position == null ? null : position.version(),
         position == null ? null : position.hash());
     client.enqueue("SET TRANSACTION READ ONLY");
-    client.enqueue("COMMIT");
-    return client.sync();
+    CompletableFuture<?> commit = client.enqueue("COMMIT");
+    // A cancel signal can fail the segment after its COMMIT has succeeded.
+    return client.sync().exceptionallyCompose(failure -> commit.thenRun(() -> {}));
   }
 
   /** Suspends the row triggers for the session of {@code client}, until its next RESET ALL. */

@@ -87,7 +87,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
       return;
     }
     if (effects.getCapture() == null) {
-      transaction.abortWith(ExecutionErrors.SCHEMA_CHANGED);
+      onCallFailure(ExecutionErrors.SCHEMA_CHANGED);
     } else {
       getCalls().handleCall(notice);
     }
@@ -110,7 +110,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
 
   @Override
   public void onCallFailure(SqlError error) {
-    transaction.abortWith(error);
+    transaction.onCallFailure(error);
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class PostgresTransaction
     /** Has run its last statement, and builds its outcome. */
     FINISHING,
     AWAITING_VERDICT,
-    /** The backend commits, which nothing may interrupt. */
+    /** The backend commits, and only its reply decides the outcome. */
     COMMITTING,
     ENDED
   }
@@ -605,14 +605,28 @@ public final class PostgresTransaction
       abortWith(ExecutionErrors.CANCELED);
     } else if (state == State.RUNNING) {
       getBackend().startCancelling();
+    } else if (state == State.COMMITTING) {
+      getFinisher().cancelCommit();
     }
   }
 
   @Override
   public void abort() {
     listener = null;
-    if (state != State.COMMITTING) {
+    if (state == State.COMMITTING) {
+      // The backend may wait for the result of a lock call, and the applier for the backend.
+      getFinisher().cancelCommit();
+    } else {
       end();
+    }
+  }
+
+  /** Follows a call of the backend that gets no reply. */
+  void onCallFailure(SqlError error) {
+    if (state == State.COMMITTING) {
+      getFinisher().cancelCommit();
+    } else {
+      abortWith(error);
     }
   }
 

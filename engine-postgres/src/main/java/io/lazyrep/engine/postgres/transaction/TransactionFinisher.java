@@ -49,6 +49,7 @@ final class TransactionFinisher {
   private @Nullable CompletableFuture<CapturedChanges> extraction;
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
+  private boolean isCommitRunning;
   private CapturedChanges.VersionAssigner holderFilter = CapturedChanges.VersionAssigner.NONE;
 
   TransactionFinisher(
@@ -225,18 +226,14 @@ final class TransactionFinisher {
 
   private void awaitResolve(@Nullable Writeset writeset) {
     Outcome.Finished outcome = new Outcome.Finished(writeset, newSettings, true, true);
-    if (writeset == null) {
+    if (writeset == null || writeset.changes().length == 0) {
       transaction.completeRun(outcome);
       return;
     }
-    boolean hasChanges = writeset.changes().length > 0;
     transaction.continueAfter(
-        backend.connection.query(
-            "SELECT lazyrep_internal.check_local_commit($1::pg_catalog.bool)", hasChanges),
+        backend.connection.query("SELECT lazyrep_internal.check_local_commit()"),
         checked -> {
-          if (hasChanges) {
-            executor.getApplyCoordinator().addPendingCommit(transaction, writeset);
-          }
+          executor.getApplyCoordinator().addPendingCommit(transaction, writeset);
           transaction.completeRun(outcome);
         });
   }
@@ -247,7 +244,15 @@ final class TransactionFinisher {
     backend.settings = null;
     backend.isRetired = true;
     CompletableFuture<Void> committed = action.apply(backend.connection);
-    committed
+    CompletableFuture<Void> signalsEnded = new CompletableFuture<>();
+    isCommitRunning = true;
+    committed.whenComplete(
+        (result, failure) -> {
+          isCommitRunning = false;
+          backend.stopCancelling(() -> signalsEnded.complete(null));
+        });
+    signalsEnded
+        .thenCompose(ended -> committed)
         .thenCompose(
             ignored ->
                 backend
@@ -279,6 +284,13 @@ final class TransactionFinisher {
                       : ExecutionErrors.convertFailure(failure));
             });
     return committed;
+  }
+
+  /** Interrupts the held cursors' queries of a running {@link #commit}, which can still succeed. */
+  void cancelCommit() {
+    if (isCommitRunning) {
+      backend.startCancelling();
+    }
   }
 
   private void updatePin(String localObjects) {

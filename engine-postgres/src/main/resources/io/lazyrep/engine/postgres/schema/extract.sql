@@ -122,40 +122,15 @@ BEGIN
     END IF;
 END $$;
 
--- Raises the errors that the local commit of a certified transaction would get too late. The commit
--- runs the query of each new held cursor, read-only and with the client's settings. Only a scrollable
--- cursor can return to its position after such a run.
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_local_commit(stores_position boolean)
+-- The local commit of a certified transaction stores its position, which needs write access.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_local_commit()
 RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    held_cursor pg_catalog.refcursor;
-    is_on_row pg_catalog.bool;
-    moved_count pg_catalog.int8;
 BEGIN
-    IF stores_position AND pg_catalog.current_setting('transaction_read_only')::boolean THEN
+    IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
         RAISE feature_not_supported USING
             MESSAGE = 'a transaction cannot become read-only after it has changed both permanent and temporary data',
             HINT = 'Omit SET TRANSACTION READ ONLY, or commit before it.';
     END IF;
-    -- The end of this subtransaction restores the access mode.
-    BEGIN
-        FOR held_cursor IN
-            SELECT name FROM pg_catalog.pg_cursor()
-            WHERE is_holdable AND is_scrollable
-                AND creation_time OPERATOR(pg_catalog.>=) pg_catalog.transaction_timestamp()
-        LOOP
-            PERFORM pg_catalog.lazyrep_set_config('transaction_read_only', 'on', true);
-            MOVE RELATIVE 0 IN held_cursor;
-            is_on_row := FOUND;
-            MOVE FORWARD ALL IN held_cursor;
-            GET DIAGNOSTICS moved_count = ROW_COUNT;
-            IF is_on_row OR FOUND THEN
-                MOVE BACKWARD moved_count OPERATOR(pg_catalog.+) 1 IN held_cursor;
-            END IF;
-        END LOOP;
-    EXCEPTION WHEN OTHERS THEN
-        RAISE;
-    END;
 END $$;
 
 -- A number that grows with each row write that can queue a deferred trigger. Writes of permanent
