@@ -7,6 +7,7 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class LockMonitor {
 
   private final ClusterAccess cluster;
   private final SessionId session;
+  private final Executor guard;
   private final Set<LockMode> grants = new LinkedHashSet<>(0);
   private Consumer<String> lossListener = reason -> {};
   private @Nullable Cancellable probe;
@@ -29,7 +31,8 @@ public final class LockMonitor {
 
   private boolean isLost;
 
-  LockMonitor(ClusterAccess cluster, SessionId session) {
+  LockMonitor(ClusterAccess cluster, SessionId session, Executor guard) {
+    this.guard = guard;
     this.cluster = cluster;
     this.session = session;
   }
@@ -54,11 +57,9 @@ public final class LockMonitor {
     }
     Check check = new Check(callback);
     check.timer =
-        cluster
-            .scheduler()
-            .schedule(
-                Duration.ofNanos(cluster.timeouts().startNanos()),
-                () -> check.fail("no quorum of certifiers confirmed its advisory locks in time"));
+        scheduleGuarded(
+            Duration.ofNanos(cluster.timeouts().startNanos()),
+            () -> check.fail("no quorum of certifiers confirmed its advisory locks in time"));
     check.send();
     return check;
   }
@@ -81,23 +82,38 @@ public final class LockMonitor {
     }
   }
 
+  Cancellable scheduleGuarded(Duration delay, Runnable action) {
+    return cluster.scheduler().schedule(delay, () -> runGuarded(action));
+  }
+
+  /** An exception counts as a loss, because answers may wait for the check that it has ended. */
+  void runGuarded(Runnable action) {
+    guard.execute(
+        () -> {
+          try {
+            action.run();
+          } catch (RuntimeException exception) {
+            reportLoss("an internal error prevented the confirmation of its locks");
+            throw exception;
+          }
+        });
+  }
+
   private void scheduleProbe() {
     probe =
-        cluster
-            .scheduler()
-            .schedule(
-                PROBE_INTERVAL,
-                () -> {
-                  Check check =
-                      new Check(
-                          () -> {
-                            if (hasLocks()) {
-                              scheduleProbe();
-                            }
-                          });
-                  probe = check;
-                  check.send();
-                });
+        scheduleGuarded(
+            PROBE_INTERVAL,
+            () -> {
+              Check check =
+                  new Check(
+                      () -> {
+                        if (hasLocks()) {
+                          scheduleProbe();
+                        }
+                      });
+              probe = check;
+              check.send();
+            });
   }
 
   private void stopProbe() {
@@ -133,17 +149,19 @@ public final class LockMonitor {
               .certifier()
               .checkLock(
                   new HeldLock(session, oldest.name(), oldest.shared()),
-                  isHeld -> {
-                    if (isHeld || grants.isEmpty()) {
-                      complete();
-                    } else if (releaseCount != initialReleaseCount) {
-                      // The session's own release may have overtaken the request.
-                      send();
-                    } else {
-                      reportRevocation();
-                      complete();
-                    }
-                  });
+                  isHeld ->
+                      runGuarded(
+                          () -> {
+                            if (isHeld || grants.isEmpty()) {
+                              complete();
+                            } else if (releaseCount != initialReleaseCount) {
+                              // The session's own release may have overtaken the request.
+                              send();
+                            } else {
+                              reportRevocation();
+                              complete();
+                            }
+                          }));
     }
 
     void fail(String reason) {

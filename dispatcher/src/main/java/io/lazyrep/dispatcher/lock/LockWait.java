@@ -63,12 +63,15 @@ final class LockWait implements Cancellable {
 
   void sendRequest() {
     timer =
-        cluster
-            .scheduler()
-            .schedule(
-                Duration.ofNanos(cluster.timeouts().startNanos()),
-                () -> fail(ClusterErrors.NO_QUORUM));
-    cluster.certifier().tryLock(session, lock.name(), lock.shared(), this::onReply);
+        monitor.scheduleGuarded(
+            Duration.ofNanos(cluster.timeouts().startNanos()), () -> fail(ClusterErrors.NO_QUORUM));
+    cluster
+        .certifier()
+        .tryLock(
+            session,
+            lock.name(),
+            lock.shared(),
+            version -> monitor.runGuarded(() -> onReply(version)));
   }
 
   @Override
@@ -110,10 +113,8 @@ final class LockWait implements Cancellable {
       fail(earliest.error());
     } else {
       timer =
-          cluster
-              .scheduler()
-              .schedule(
-                  cluster.computeBackoff(++refusalCount, MAX_POLL_INTERVAL), this::sendRequest);
+          monitor.scheduleGuarded(
+              cluster.computeBackoff(++refusalCount, MAX_POLL_INTERVAL), this::sendRequest);
     }
   }
 

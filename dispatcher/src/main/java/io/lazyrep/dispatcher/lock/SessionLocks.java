@@ -55,7 +55,7 @@ public final class SessionLocks {
     this.guard = guard;
     this.cluster = cluster;
     this.session = session;
-    monitor = new LockMonitor(cluster, session);
+    monitor = new LockMonitor(cluster, session, guard);
   }
 
   public LockMonitor getMonitor() {
@@ -234,7 +234,9 @@ public final class SessionLocks {
       fenceTimer =
           cluster
               .scheduler()
-              .schedule(cluster.timeouts().fenceIdle(), () -> releaseFences(() -> {}));
+              .schedule(
+                  cluster.timeouts().fenceIdle(),
+                  () -> guard.execute(() -> releaseFences(() -> {})));
     }
   }
 

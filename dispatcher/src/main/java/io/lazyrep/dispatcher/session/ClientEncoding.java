@@ -73,7 +73,7 @@ record ClientEncoding(String name) {
   private Charset getCharset() {
     String charsetName =
         switch (name) {
-          case "", "SQL_ASCII" -> "UTF-8";
+          case "", "SQL_ASCII", "UNICODE" -> "UTF-8";
           case "LATIN7" -> "ISO-8859-13";
           case "WIN866" -> "IBM866";
           case "UHC" -> "x-windows-949";

@@ -79,7 +79,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     WaitLimit limit = LockLimits.findStatementLimit(session, cluster.getNanoTime());
     if (limit != null) {
       Duration timeout = Duration.ofNanos(limit.deadlineNanos() - cluster.getNanoTime());
-      statementTimer = cluster.scheduler().schedule(timeout, () -> interrupt(limit.error()));
+      statementTimer = scheduleGuarded(timeout, () -> interrupt(limit.error()));
     }
     startAttempt();
   }
@@ -122,27 +122,19 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     runPhase(
         Phase.ENFORCE,
         (status, replicaId) ->
-            step =
-                cluster
-                    .scheduler()
-                    .schedule(SETTLE_DELAY, () -> runPhase(Phase.DRAIN, this::startCommit)));
+            step = scheduleGuarded(SETTLE_DELAY, () -> runPhase(Phase.DRAIN, this::startCommit)));
   }
 
   private void runPhase(Phase phase, BiConsumer<IndexChangeStatus.Reached, String> next) {
     stepTimer =
-        cluster
-            .scheduler()
-            .schedule(
-                Duration.ofNanos(cluster.timeouts().startNanos()),
-                () -> fail(ClusterErrors.NO_QUORUM));
+        scheduleGuarded(
+            Duration.ofNanos(cluster.timeouts().startNanos()), () -> fail(ClusterErrors.NO_QUORUM));
     step =
-        cluster
-            .barriers()
-            .await(
-                () -> {
-                  stepTimer.cancel();
-                  poll(phase, (status, replicaId) -> onPhaseEnd(status, replicaId, next));
-                });
+        awaitBarrier(
+            () -> {
+              stepTimer.cancel();
+              poll(phase, (status, replicaId) -> onPhaseEnd(status, replicaId, next));
+            });
   }
 
   private void poll(Phase phase, BiConsumer<IndexChangeStatus, String> next) {
@@ -159,8 +151,8 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
                 request,
                 isReindex ? session.getSetting(TrackedSetting.REPLICA) : "",
                 cluster.versions().getCommittedVersion(),
-                (status, replicaId) ->
-                    session.getGuard().execute(() -> next.accept(status, replicaId)))
+                session.getGuard(),
+                next)
             .start();
   }
 
@@ -194,8 +186,8 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
         () -> {
           IndexChangeStatus committed = new IndexChangeStatus.Reached(statement);
           isEnding = true;
-          stepTimer = cluster.scheduler().schedule(CLEANUP_TIMEOUT, () -> report(committed));
-          step = cluster.barriers().await(() -> end(committed));
+          stepTimer = scheduleGuarded(CLEANUP_TIMEOUT, () -> report(committed));
+          step = awaitBarrier(() -> end(committed));
         });
   }
 
@@ -261,7 +253,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
           stopStep();
           next.run();
         };
-    stepTimer = cluster.scheduler().schedule(CLEANUP_TIMEOUT, finish);
+    stepTimer = scheduleGuarded(CLEANUP_TIMEOUT, finish);
     poll(Phase.END, (status, replicaId) -> finish.run());
   }
 
@@ -269,6 +261,14 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     stopStep();
     statementTimer.cancel();
     callback.accept(status);
+  }
+
+  private Cancellable scheduleGuarded(Duration delay, Runnable action) {
+    return cluster.scheduler().schedule(delay, session.getGuard().wrapCallback(action));
+  }
+
+  private Cancellable awaitBarrier(Runnable action) {
+    return cluster.barriers().await(session.getGuard().wrapCallback(action));
   }
 
   private void stopStep() {

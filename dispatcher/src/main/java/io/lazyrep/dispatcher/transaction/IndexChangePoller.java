@@ -45,6 +45,7 @@ final class IndexChangePoller implements Cancellable {
   private final IndexChangeRequest request;
   private final String onlyReplicaId;
   private final long requiredVersion;
+  private final SessionGuard guard;
   private final BiConsumer<IndexChangeStatus, String> callback;
   private final Map<ReplicaConnection, Progress> replicas = new LinkedHashMap<>();
   private Cancellable timer = () -> {};
@@ -61,17 +62,22 @@ final class IndexChangePoller implements Cancellable {
       IndexChangeRequest request,
       String onlyReplicaId,
       long requiredVersion,
+      SessionGuard guard,
       BiConsumer<IndexChangeStatus, String> callback) {
     this.cluster = cluster;
     this.request = request;
     this.onlyReplicaId = onlyReplicaId;
     this.requiredVersion = requiredVersion;
+    this.guard = guard;
     this.callback = callback;
   }
 
   IndexChangePoller start() {
     lastAnswerNanos = cluster.getNanoTime();
-    timer = cluster.scheduler().scheduleRepeating(Duration.ofNanos(TICK_NANOS), this::update);
+    timer =
+        cluster
+            .scheduler()
+            .scheduleRepeating(Duration.ofNanos(TICK_NANOS), guard.wrapCallback(this::update));
     update();
     return this;
   }
@@ -149,7 +155,7 @@ final class IndexChangePoller implements Cancellable {
             response -> {
               // After Unavailable the request counts as unanswered.
               if (response instanceof ReplicaResponse.IndexChangeProgress answer) {
-                onAnswer(replica, progress, answer.status());
+                guard.execute(() -> onAnswer(replica, progress, answer.status()));
               }
             });
   }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Derives the limit of a wait for a cluster-wide lock from the session's timeouts. */
 public final class LockLimits {
   private static final Pattern DURATION =
-      Pattern.compile("\\s*\\+?(\\d+\\.?\\d*|\\.\\d+)\\s*(us|ms|s|min|h|d|)\\s*");
+      Pattern.compile(
+          "\\s*\\+?((?i:0x\\p{XDigit}+|0o[0-7]+|0b[01]+|(?:\\d++\\.?\\d*|\\.\\d+)(?:e[+-]?\\d+)?))"
+              + "\\s*(us|ms|s|min|h|d|)\\s*");
   private static final Map<String, Double> NANOS_PER_UNIT =
       Map.of("us", 1e3, "ms", 1e6, "", 1e6, "s", 1e9, "min", 6e10, "h", 3.6e12, "d", 8.64e13);
 
@@ -58,14 +60,31 @@ public final class LockLimits {
 
   /** Returns null if {@code value}, a duration in the syntax of a setting, is 0 or empty. */
   public static @Nullable WaitLimit parseLimit(String value, long startNanos, SqlError error) {
-    Matcher matcher = DURATION.matcher(value);
+    Matcher matcher = DURATION.matcher(value.replace("_", ""));
     if (!matcher.matches()) {
       return null;
     }
     long timeoutNanos =
         (long)
-            (Double.parseDouble(matcher.group(1))
+            (parseNumber(matcher.group(1))
                 * Objects.requireNonNull(NANOS_PER_UNIT.get(matcher.group(2))));
     return timeoutNanos == 0 ? null : new WaitLimit(startNanos + timeoutNanos, error);
+  }
+
+  private static double parseNumber(String text) {
+    int radix =
+        switch (text.length() < 2 ? ' ' : Character.toLowerCase(text.charAt(1))) {
+          case 'x' -> 16;
+          case 'o' -> 8;
+          case 'b' -> 2;
+          default -> 10;
+        };
+    if (radix == 10) {
+      return Double.parseDouble(text);
+    }
+    return text.chars()
+        .skip(2)
+        .mapToDouble(digit -> Character.digit(digit, radix))
+        .reduce(0, (number, digit) -> number * radix + digit);
   }
 }

@@ -35,6 +35,7 @@ class ClientEncodingTest {
     "GBK, 票, c6b1",
     "GB18030, 票, c6b1",
     "BIG5, 票, b2bc",
+    "UNICODE, é, c3a9",
     "SQL_ASCII, é, c3a9"
   })
   void convertsInBothDirections(String name, String text, String expectedHex) {

@@ -40,6 +40,7 @@ final class TestClient implements ClientSocket {
   final ClientConnection connection;
   SqlError lastError;
   SqlError unknownOutcome;
+  Runnable sendListener = () -> {};
   int packetCount;
   int rowCount;
   boolean isWritable = true;
@@ -176,6 +177,7 @@ final class TestClient implements ClientSocket {
 
   @Override
   public void send(ByteBuf bytes) {
+    sendListener.run();
     packetCount++;
     if (bytes.readableBytes() == 1) {
       transcript.add(bytes.readString(1, StandardCharsets.US_ASCII));
