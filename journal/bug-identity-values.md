@@ -7,6 +7,7 @@ An identity default draws from the replica's own storage, and a row trigger exch
 | symptom | cause | fix |
 |---|---|---|
 | Each replica counted from 1 for rows of an inheritance child. | The child had no trigger. | Descendants get the triggers, also at a replica's start. |
+| The same for `SET column = DEFAULT` of a second identity column, found while fixing this. | The triggers kept their first column list. | They are replaced if they lack a column. |
 | The same through a rule. | `NEW` copies the default into a statement on another table. | An `ON INSERT` or `ON UPDATE DO INSTEAD` rule that uses the column gets `0A000`. With `ON UPDATE DO ALSO`, `SET id = DEFAULT` does. |
 | An explicit value was replaced. | Every read of the storage counted as a draw. | Scans are subtracted. The native `lastval` and the storage's movement decide whether a value was drawn again, and `40001` is raised if neither does. |
 | `2200H` after a `setval` that rolled back. | Only commits move the storage of other replicas. | Storage with fewer than 10,000 remaining values takes the counter's position before each statement. |
@@ -21,5 +22,6 @@ An identity default draws from the replica's own storage, and a row trigger exch
 **Cost (reasoned).** One catalog lookup for each statement, and a certifier request near the bound.
 
 **Tests.** In `SequenceValuesTest`: `drawsSharedIdentityValuesForRowsOfInheritanceChildren`,
+`drawsSharedValuesForAnUpdateOfAnAddedIdentityColumn`,
 `refusesARuleThatCopiesAnIdentityDefault`, `keepsAnExplicitIdentityValueThatIsReadFromTheSequence` and
 `continuesAnExhaustedIdentityAfterASetvalThatRollsBack`.

@@ -33,8 +33,9 @@ ALTER EVENT TRIGGER lazyrep_applier_guard ENABLE REPLICA;
 SELECT lazyrep_internal.discard_index_changes();
 SELECT lazyrep_internal.prepare_scanner(relowner)
 FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations) owners;
--- Inheritance children of formats 1 to 3 lack these triggers.
-SELECT lazyrep_internal.install_identity_triggers(oid, true) FROM lazyrep_internal.user_relations
-WHERE relkind = 'r' AND oid IN (SELECT inhrelid FROM pg_inherits) AND pg_partition_root(oid) IS NULL;
+-- Inheritance children of formats 1 to 3 lack these triggers, and others can lack a column.
+SELECT lazyrep_internal.install_identity_triggers(oid, relkind = 'r') FROM lazyrep_internal.user_relations
+WHERE relkind IN ('r', 'p') AND oid IN (
+    SELECT inhrelid FROM pg_inherits UNION SELECT attrelid FROM pg_attribute WHERE attidentity <> '');
 SELECT lazyrep_internal.hide_objects();
 SELECT lazyrep_internal.finish_schema_change();

@@ -399,6 +399,11 @@ BEGIN
   IF firing_clause IS NULL THEN
     RETURN;
   END IF;
+  -- install_trigger replaces a trigger that is not internal, so it gets the columns that it lacks.
+  UPDATE pg_trigger SET tgisinternal = false
+  WHERE tgrelid = table_id AND tgname IN ('!lazyrep_identity_statement', '!lazyrep_identity_row') AND EXISTS (
+    SELECT FROM lazyrep_internal.list_identity_columns(table_id)
+    JOIN pg_attribute ON attrelid = table_id AND attname = column_name WHERE attnum <> ALL (tgattr));
   PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_statement', firing_clause,
     'STATEMENT', 'lazyrep_internal.replace_identity');
   IF has_rows THEN
