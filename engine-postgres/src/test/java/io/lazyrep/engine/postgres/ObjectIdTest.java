@@ -105,6 +105,18 @@ class ObjectIdTest {
   }
 
   @Test
+  void dropsTableAfterConcurrentDropOfOneThatStoresIds() {
+    PAIR.commit("CREATE TABLE audit (source regclass)", "CREATE TABLE t ()");
+    Writeset drop = PAIR.second.capture("DROP TABLE audit");
+    PAIR.apply(PAIR.second, List.of(drop));
+
+    Writeset writeset =
+        PAIR.first.capture(() -> PAIR.apply(PAIR.first, List.of(drop)), "DROP TABLE t");
+
+    assertThat(writeset.changesSchema()).isTrue();
+  }
+
+  @Test
   void storesValueThatItsTransactionAddsToNewEnum() {
     String[] statements = {
       "CREATE TYPE size AS ENUM ('small', 'large')",

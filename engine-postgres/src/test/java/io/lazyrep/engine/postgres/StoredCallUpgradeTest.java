@@ -25,6 +25,7 @@ class StoredCallUpgradeTest {
     PAIR.commit(
         "CREATE DOMAIN transaction_id AS bigint DEFAULT lazyrep_txid_current()",
         "CREATE TABLE audit (id bigint DEFAULT lazyrep_txid_current())",
+        "CREATE TABLE stamps (id transaction_id)",
         "CREATE VIEW own_changes AS SELECT id FROM audit WHERE id = lazyrep_txid_current()",
         "CREATE RULE add_row AS ON INSERT TO own_changes"
             + " DO INSTEAD INSERT INTO audit VALUES (lazyrep_txid_current_if_assigned())",
@@ -42,6 +43,14 @@ class StoredCallUpgradeTest {
     assertThat(PAIR.queryRows(LIST_EXPRESSIONS))
         .containsExactlyInAnyOrderElementsOf(
             stored.stream().map(expression -> expression.replace("lazyrep_", "")).toList());
+    // This setting holds the id that the cluster has given the transaction.
+    PAIR.first.execute(
+        "BEGIN; SET LOCAL lazyrep_internal.transaction_id = 1099511627777;"
+            + " INSERT INTO audit DEFAULT VALUES; INSERT INTO own_changes VALUES (0); INSERT INTO stamps DEFAULT VALUES");
+    assertThat(PAIR.first.queryRows("SELECT id, get_id(), (TABLE stamps) FROM own_changes"))
+        .hasSize(2)
+        .containsOnly("1099511627777|1099511627777|1099511627777");
+    PAIR.first.execute("ROLLBACK");
     // The agent's own expressions keep the original functions.
     assertThat(PAIR.queryRows(triggerQuery)).isNotEmpty().isEqualTo(triggers);
     PAIR.commit("INSERT INTO audit VALUES (1)");

@@ -67,8 +67,17 @@ BEGIN
     LOOP
         CONTINUE WHEN candidate.condition IS NULL;
         IF candidate.relkind = 'r' THEN
-            EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', candidate.table_id);
+            BEGIN
+                EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', candidate.table_id);
+            EXCEPTION WHEN syntax_error OR undefined_table OR invalid_schema_name THEN
+                IF pg_relation_filenode(candidate.table_id) IS NOT NULL THEN
+                    RAISE serialization_failure USING MESSAGE = format(
+                        'table %s was renamed concurrently', candidate.table_id);
+                END IF;
+            END;
         END IF;
+        -- The snapshot can list a table that has since been dropped, whose id then prints as a number.
+        CONTINUE WHEN pg_relation_filenode(candidate.table_id) IS NULL;
         IF lazyrep_internal.has_matching_row(candidate.table_id, candidate.condition) THEN
             PERFORM lazyrep_internal.refuse(
                 format('table %s would keep the id of a dropped object, which differs between replicas',
