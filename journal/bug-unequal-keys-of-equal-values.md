@@ -11,6 +11,9 @@ With an immediate unique key, every replica then stopped.
 | An update between two different values with one hash, such as `ARRAY[1::int8]` and `ARRAY[4294967296]`, took no key. Found by the model that wrote this fix. | A hashed key is lossy, so every change of a constrained column takes it. |
 | A foreign key compares under the collation of the parent's column, but its key used that of the parent's index. | If those differ and the first is nondeterministic, the key comes from the row that the check has locked. |
 
+A model that retested this found that the collations inside composites and ranges were never read, so that all their
+values with `char(n)`, `name` or `citext` had one key. The catalog now has them.
+
 Giving all values of `text` with a nondeterministic collation one key was not built: every two insertions of a
 case-insensitive e-mail address would conflict.
 

@@ -146,6 +146,18 @@ class KeyEqualityTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"char(3)", "citext", "name"})
+  void componentWithADeterministicCollationCausesNoFalseConflict(String type) {
+    PAIR.commit(
+        "CREATE TYPE flight_number AS (airline %s, note text COLLATE ignore_case)".formatted(type),
+        "CREATE TYPE airline_range AS RANGE (subtype = %s)".formatted(type),
+        "CREATE TABLE flights (id flight_number PRIMARY KEY, airlines airline_range UNIQUE)");
+    String insertion = "INSERT INTO flights VALUES ('(%1$s,a)', '[%1$s,)')";
+
+    assertThat(PAIR.haveConflict(insertion.formatted("DLH"), insertion.formatted("BAW"))).isFalse();
+  }
+
   @Test
   void infixOperatorOfAnExtensionCausesNoFalseConflict() {
     PAIR.commit(

@@ -300,6 +300,8 @@ record CatalogRows(
    * @param kind the typtype
    * @param components the base, element, bound or attribute types
    * @param labelHashes for an enum, a hash of each label with its OID
+   * @param hasDeterministicComponents false if the bounds of a range, or a field of another type
+   *     than {@code text} and {@code varchar}, have a nondeterministic collation
    */
   record DataType(
       long oid,
@@ -309,7 +311,8 @@ record CatalogRows(
       boolean hasHashFunction,
       List<Long> components,
       List<Long> labelHashes,
-      boolean isCollatable) {
+      boolean isCollatable,
+      boolean hasDeterministicComponents) {
     private static final String QUERY =
         """
         WITH RECURSIVE key_types (type_id) AS (
@@ -323,7 +326,12 @@ record CatalogRows(
             WHERE amname = 'hash' AND opcdefault AND amprocnum = 2),
           array_to_string(lazyrep_internal.list_component_types(t.oid), ' '),
           array_to_string(ARRAY(SELECT hashnameextended(enumlabel, oid::int8) FROM pg_enum
-            WHERE enumtypid = t.oid ORDER BY oid), ' '), typcollation <> 0
+            WHERE enumtypid = t.oid ORDER BY oid), ' '), typcollation <> 0,
+          NOT EXISTS (SELECT FROM pg_collation WHERE NOT collisdeterministic AND oid = ANY (ARRAY(
+            SELECT rngcollation FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
+            UNION ALL SELECT attcollation FROM pg_attribute
+            WHERE attrelid = t.typrelid AND NOT attisdropped
+              AND atttypid NOT IN ('text'::regtype, 'varchar'::regtype))))
         FROM key_types JOIN pg_type t ON t.oid = type_id
         """;
 
@@ -336,7 +344,8 @@ record CatalogRows(
           row.getBoolean(4),
           parseNumbers(row.getString(5)),
           parseNumbers(row.getString(6)),
-          row.getBoolean(7));
+          row.getBoolean(7),
+          row.getBoolean(8));
     }
   }
 

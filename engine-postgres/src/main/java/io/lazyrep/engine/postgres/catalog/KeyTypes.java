@@ -168,7 +168,7 @@ final class KeyTypes {
    */
   private boolean isHashable(DataType type, boolean isDeterministic) {
     // An array passes its collation on. The components of other types have their own.
-    boolean isBytewise = isDeterministic && type.isCollatable();
+    boolean isBytewise = type.isCollatable() ? isDeterministic : type.hasDeterministicComponents();
     return type.components().isEmpty()
         ? type.hasHashFunction()
             && (!type.isCollatable() || isBytewise || COLLATED_HASHES.contains(type.name()))
