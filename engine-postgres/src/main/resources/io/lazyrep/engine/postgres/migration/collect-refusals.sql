@@ -13,7 +13,7 @@ LANGUAGE sql STABLE AS 'SELECT true';
 SELECT lazyrep_internal.check_definitions('', ARRAY(SELECT oid FROM lazyrep_internal.user_relations));
 SELECT lazyrep_internal.check_final_definitions(ARRAY(SELECT oid FROM lazyrep_internal.user_relations));
 SELECT lazyrep_internal.check_side_effects('');
-SELECT lazyrep_internal.check_stored_defaults();
+SELECT lazyrep_internal.check_stored_defaults(NULL);
 
 -- Only a superuser can create the following objects, so no check of a client's DDL covers them.
 SELECT lazyrep_internal.refuse(format('event trigger %I cannot be replicated', evtname), 'Drop it.')

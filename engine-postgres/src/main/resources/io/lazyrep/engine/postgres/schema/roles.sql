@@ -156,8 +156,9 @@ BEGIN
     RETURN false;
 END $$;
 
--- Refuses the stored defaults that lazyrep_check_settings refuses in a session.
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_stored_defaults() RETURNS void
+-- Refuses the stored defaults that lazyrep_check_settings refuses in a session, except those in
+-- old_state, which is null or a result of read_shared_objects.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_stored_defaults(old_state jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lazyrep_internal.refuse(
@@ -174,7 +175,10 @@ BEGIN
                     IN ('SJIS', 'SHIFT_JIS_2004', 'BIG5', 'GBK', 'UHC', 'GB18030', 'JOHAB')
                 THEN 'Use UTF8.' END
             END) hint (alternative)
-    WHERE alternative IS NOT NULL;
+    WHERE alternative IS NOT NULL AND NOT EXISTS (
+        SELECT FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state) earlier
+        WHERE earlier.rank = 3 AND earlier.identity = concat_ws(' ', setdatabase, setrole)
+            AND setting = ANY (regexp_split_to_array(earlier.apply_sql, '[{,}]')));
 END $$;
 
 -- Records the statements that repeat what changed since the last call in this transaction.
@@ -205,7 +209,7 @@ BEGIN
     FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name
     WHERE setting_name = 'local_preload_libraries'
         OR (setrole = 0 AND setting_name IN ('transaction_timeout', 'default_table_access_method'));
-    PERFORM lazyrep_internal.check_stored_defaults();
+    PERFORM lazyrep_internal.check_stored_defaults(old_state);
     PERFORM lazyrep_internal.record_table_names();
     interim_prefix := gen_random_uuid();
     FOR statement IN

@@ -24,6 +24,27 @@ class StoredDefaultTest extends SharedReplica {
   }
 
   @Test
+  void existingUnsupportedDefaultsBlockNoRoleCommand() throws IOException {
+    session.query("CREATE ROLE sales");
+    session.query("CREATE ROLE billing");
+    String assignment = "ALTER ROLE %s SET default_transaction_isolation = 'serializable';";
+    BackendConnection superuser = replica.connectSuperuser();
+    replica.await(
+        () ->
+            superuser.executeScript(
+                assignment.formatted("sales")
+                    + assignment.formatted("billing")
+                    + "UPDATE lazyrep_internal.applied_shared_objects"
+                    + " SET objects = lazyrep_internal.read_shared_objects()"));
+
+    session.query("CREATE ROLE reports");
+    assertThat(session.run(assignment.formatted("reports")).getSqlState()).isEqualTo("0A000");
+    session.query("ALTER ROLE sales SET work_mem = '8MB'");
+    session.query("ALTER ROLE sales RESET ALL");
+    session.query("DROP ROLE sales, billing, reports");
+  }
+
+  @Test
   void storedSerializableIsRefusedUntilItIsReset() throws IOException {
     BackendConnection superuser = replica.connectSuperuser();
     replica.await(
