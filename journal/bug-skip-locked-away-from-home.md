@@ -8,12 +8,18 @@ applications and clients. It concerns snapshot isolation only, and certification
 | Its first use had no analysis yet, and only an obvious function call waited for one. An autocommit statement never did. | Every query and write that can lock waits for its analysis, for up to 200 ms. |
 | The clause was in a nested call, a trigger or a `DO` block. | The analysis follows `NOWAIT` and `SKIP LOCKED` through `CodeIndex`, and the dispatcher reads the block. |
 | The clause followed the first 10,000 tokens. | `RowLocking` reads the whole text. |
+| Its analysis took longer, or it never has one: a cursor, `CALL`, or a long statement on a view. Found by a model that retested the fix. | `LockProbe` sends its names to a replica, which answers from `CodeIndex`. The statement waits for that until its start deadline. |
+| A routine reached the clause through a view. Found in the same retest. | `CodeIndex` has the wait policy of each view. |
+
+Waiting longer for the analysis itself was not built. It needs a backend and table locks, which the transaction or its
+waiters can hold.
 
 **Not fixed.** A plain write homes no table, so a later `NOWAIT` on another replica cannot see its lock. Homing every
-write would put all writers on one replica. `CALL` has no analysis, and neither has a statement whose analysis takes
-longer than the wait. The embedded engine has no home. `isolation_nowait_misses_lock_on_other_replica.py` shows the first two.
+write would put all writers on one replica. `isolation_nowait_misses_lock_on_other_replica.py` shows that. The embedded engine
+has no home. By reasoning, a probe misses the text behind a SQL `EXECUTE` and the names after the first 5,000, and an open
+transaction does not wait for one while its replica lacks the newest schema.
 
 **Cost (reasoned).** The first use of a statement takes one analysis longer. An autocommit call of a function that locks
-rows now homes all tables.
+rows now homes all tables, as does a statement whose probe finds a lock.
 
-**Test.** `RowLocksTest.nowaitSeesTheLocksAtHome`
+**Test.** `RowLocksTest.nowaitAndSkipLockedSeeTheLocksAtHome`

@@ -27,6 +27,14 @@ foreign keys are deferrable, so unrelated traffic would have aborted its transac
 follows a read from there. Before `LOCK TABLE`, it asks the backend which tables it has used without such a lock. The
 dispatcher passes on the versions of the reads that ran as transactions of their own.
 
+A model that retested this found that a `LOCK TABLE` in a routine was missed. The backend is now also asked before each
+statement whose code has that command or dynamic SQL. A routine whose own text queries a table and then locks it counts too.
+
+**Not fixed.** Within one statement, a read and a later lock in different routines are missed, as on one server at this
+level. PostgreSQL does not report the order of a statement's locks. Counting every lock in a routine as following a read
+was not built: a routine that locks first would get `40001` whenever it had waited. `isolation_lock_in_nested_routine_loses_row.py`
+shows the case.
+
 ## Cost and tests
 
 Reasoned: more `40001` in a table that writers away from home use too, and for a transaction that uses a busy table

@@ -125,6 +125,73 @@ class ReadCommittedTest {
     executeEach(local, "COMMIT");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'id int, code int', DELETE FROM seats",
+    "'id int PRIMARY KEY, code int', UPDATE seats SET price = 1"
+  })
+  void statementFollowsNoDeletedRowToAnInsertedOne(String columns, String statement)
+      throws Exception {
+    createSeats(columns, "");
+    String writes = "DELETE FROM seats WHERE id = 2; INSERT INTO seats VALUES (9, 9, 0, 1)";
+
+    assertThat(runAcrossUpdate(writes, statement)).isIn("", "40001");
+
+    executeEach(local, "COMMIT");
+    assertThat(Sql.queryColumn(remote, "SELECT id FROM seats WHERE price = 0")).contains("9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "PARTITION BY LIST (id); CREATE TABLE moved PARTITION OF seats FOR VALUES IN (3);"
+            + " CREATE TABLE unmoved PARTITION OF seats DEFAULT"
+      })
+  void statementSkipsNoRowThatTakesADeletedKey(String partitioning) throws Exception {
+    createSeats("id int PRIMARY KEY, code int", partitioning);
+    String writes = "DELETE FROM seats WHERE id = 3; UPDATE seats SET id = 3 WHERE id = 2";
+
+    assertThat(runAcrossUpdate(writes, "UPDATE seats SET price = 1 WHERE code < 3"))
+        .isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN EXECUTE 'ANALYZE'; END",
+        "BEGIN NULL; EXCEPTION WHEN OTHERS THEN NULL; END",
+        "DECLARE result refcursor; BEGIN OPEN result FOR TABLE visits; END"
+      })
+  void uncalledRoutineMakesNoReplacedRowRelevant(String body) throws Exception {
+    createSeats("id int, code int", "");
+    cluster.execute(
+        """
+        INSERT INTO visits VALUES (1), (2);
+        CREATE FUNCTION run_body() RETURNS void LANGUAGE plpgsql AS $$%s$$;
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER keep_row BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION keep_row()"""
+            .formatted(body));
+
+    assertThat(runAcrossUpdate("UPDATE visits SET id = id + 2", "UPDATE seats SET price = 1"))
+        .isEmpty();
+    executeEach(local, "UPDATE seats SET price = 2", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT try_seats()", "DO $$BEGIN EXECUTE 'SELECT try_' || 'seats()'; END$$"})
+  void exceptionHandlerHidesNoReplacedRow(String statement) throws Exception {
+    createSeats("id int, code int", "");
+    cluster.execute(
+        """
+        CREATE FUNCTION try_seats() RETURNS void LANGUAGE plpgsql AS 'BEGIN
+          PERFORM FROM seats FOR UPDATE; RAISE no_data_found; EXCEPTION WHEN no_data_found THEN NULL; END'""");
+
+    assertThat(runAcrossUpdate("UPDATE seats SET code = 5 - code WHERE id > 1", statement))
+        .isEqualTo("40001");
+  }
+
   @Test
   void lockingCursorSkipsNoReplacedRow() throws SQLException {
     createSeats("id int, code int", "");
@@ -214,6 +281,8 @@ class ReadCommittedTest {
           INSERT INTO visits SELECT id FROM scans            | TRUNCATE all_scans
           INSERT INTO visits SELECT id FROM scans            | LOCK TABLE scans; DELETE FROM scans
           DO 'BEGIN INSERT INTO visits TABLE scans; END'     | DO 'BEGIN TRUNCATE scans; END'
+          INSERT INTO visits SELECT id FROM scans            | CALL delete_scans()
+          INSERT INTO visits SELECT id FROM scans            | DO $$BEGIN EXECUTE concat('CALL delete_', 'scans()'); END$$
           SELECT id FROM scans                               | DROP TABLE scans
           SELECT id FROM scans                               | TRUNCATE all_scans
           SELECT id FROM scans                               | INSERT INTO visits SELECT generate_series(1, 20000); TRUNCATE scans
@@ -223,7 +292,8 @@ class ReadCommittedTest {
       throws SQLException {
     cluster.execute(
         "CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY LIST (id)",
-        "CREATE TABLE all_scans PARTITION OF scans DEFAULT");
+        "CREATE TABLE all_scans PARTITION OF scans DEFAULT",
+        "CREATE PROCEDURE delete_scans() LANGUAGE plpgsql AS 'BEGIN LOCK scans; DELETE FROM scans; END'");
     Connection job = connectTo("");
     Connection writer = connectTo("");
     // A read is detached only once the dispatcher has its analysis.
@@ -238,6 +308,52 @@ class ReadCommittedTest {
 
     executeEach(job, "ROLLBACK", "CREATE TABLE IF NOT EXISTS scans (id int)");
     assertThat(Sql.queryColumn(writer, "TABLE scans UNION TABLE visits")).contains("-1");
+  }
+
+  /** The block waits for a seat while another transaction inserts a scan. */
+  @Test
+  void routineThatReadsAndThenLocksATableLosesNoRow() throws Exception {
+    createSeats("id int, code int", "");
+    cluster.execute("CREATE TABLE scans (id int PRIMARY KEY)");
+    local = connectTo("");
+    otherLocal = connectTo("");
+    executeEach(otherLocal, BEGIN, "SELECT FROM seats FOR UPDATE");
+    executeEach(local, BEGIN, PREVENT_REPLAY);
+    String block =
+        """
+        DO 'BEGIN INSERT INTO visits TABLE scans; PERFORM FROM seats FOR UPDATE;
+          LOCK scans; DELETE FROM scans; END'; COMMIT""";
+    CompletableFuture<String> result = Sql.startStatement(local, block);
+    waitForLockWaiter(Sql.queryValue(otherLocal, "SHOW lazyrep.last_replica"));
+    executeEach(otherLocal, "INSERT INTO scans VALUES (1)", "COMMIT");
+
+    assertThat(result.get()).isIn("", "40001");
+    assertThat(Sql.queryColumn(remote, "TABLE scans UNION TABLE visits")).containsExactly("1");
+  }
+
+  @Test
+  void queryOfAnUnchangedTableWaitsForNoApply() throws Exception {
+    cluster.execute("CREATE TABLE venues (id int PRIMARY KEY)");
+    String query = "SELECT count(*) FROM venues";
+
+    // A statement waits for all tables until its analysis has arrived, which no client can observe.
+    cluster.waitUntil(
+        "the query succeeds on a lagging replica", () -> runBesideHeldApply(query).isEmpty());
+  }
+
+  /** Returns the SQLSTATE of {@code query} and its commit, while {@code visits} is not current. */
+  private String runBesideHeldApply(String query) {
+    for (int count = 0; count < 20; count++) {
+      Sql.startStatement(local, "SELECT now()").join();
+      Sql.startStatement(local, query).join();
+    }
+    try (AutoCloseable hold = cluster.holdApply("replica-1", "public.visits")) {
+      executeEach(local, BEGIN, "SELECT now()");
+      executeEach(remote, "INSERT INTO visits VALUES (1)");
+      return Sql.startStatement(local, query).join() + Sql.startStatement(local, "COMMIT").join();
+    } catch (Exception exception) {
+      throw new AssertionError(exception);
+    }
   }
 
   @Test
@@ -359,7 +475,11 @@ class ReadCommittedTest {
   }
 
   private void waitForLockWaiter() throws SQLException {
-    Connection observer = connectTo("replica-1");
+    waitForLockWaiter("replica-1");
+  }
+
+  private void waitForLockWaiter(String replicaId) throws SQLException {
+    Connection observer = connectTo(replicaId);
     String query = "SELECT 1 / count(*) FROM pg_locks WHERE NOT granted";
     cluster.waitUntil(
         "a statement waits for a lock", () -> Sql.startStatement(observer, query).join().isEmpty());

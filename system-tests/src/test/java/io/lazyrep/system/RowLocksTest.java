@@ -135,36 +135,46 @@ class RowLocksTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT id FROM locked_items",
+        "SELECT 1 / count(*) FROM locked_items",
+        "SELECT 1 / count(*) FROM locked_items WHERE id IN (%2$s1)",
+        "DECLARE locker CURSOR FOR SELECT 1 / count(*) FROM locked_items; FETCH locker",
+        "SELECT read_locked_items()",
         "SELECT id FROM lock_items() id",
         "SELECT call_lock_items()",
+        "CALL run_lock_items()",
         "INSERT INTO requests VALUES (1)",
-        "DO 'BEGIN PERFORM FROM items FOR UPDATE NOWAIT; END'",
-        "SELECT id FROM items WHERE id IN (%s1) FOR UPDATE NOWAIT"
+        "DO 'BEGIN PERFORM 1 / count(*) FROM locked_items; END'",
+        "DO 'BEGIN PERFORM 1 / count(*) FROM (TABLE items FOR UPDATE %s) available; END'",
+        "SELECT 1 / count(*) FROM (SELECT FROM items WHERE id IN (%2$s1) FOR UPDATE %1$s) available"
       })
-  void nowaitSeesTheLocksAtHome(String statement) throws SQLException {
-    String sqlState = "";
-    // A dispatcher awaits an analysis for only 200 ms. Each round invalidates all analyses.
-    for (int round = 0; round < 5 && !sqlState.equals("55P03"); round++) {
-      sqlState = runOnBothReplicas(statement.formatted("0, ".repeat(6000)));
-    }
+  void nowaitAndSkipLockedSeeTheLocksAtHome(String statement) throws SQLException {
+    String padding = "0, ".repeat(6000);
 
-    assertThat(sqlState).isEqualTo("55P03");
+    assertThat(runOnBothReplicas(statement.formatted("NOWAIT", padding), "NOWAIT"))
+        .isEqualTo("55P03");
+    // The statement divides by the number of rows that it has locked.
+    assertThat(runOnBothReplicas(statement.formatted("SKIP LOCKED", padding), "SKIP LOCKED"))
+        .isEqualTo("22012");
   }
 
   /** Runs {@code sql} in two open transactions, and returns the SQLSTATE of the second. */
-  private String runOnBothReplicas(String sql) throws SQLException {
+  private String runOnBothReplicas(String sql, String waitPolicy) throws SQLException {
     cluster.execute(
         """
         CREATE SCHEMA locking; SET LOCAL search_path = locking, public;
         CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1);
-        CREATE VIEW locked_items AS SELECT id FROM items FOR UPDATE NOWAIT;
-        CREATE FUNCTION lock_items() RETURNS int LANGUAGE sql AS 'SELECT id FROM items FOR UPDATE NOWAIT';
+        CREATE VIEW locked_items AS SELECT id FROM items FOR UPDATE %1$s;
+        CREATE FUNCTION read_locked_items() RETURNS int LANGUAGE plpgsql
+          AS 'BEGIN RETURN (SELECT 1 / count(*) FROM locked_items); END';
+        CREATE FUNCTION lock_items() RETURNS int LANGUAGE sql
+          AS 'SELECT 1 / count(*) FROM (TABLE items FOR UPDATE %1$s) available';
+        CREATE PROCEDURE run_lock_items() LANGUAGE sql AS 'SELECT lock_items()';
         CREATE FUNCTION call_lock_items() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN lock_items(); END';
         CREATE FUNCTION on_request() RETURNS trigger LANGUAGE plpgsql
           AS 'BEGIN PERFORM lock_items(); RETURN NULL; END';
         CREATE TABLE requests (id int);
-        CREATE TRIGGER on_request AFTER INSERT ON requests EXECUTE FUNCTION on_request()""");
+        CREATE TRIGGER on_request AFTER INSERT ON requests EXECUTE FUNCTION on_request()"""
+            .formatted(waitPolicy));
     try {
       executeEach(first, "SET lazyrep.replica = 'replica-1'");
       executeEach(second, "SET lazyrep.replica = 'replica-2'");

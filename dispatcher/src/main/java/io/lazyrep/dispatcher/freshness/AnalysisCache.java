@@ -86,6 +86,17 @@ public final class AnalysisCache {
     return analysis;
   }
 
+  /** Like {@link #findAnalysis} for a {@code LockProbe}, which no pending analysis delays. */
+  @Nullable Analysis findProbeAnalysis(SessionState state, Statement probe) {
+    // Its result depends on no search path or role.
+    ShapeProfile profile = getProfile(probe.text(), List.of(), "");
+    Analysis analysis = profile.getAnalysis(versions);
+    if (analysis == null && !profile.isAnalysisPending) {
+      requestAnalysis(profile, state, probe);
+    }
+    return analysis;
+  }
+
   private void requestAnalysis(ShapeProfile profile, SessionState state, Statement statement) {
     long schemaVersion = versions.getSchemaVersion();
     List<Cancellable> pending = new ArrayList<>(2);

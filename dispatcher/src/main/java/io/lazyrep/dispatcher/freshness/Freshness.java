@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
@@ -482,6 +483,11 @@ public final class Freshness {
         : cluster
             .analyses()
             .getProfile(statement.shape(), statement.statement().parameterTypes(), context);
+  }
+
+  /** Returns the analysis of a {@code LockProbe}, or null while it is being fetched. */
+  public @Nullable Analysis findProbeAnalysis(Statement probe) {
+    return cluster.analyses().findProbeAnalysis(session.getState(), probe);
   }
 
   /** Returns null while the analysis is being fetched. */

@@ -1,12 +1,9 @@
 package io.lazyrep.dispatcher.statement;
 
-import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementSyntax;
 import io.lazyrep.sql.Token;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** The locking clauses in the text of a statement, at any depth. They only select optimizations. */
 public enum RowLocking {
@@ -42,8 +39,7 @@ public enum RowLocking {
 
   /** Reads {@code text} in constant memory. */
   private static RowLocking scanText(String text) {
-    return scanTokens(
-        Stream.generate(new SqlLexer(text)::readToken).takeWhile(Objects::nonNull).iterator());
+    return scanTokens(LockProbe.streamTokens(text).iterator());
   }
 
   private static RowLocking scanTokens(Iterator<Token> tokens) {

@@ -48,7 +48,10 @@ public final class BatchExecution
 
   private static final long BLOCKER_REQUEST_INTERVAL_NANOS = 250_000_000;
 
-  /** After this time, a statement without an analysis counts for all tables. */
+  /**
+   * An analysis can wait for a backend or a table lock that the transaction itself holds. After
+   * this time, a statement without one counts for all tables, and a {@code LockProbe} routes it.
+   */
   private static final long MAX_ANALYSIS_WAIT_NANOS = 200_000_000;
 
   private final ClusterAccess cluster;
@@ -293,7 +296,8 @@ public final class BatchExecution
             transaction,
             batch,
             finish,
-            cluster.getNanoTime() - arrivalNanos < MAX_ANALYSIS_WAIT_NANOS);
+            cluster.getNanoTime() - arrivalNanos < MAX_ANALYSIS_WAIT_NANOS,
+            canAwaitProbe());
     if (machine.getState() instanceof Speculating speculating
         && (requirement != HomeRouting.Requirement.NONE || transaction.home.isAtHome())) {
       speculating.speculation().cancel();
@@ -309,6 +313,20 @@ public final class BatchExecution
     } else {
       renewSnapshot();
     }
+  }
+
+  /** A probe needs the newest schema, for which an open transaction does not wait. */
+  private boolean canAwaitProbe() {
+    Attempt open = transaction.attempt;
+    return !preconditions.isLate(cluster.getNanoTime())
+        && (open == null
+            || (!open.hasEnded()
+                && open.getReplica().getSchemaVersion() >= cluster.versions().getSchemaVersion()));
+  }
+
+  private void recordStatements(Freshness freshness) {
+    transaction.statementFreshness.addBatch(
+        freshness, batch, cluster.versions().getSchemaVersion(), transaction.runsAtReadCommitted());
   }
 
   private void startSpeculation() {
@@ -343,6 +361,7 @@ public final class BatchExecution
     }
     Freshness freshness =
         new Freshness(cluster, session, finish || transaction.runsAtReadCommitted());
+    recordStatements(freshness);
     if (transaction.isDetachedRead()) {
       List<String> tables =
           freshness.hasKnownTables(batch)
@@ -501,6 +520,7 @@ public final class BatchExecution
     if (transaction.home.isAtHome()) {
       open.enterHome();
     }
+    recordStatements(getFreshness());
     if (open.isReadCommitted()) {
       runStatement(open);
       return;
@@ -524,9 +544,14 @@ public final class BatchExecution
   private void runStatement(Attempt open) {
     long version = Math.max(preconditions.getMinimumVersion(), transaction.lockHolderVersion);
     if (preconditions.needsStatementBarrier()) {
-      // No analysis applies: earlier statements can change name resolution and defer triggers.
-      transaction.freshness = new Freshness(cluster, session, true);
-      version = Math.max(version, cluster.versions().getCommittedVersion());
+      Freshness freshness = new Freshness(cluster, session, true);
+      transaction.freshness = freshness;
+      version =
+          Math.max(
+              version,
+              transaction.statementFreshness.needsAllTables(finish)
+                  ? cluster.versions().getCommittedVersion()
+                  : freshness.computeRequiredVersion(batch));
     }
     machine.transitionTo(new Running(open));
     open.run(
@@ -573,7 +598,10 @@ public final class BatchExecution
       loseSession(lost.reason());
     } else if (batch.needsSnapshot()
         && (isFirstBatch || !source.isReadCommitted() || preconditions.needsStatementBarrier())
-        && !getFreshness().checkResult(source, batch, result.snapshotVersion())) {
+        && !getFreshness().checkResult(source, batch, result.snapshotVersion())
+        // READ COMMITTED takes its snapshot after it has resolved names. So a statement that uses a
+        // definition from after its barrier also sees all commits before that definition.
+        && (isFirstBatch || !source.isReadCommitted())) {
       if (canMove()) {
         repeatAtBarrier();
       } else {

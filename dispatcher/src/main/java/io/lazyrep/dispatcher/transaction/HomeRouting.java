@@ -2,16 +2,19 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.HomeProfile;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.statement.LockProbe;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.sql.StatementKind;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -50,6 +53,9 @@ public final class HomeRouting {
 
   /** Whether the batch of the last {@link #plan} locks rows. */
   private boolean locksRows;
+
+  /** The {@link LockProbe} of each statement of a batch that waits for an analysis. */
+  private @Nullable IdentityHashMap<ParsedStatement, Statement> probes;
 
   /** Whether its next attempt keeps its locks until it commits in place. */
   public boolean isAtHome() {
@@ -106,6 +112,7 @@ public final class HomeRouting {
    * Adds the needs of {@code batch} to those of the transaction. It may be called repeatedly.
    *
    * @param canAwaitAnalysis false if a statement without an analysis counts for all tables
+   * @param canAwaitProbe false once the batch should have started
    */
   Requirement plan(
       ClusterAccess cluster,
@@ -113,18 +120,21 @@ public final class HomeRouting {
       Transaction transaction,
       Batch batch,
       boolean finish,
-      boolean canAwaitAnalysis) {
+      boolean canAwaitAnalysis,
+      boolean canAwaitProbe) {
     locksRows = batch.locksRows();
-    if (!locksRows
-        && cluster.homes().isEnabled()
-        && !findIndirectLocks(cluster, session, batch)
-        && !transaction.isReadOnly(session)
-        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
-        // The analysis could wait for the transaction's own table locks.
-        && !session.getLocks().hasFences()
-        && canAwaitAnalysis) {
-      return Requirement.ANALYSIS;
+    if (!locksRows && cluster.homes().isEnabled()) {
+      boolean isAnalyzed = findIndirectLocks(cluster, session, batch);
+      if (!transaction.isReadOnly(session)
+          && session.getSetting(TrackedSetting.REPLICA).isEmpty()
+          // The analysis could wait for the transaction's own table locks.
+          && !session.getLocks().hasFences()
+          && ((!isAnalyzed && canAwaitAnalysis)
+              || (!probeLocks(cluster, session, batch) && canAwaitProbe))) {
+        return Requirement.ANALYSIS;
+      }
     }
+    probes = null;
     if (!isRelevant(cluster, transaction) || transaction.isReadOnly(session)) {
       return Requirement.NONE;
     }
@@ -244,6 +254,39 @@ public final class HomeRouting {
       }
     }
     return isAnalyzed;
+  }
+
+  /**
+   * Claims all tables if a statement without an analysis can reach {@code NOWAIT} or {@code SKIP
+   * LOCKED}. Returns false if that is not known yet.
+   */
+  private boolean probeLocks(ClusterAccess cluster, SessionContext session, Batch batch) {
+    if (!session.canChangeReplica()) {
+      return true;
+    }
+    Freshness freshness = new Freshness(cluster, session, true);
+    boolean isKnown = true;
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (mayLockRows(statement)
+          && (statement.shape() == null || freshness.findAnalysis(statement) == null)) {
+        probes = probes == null ? new IdentityHashMap<>() : probes;
+        Analysis analysis =
+            freshness.findProbeAnalysis(probes.computeIfAbsent(statement, LockProbe::createProbe));
+        isKnown &= analysis != null;
+        if (analysis != null && analysis.locksRows()) {
+          locksRows = true;
+          addClaim(cluster.homes(), ALL_TABLES);
+        }
+      }
+    }
+    return isKnown;
+  }
+
+  private static boolean mayLockRows(ParsedStatement statement) {
+    return switch (statement.kind()) {
+      case DECLARE, COPY_OUT -> !statement.usesObjectIds();
+      default -> mayWriteRows(statement);
+    };
   }
 
   private void addClaim(HomeTracker homes, List<String> tables) {

@@ -88,7 +88,7 @@ final class Speculation implements Attempt.Listener {
       return null;
     }
     if (!cluster.homes().getHoming().replicaId().isEmpty()) {
-      transaction.home.plan(cluster, session, transaction, batch, finish, false);
+      transaction.home.plan(cluster, session, transaction, batch, finish, false, false);
       if (transaction.home.isAtHome()) {
         return null;
       }

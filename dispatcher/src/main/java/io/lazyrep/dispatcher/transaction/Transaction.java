@@ -60,6 +60,8 @@ public final class Transaction {
   /** The level of its next attempt. See {@link ReadCommitted} for why it can be stronger. */
   boolean runsAtReadCommitted;
 
+  final StatementFreshness statementFreshness = new StatementFreshness();
+
   /** See {@link TransactionStart#readVersions}. Its detached reads share this map. */
   public Map<String, Long> detachedReadVersions = new HashMap<>(0);
 

@@ -115,6 +115,21 @@ class IndirectValuesTest {
   }
 
   @Test
+  void acceptsSelectedRowAddressBesideTheNameTid() throws Exception {
+    try (WireSessionPair sessions = openSessions("transfers", "tid int")) {
+      String block =
+          "DO 'DECLARE %s; DELETE FROM transfers WHERE ctid IN (SELECT ctid FROM transfers LIMIT 1); END'";
+      sessions.run(
+          "INSERT INTO transfers VALUES (1), (1), (1)",
+          block.formatted(
+              "total int; BEGIN SELECT count(*) INTO total FROM transfers WHERE tid = 1"),
+          block.formatted("total int := (SELECT max(tid) FROM transfers); BEGIN NULL"),
+          block.formatted("tid int; BEGIN SELECT count(*) INTO tid FROM transfers"));
+      assertThat(sessions.run("SELECT count(*) FROM transfers")).contains("D 0");
+    }
+  }
+
+  @Test
   void refusesRowAddressOfAnotherTransaction() throws Exception {
     try (WireSessionPair sessions = openSessions("pages", "page int");
         WireSession session = openClusterSession()) {

@@ -47,7 +47,21 @@ public final class CodeIndex {
       boolean mayWrite,
       boolean setsNamedConstraints,
       boolean hasConstraintTrigger,
-      boolean observesLocks) {}
+      boolean observesLocks,
+      LockUse lockUse) {}
+
+  /**
+   * What the code that a statement can reach does with locks.
+   *
+   * @param locksQueriedTable whether one routine queries a table and then locks it
+   * @param isIncomplete whether dynamic SQL or new definitions can reach any other routine
+   */
+  public record LockUse(
+      boolean hasExceptionHandler,
+      boolean opensCursor,
+      boolean locksTable,
+      boolean locksQueriedTable,
+      boolean isIncomplete) {}
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
@@ -55,7 +69,9 @@ public final class CodeIndex {
    */
   private static final String DEFINITIONS =
       """
-      SELECT proname::text, coalesce(pg_get_function_sqlbody(p.oid), prosrc)
+      SELECT proname::text, concat(
+        CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN; CURSOR; LOCK;' END,
+        coalesce(pg_get_function_sqlbody(p.oid), prosrc))
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
         AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
@@ -63,6 +79,7 @@ public final class CodeIndex {
       SELECT v.relname::text, concat_ws(' ',
         CASE WHEN strpos(ev_action::text, ':funcid ' || 'pg_sequence_last_value'::regproc::oid || ' ') > 0
           THEN 'pg_sequences' END,
+        CASE WHEN ev_action::text ~ ':waitPolicy [12] ' THEN 'NOWAIT' END,
         (SELECT string_agg(DISTINCT concat_ws(' ',
            CASE WHEN refobjsubid = -1 THEN 'ctid' END,
            CASE refclassid
@@ -234,7 +251,13 @@ public final class CodeIndex {
         mayWrite,
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
         search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER),
-        observesLocks);
+        observesLocks,
+        new LockUse(
+            search.traits.contains(CodeWords.Trait.HAS_EXCEPTION_HANDLER),
+            search.traits.contains(CodeWords.Trait.OPENS_CURSOR),
+            search.traits.contains(CodeWords.Trait.LOCKS_TABLE),
+            search.traits.contains(CodeWords.Trait.LOCKS_QUERIED_TABLE),
+            search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE) || search.hasDynamicSql()));
   }
 
   private static String readText(Row row, int index) {

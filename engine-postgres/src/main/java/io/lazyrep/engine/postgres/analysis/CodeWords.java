@@ -29,7 +29,14 @@ final class CodeWords {
     /** It has a {@code ctid} in any other position, which can supply the value of a comparison. */
     SELECTS_ADDRESS,
     SETS_NAMED_CONSTRAINTS,
-    DEFINES_CONSTRAINT_TRIGGER
+    DEFINES_CONSTRAINT_TRIGGER,
+    HAS_EXCEPTION_HANDLER,
+    OPENS_CURSOR,
+    LOCKS_TABLE,
+    /** A {@code LOCK TABLE} names a table that an earlier query of the same text names. */
+    LOCKS_QUERIED_TABLE,
+    /** It can define code, or it has more than {@link CodeWords#MAX_TOKEN_COUNT} tokens. */
+    HAS_UNINDEXED_CODE
   }
 
   /** Bounds the time and memory for a statement with bulk data. */
@@ -42,6 +49,7 @@ final class CodeWords {
 
   private static final Set<String> COMPARISONS = Set.of("=", "in");
   private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
+  private static final Set<String> TYPE_PREFIXES = Set.of("constant", "pg_catalog", ".");
   private static final Set<String> TARGET_LIST_ENDS = Set.of("select", "from", "values", ";");
 
   private final Set<String> names = new HashSet<>();
@@ -62,8 +70,10 @@ final class CodeWords {
           addToken(tokens, index);
         }
         addTrait(Trait.MAKES_ADDRESS, names.contains("tid") && assignsStoredAddress(tokens));
+        addTrait(Trait.LOCKS_QUERIED_TABLE, names.contains("lock") && locksQueriedTable(tokens));
       }
     }
+    addTrait(Trait.HAS_UNINDEXED_CODE, remainingCount <= 0);
   }
 
   static CodeWords of(String text) {
@@ -136,6 +146,10 @@ final class CodeWords {
               next.equals("::")
                   && (previous.equals("=") || COMPARISONS.contains(getValue(tokens, index + 3))));
         }
+        case "when" -> addTrait(Trait.HAS_EXCEPTION_HANDLER, previous.equals("exception"));
+        case "cursor", "open" -> traits.add(Trait.OPENS_CURSOR);
+        case "lock" -> traits.add(Trait.LOCKS_TABLE);
+        case "create", "alter" -> traits.add(Trait.HAS_UNINDEXED_CODE);
         case "nowait" -> traits.add(Trait.OBSERVES_LOCKS);
         case "locked" -> addTrait(Trait.OBSERVES_LOCKS, previous.equals("skip"));
         case "constraints" ->
@@ -163,13 +177,19 @@ final class CodeWords {
     Set<String> statementWords = new HashSet<>();
     boolean isInTargetList = false;
     boolean assignsVariable = false;
+    int declarationStart = -1;
     for (int index = 0; index < tokens.size(); index++) {
       String value = getValue(tokens, index);
       statementWords.add(value);
       isInTargetList =
           value.equals("into") || (isInTargetList && !TARGET_LIST_ENDS.contains(value));
-      if (value.equals("tid")) {
-        variables.add(getValue(tokens, index - 1));
+      if (value.equals("declare") || (declarationStart >= 0 && value.equals(";"))) {
+        declarationStart = index + 1;
+      } else if (tokens.get(index).isWord("begin")) {
+        declarationStart = -1;
+      }
+      if (value.equals("tid") && isDeclaredType(tokens, declarationStart, index)) {
+        variables.add(getValue(tokens, declarationStart));
         assignsVariable = true;
       } else if (variables.contains(value)) {
         assignsVariable |= isInTargetList || getValue(tokens, index + 1).matches(":|:?=");
@@ -181,6 +201,40 @@ final class CodeWords {
         }
         statementWords.clear();
         assignsVariable = false;
+      }
+    }
+    return false;
+  }
+
+  /** {@code declarationStart} is the index of the variable's name, or -1 outside a declaration. */
+  private static boolean isDeclaredType(List<Token> tokens, int declarationStart, int index) {
+    return declarationStart >= 0
+        && declarationStart < index
+        && tokens.subList(declarationStart + 1, index).stream()
+            .allMatch(token -> TYPE_PREFIXES.contains(token.value()));
+  }
+
+  private static boolean locksQueriedTable(List<Token> tokens) {
+    Set<String> queriedNames = new HashSet<>();
+    boolean isInLock = false;
+    boolean isInLockMode = false;
+    boolean isInQuery = false;
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.isSymbol(";") || token.isWord("lock")) {
+        isInLock = token.isWord("lock");
+        isInLockMode = false;
+        isInQuery = false;
+      } else if (token.isWord("from") || token.isWord("table") || token.isWord("only")) {
+        isInQuery = !isInLock;
+      } else if (token.isWord("in") || token.isWord("nowait")) {
+        isInLockMode = isInLock;
+      } else if (token.isIdentifier() && !getValue(tokens, index + 1).equals(".")) {
+        if (isInQuery) {
+          queriedNames.add(token.value());
+        } else if (isInLock && !isInLockMode && queriedNames.contains(token.value())) {
+          return true;
+        }
       }
     }
     return false;

@@ -94,9 +94,13 @@ public final class SessionEffects {
     return flags.contains(Flag.MAY_PREPARE);
   }
 
-  /** Whether it can leave a cursor open for a later statement. */
+  /** Whether its text has a command that can leave a cursor open for a later statement. */
   public boolean mayOpenCursor() {
-    return flags.contains(Flag.MAY_OPEN_CURSOR) || hasDynamicSql();
+    return flags.contains(Flag.MAY_OPEN_CURSOR);
+  }
+
+  public boolean hasExceptionHandler() {
+    return flags.contains(Flag.HAS_EXCEPTION_HANDLER);
   }
 
   /** Whether it can make the results of {@code random()} in its backend predictable. */

@@ -90,6 +90,12 @@ public final class StatementAnalyzer {
     return StatementFacts.UNKNOWN;
   }
 
+  /** Tells from the names in a statement whether it can run NOWAIT or SKIP LOCKED. */
+  public CompletableFuture<Boolean> checkObservesLocks(StatementProfile profile) {
+    return schema.thenApply(
+        facts -> facts.code().findReach(profile, profile.statement().text()).observesLocks());
+  }
+
   /** Completes with the facts at the schema version that is current at that moment. */
   public CompletableFuture<StatementFacts> analyze(StatementProfile profile, Context context) {
     StatementShape shape = profile.shape();

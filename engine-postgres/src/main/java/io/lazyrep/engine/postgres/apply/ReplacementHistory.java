@@ -60,6 +60,15 @@ public final class ReplacementHistory {
       }
       return;
     }
+    for (int index = 1; index < steps.size(); index++) {
+      if (steps.get(index) instanceof Step.KeyChange change
+          && !isKeyUpdate.test(steps.get(index - 1))) {
+        Table table = catalog.findTable(change.table());
+        if (table != null) {
+          versions.putVersion(table.rootName(), inspectedVersion);
+        }
+      }
+    }
     Set<String> deletionRoots = new HashSet<>(0);
     Set<String> insertionRoots = new HashSet<>(0);
     for (Step.Rows rows : rowSteps) {

@@ -81,7 +81,7 @@ final class RowPlanner {
       } else if (step instanceof Step.Truncate truncate) {
         truncate.tables().forEach(coalescers::remove);
         calls.add(() -> new Call(buildTruncate(truncate), new Object[0]));
-      } else {
+      } else if (!(step instanceof Step.KeyChange)) {
         throw new IllegalStateException("a writeset has DDL but is not marked as a schema change");
       }
     }
@@ -109,7 +109,9 @@ final class RowPlanner {
    */
   Predicate<Step> findKeyUpdates(List<Step> steps, ApplyMode mode) {
     Set<Step> keyUpdates = Collections.newSetFromMap(new IdentityHashMap<>(0));
-    steps.stream()
+    IntStream.range(1, steps.size())
+        .filter(index -> steps.get(index) instanceof Step.KeyChange change && change.isSingleRow())
+        .mapToObj(index -> steps.get(index - 1))
         .filter(step -> step instanceof Step.Rows rows && isKeyUpdate(rows))
         .limit(mode == ApplyMode.DIRECT ? MAX_KEY_UPDATES : 0)
         .forEach(keyUpdates::add);
@@ -153,7 +155,7 @@ final class RowPlanner {
       } else if (step instanceof Step.Large large
           && !(large.record() instanceof LargeRecord.Commit)) {
         partCalls.add(() -> PartStore.createCall(large.record()));
-      } else {
+      } else if (!(step instanceof Step.KeyChange)) {
         return Optional.empty();
       }
     }

@@ -279,7 +279,7 @@ public final class CapturedChanges {
     }
     ConflictKeyBuilder keys =
         new ConflictKeyBuilder(catalog, events, changesSchema, snapshotVersion, statementVersions);
-    List<Step> allSteps = new ArrayList<>(steps.build().steps());
+    List<Step> allSteps = new ArrayList<>(steps.buildWithKeyChanges());
     allSteps.addAll(callEffects.getSequenceBounds());
     return new Draft(
         new Changes(allSteps),

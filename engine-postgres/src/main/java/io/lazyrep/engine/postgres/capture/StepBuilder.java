@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.ddl.DdlResolver;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,9 @@ final class StepBuilder {
 
   /** The step of each replicated DDL_END event. */
   private final Map<CaptureEvent, Step> ddlSteps = new HashMap<>();
+
+  /** The events of each {@link Step.Rows}, unless the transaction ran DDL. */
+  private final IdentityHashMap<Step, List<CaptureEvent>> eventsByStep = new IdentityHashMap<>();
 
   private final List<CaptureEvent> events;
   private final Step.IndexSettings indexSettings;
@@ -94,6 +98,19 @@ final class StepBuilder {
     return Step.IndexSettings.NONE;
   }
 
+  /** Like {@link #build}, with the {@link Step.KeyChange} steps. */
+  List<Step> buildWithKeyChanges() {
+    List<Step> allSteps = new ArrayList<>();
+    for (Step step : build().steps()) {
+      allSteps.add(step);
+      List<CaptureEvent> rowEvents = eventsByStep.get(step);
+      if (rowEvents != null && step instanceof Step.Rows rows) {
+        KeyChanges.findKeyChange(catalog, rows, rowEvents).ifPresent(allSteps::add);
+      }
+    }
+    return allSteps;
+  }
+
   Changes build() {
     for (CaptureEvent event : events) {
       long oid = event.relationOid();
@@ -142,6 +159,8 @@ final class StepBuilder {
           Step.Rows rows = buildRowStep(oid, rowEvents);
           if (changesSchema) {
             orderCheck.checkStep(oid, rows, mayInterruptDml);
+          } else {
+            eventsByStep.put(rows, rowEvents);
           }
           // An empty step remains, so that the certifier still checks the schema version of SET v =
           // v.

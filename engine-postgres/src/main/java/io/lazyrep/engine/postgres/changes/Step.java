@@ -17,6 +17,15 @@ public sealed interface Step {
   record Rows(TableName table, List<byte[]> deleted, List<byte[]> updated, List<byte[]> inserted)
       implements Step {}
 
+  /**
+   * Directly follows a {@link Rows} step in which an update can have changed a row's {@code
+   * Table.fixedFields}, so that the step does not link its old and new image. It changes nothing.
+   *
+   * @param isSingleRow whether that step has only one deletion and one insertion, of the same row
+   */
+  @Tag(0x4b3c)
+  record KeyChange(TableName table, boolean isSingleRow) implements Step {}
+
   /** Empties tables. It lists every partition and every referencing table. */
   @Tag(0xb988)
   record Truncate(List<TableName> tables) implements Step {}

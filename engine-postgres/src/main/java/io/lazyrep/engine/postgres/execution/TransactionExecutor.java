@@ -41,7 +41,9 @@ import io.lazyrep.engine.postgres.session.UserTypes;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -189,6 +191,13 @@ public final class TransactionExecutor {
       profile = profiles.findEntry(statement).profile;
     } catch (SqlErrorException exception) {
       return CompletableFuture.completedFuture(Analysis.UNKNOWN);
+    }
+    if (profile.shape() == null
+        && EnumSet.of(StatementKind.PROCEDURAL, StatementKind.QUERY, StatementKind.DML)
+            .contains(profile.kind())) {
+      return analyzer
+          .checkObservesLocks(profile)
+          .thenApply(observesLocks -> observesLocks ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN);
     }
     return analyzer
         .analyze(profile, new AnalysisContext(findSettings(state, state.settings()), pool))

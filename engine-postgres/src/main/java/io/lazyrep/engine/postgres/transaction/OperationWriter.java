@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Signature;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
@@ -125,7 +126,8 @@ public final class OperationWriter {
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
       statementVersions =
-          new StatementVersions(executor, context, connection, start.readVersions());
+          new StatementVersions(
+              executor, context, connection, start.readVersions(), start.isPinned());
       if (start.isAtHome() || !start.isReadOnly()) {
         replacedRowCheck = new ReplacedRowCheck(executor, backend, start.isPinned());
       }
@@ -282,20 +284,26 @@ public final class OperationWriter {
       return;
     }
     snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
+    CodeIndex.Reach reach =
+        facts.isOpaque()
+            ? executor.getSchemaFacts().code().findReach(profile, findExecutedText(profile))
+            : null;
     if (statementVersions != null) {
+      if (reach != null && profile.canRunCode()) {
+        statementVersions.addReachableCode(reach.lockUse());
+        if (replacedRowCheck != null) {
+          replacedRowCheck.addReachableCode(reach.lockUse());
+        }
+      }
       statementVersions.addStatement(profile, facts, !effects.isParsingAltered());
     }
     if (!facts.isPlainRead()) {
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
     }
-    if (facts.isOpaque()) {
+    if (reach != null) {
       effects
           .getReachableCode()
-          .beforeStatement(
-              profile,
-              operation,
-              executor.getSchemaFacts().code().findReach(profile, findExecutedText(profile)),
-              createHiddenHandler(index));
+          .beforeStatement(profile, operation, reach, createHiddenHandler(index));
     }
     effects.getTrace().beforeStatement(profile, operation, facts.isOpaque());
     if (profile.kind() == StatementKind.COPY_IN) {

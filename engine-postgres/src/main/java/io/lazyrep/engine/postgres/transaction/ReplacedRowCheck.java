@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
@@ -37,6 +38,7 @@ final class ReplacedRowCheck {
   private final TransactionExecutor executor;
   private final PooledBackend backend;
   private final boolean isPinned;
+  private final long startSchemaEpoch;
   private final LatestTableVersions replacements;
   private final Map<String, OpenPortal> openPortals = new HashMap<>(0);
 
@@ -45,6 +47,11 @@ final class ReplacedRowCheck {
 
   private final Set<String> runTables = new HashSet<>();
   private boolean hasOpaqueStatement;
+
+  // The union of the CodeIndex.LockUse of its statements, whose code can also run in later ones.
+  private boolean reachesExceptionHandler;
+  private boolean reachesCursor;
+  private boolean reachesAnyRoutine;
 
   /** The version of the first statement that can have opened a cursor. */
   private long cursorVersion = NO_VERSION;
@@ -61,6 +68,8 @@ final class ReplacedRowCheck {
     this.executor = executor;
     this.backend = backend;
     this.isPinned = isPinned;
+    startSchemaEpoch = executor.getSchemaEpoch();
+    reachesAnyRoutine = executor.isSchemaChanging();
     replacements = executor.getDatabase().getReplacements().getVersions();
   }
 
@@ -73,11 +82,18 @@ final class ReplacedRowCheck {
     mayHaveReleasedLocks = false;
   }
 
+  /** Must precede {@link #addStatement} for a statement with unknown tables. */
+  void addReachableCode(CodeIndex.LockUse lockUse) {
+    reachesExceptionHandler |= lockUse.hasExceptionHandler();
+    reachesCursor |= lockUse.opensCursor();
+    reachesAnyRoutine |= lockUse.isIncomplete();
+  }
+
   /** Must precede the Bind of each statement to {@code portal}. */
   void addStatement(String portal, StatementProfile profile, StatementFacts facts) {
     openPortals.remove(portal);
     mayHaveReleasedLocks |=
-        profile.effects().mayReleaseLocks()
+        profile.effects().hasExceptionHandler()
             || (isRunOpaque && profile.kind() == StatementKind.ROLLBACK_TO);
     if (facts.isPlainRead() || profile.kind() == StatementKind.LOCK) {
       return;
@@ -95,7 +111,8 @@ final class ReplacedRowCheck {
       runVersion = Math.min(runVersion, cursorVersion);
       openPortals.values().forEach(open -> runVersion = Math.min(runVersion, open.version()));
       if (profile.effects().mayOpenCursor()
-          || (profile.canRunCode() && hasRoutine(SessionEffects::mayOpenCursor))) {
+          || (profile.canRunCode()
+              && (reachesCursor || hasRoutine(SessionEffects::mayOpenCursor)))) {
         cursorVersion = Math.min(cursorVersion, version);
       }
     }
@@ -155,7 +172,7 @@ final class ReplacedRowCheck {
         .connection
         .query(
             "SELECT lazyrep_internal.list_row_lock_relations($1::pg_catalog.bool)",
-            hasRoutine(SessionEffects::mayReleaseLocks))
+            reachesExceptionHandler || hasRoutine(SessionEffects::hasExceptionHandler))
         .thenAccept(
             result -> {
               mayHaveReleasedLocks = result.rows().stream().anyMatch(row -> row.getLong(0) == 0);
@@ -181,6 +198,7 @@ final class ReplacedRowCheck {
         || runTables.stream().anyMatch(table -> replacements.getVersion(table) > runVersion);
   }
 
+  /** Whether a routine that {@link #addReachableCode} has missed can satisfy {@code predicate}. */
   private boolean hasRoutine(Predicate<SessionEffects> predicate) {
     return isPinned
         // The facts of routines are outdated from the start of a global schema change to its end.
@@ -188,6 +206,7 @@ final class ReplacedRowCheck {
         || (executor.isSchemaChanging()
             && executor.getDefinitionChanges().getGlobalEpoch() == executor.getSchemaEpoch())
         || predicate.test(backend.code.privateEffects)
-        || predicate.test(executor.getSchemaFacts().routines().effects());
+        || ((reachesAnyRoutine || executor.getSchemaEpoch() != startSchemaEpoch)
+            && predicate.test(executor.getSchemaFacts().routines().effects()));
   }
 }

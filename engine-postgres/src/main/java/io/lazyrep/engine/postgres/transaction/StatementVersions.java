@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.transaction;
 import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.CallEffects;
@@ -49,6 +50,12 @@ final class StatementVersions {
 
   private boolean hasRolledBackToSavepoint;
 
+  /** Whether its statements can run a {@code LOCK TABLE} in a routine. */
+  private boolean reachesTableLock;
+
+  /** Whether such a lock can follow a read of its table in the same statement. */
+  private boolean locksQueriedTable;
+
   /**
    * {@code LOCK TABLE} reads no row, so its tables count from the next statement, which sees the
    * commits that the lock has waited for.
@@ -59,7 +66,10 @@ final class StatementVersions {
       TransactionExecutor executor,
       AnalysisContext context,
       BackendConnection connection,
-      Map<String, Long> detachedReads) {
+      Map<String, Long> detachedReads,
+      boolean isPinned) {
+    // CodeIndex lacks the temporary routines of a pinned session.
+    reachesTableLock = isPinned;
     detachedReads.forEach(
         (table, version) ->
             detachedReadVersions.addTables(
@@ -78,9 +88,7 @@ final class StatementVersions {
       return;
     } else if (profile.kind() == StatementKind.LOCK) {
       followsTableLock = true;
-      if (!readVersions.isEmpty() || !unanalyzedStatements.isEmpty()) {
-        enqueueReadTableQuery();
-      }
+      enqueueReadTableQuery();
       return;
     }
     hasRolledBackToSavepoint |= profile.kind() == StatementKind.ROLLBACK_TO;
@@ -101,7 +109,19 @@ final class StatementVersions {
     }
   }
 
+  /** Must precede {@link #addStatement} for a statement that can run code. */
+  void addReachableCode(CodeIndex.LockUse lockUse) {
+    reachesTableLock |= lockUse.locksTable() || lockUse.isIncomplete();
+    locksQueriedTable |= lockUse.locksQueriedTable();
+    if (reachesTableLock) {
+      enqueueReadTableQuery();
+    }
+  }
+
   private void enqueueReadTableQuery() {
+    if (readVersions.isEmpty() && unanalyzedStatements.isEmpty()) {
+      return;
+    }
     connection
         .enqueue(
             "SELECT lazyrep_internal.list_unprotected_reads($1::pg_catalog.bool)",
@@ -143,7 +163,8 @@ final class StatementVersions {
       String rootName = executor.getDatabase().getCatalog().getRootName(access.table());
       // ConflictKeyBuilder gives DDL and TRUNCATE a later version unless their table was queried.
       boolean isRead =
-          tablesReadBeforeLock.contains(rootName)
+          locksQueriedTable
+              || tablesReadBeforeLock.contains(rootName)
               || (access.stableSinceVersion() <= writeset.snapshotVersion()
                   && !changes.canCommitInPlace());
       long version =

@@ -1,0 +1,37 @@
+package io.lazyrep.dispatcher.transaction;
+
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+
+/**
+ * Decides whether a later batch of one transaction at READ COMMITTED needs only the tables of its
+ * analyses. Earlier statements can change name resolution, and defer triggers until the commit.
+ */
+final class StatementFreshness {
+  private long firstSchemaVersion = Long.MAX_VALUE;
+  private boolean hasUnknownTables;
+  private boolean hasWrite;
+  private boolean isLastBatchPlainRead;
+
+  /** Must precede each batch at any isolation level, because a later one can change the level. */
+  void addBatch(Freshness freshness, Batch batch, long schemaVersion, boolean isReadCommitted) {
+    firstSchemaVersion = Math.min(firstSchemaVersion, schemaVersion);
+    // An earlier statement can have run under another definition than its analysis had.
+    hasUnknownTables |= schemaVersion > firstSchemaVersion;
+    isLastBatchPlainRead = !batch.resumesPortal();
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (!statement.touchesNoTable()) {
+        Analysis analysis = isReadCommitted ? freshness.findAnalysis(statement) : null;
+        hasUnknownTables |= analysis == null || analysis.tables() == null;
+        isLastBatchPlainRead &= analysis != null && analysis.isPlainRead();
+      }
+    }
+    hasWrite |= !isLastBatchPlainRead;
+  }
+
+  /** Whether the last batch waits for all tables. {@code finish} tells that it commits. */
+  boolean needsAllTables(boolean finish) {
+    return hasUnknownTables || !isLastBatchPlainRead || (finish && hasWrite);
+  }
+}
