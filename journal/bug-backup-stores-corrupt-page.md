@@ -12,17 +12,24 @@ comparison, and replaced the intact backup and the log. After the replicas lost 
 | bytes | check |
 |---|---|
 | A page of a table or index | Its checksum. A failing page is read again for 2 s, because a read can overlap a write. Its LSN excuses nothing, because that can be what is corrupt. |
-| A page of zeros | The server's own copy must be new, or changed since the backup began. |
+| A page of zeros | The server's own copy must be new, or changed since the backup began. A B-tree with a new page must pass `amcheck`. |
+| A page that the server has cached | Its LSN on disk must not be older than the cached one, unless the page has changed since the backup began. |
 | The control file | Its CRC. |
 | The WAL | `pg_waldump` reads the image's range. |
 
 A failed check closes the image, and a corrupt page has the source rebuilt. The first check of zero pages queried their
 rows. It missed indexes, and planned a client's index expressions as the superuser, so it now uses `pageinspect`.
 
-**Not covered.** Files without a checksum, such as `pg_xact`, and a lost write that leaves an older valid page on disk
-while the newer one is cached. Both need a server that starts on the copy, and certifiers have none. The only replica of
+A model that retested this fix found two more losses: a lost write that leaves an older valid page on disk while the
+newer one is cached, and a zeroed index page that is not cached. The LSN comparison and `amcheck` cover them.
+
+**Not covered.** Files without a checksum, such as `pg_xact`, and two faults of an uncached index page: a lost write,
+and zeros in an index that is no B-tree (`durability_backup_stores_zeroed_gin_page.py`). They
+need a server that starts on the copy, and certifiers have none. The only replica of
 a cluster has no witness, so a zeroed page that is not cached passes there.
 
-**Cost (reasoned).** One checksum for each copied page, and a second read of the image's WAL.
+**Cost (reasoned).** One checksum for each copied page, and a second read of the image's WAL and of the cached pages.
+DDL on a B-tree's table waits for its check.
 
-**Tests.** `PostgresImageTest` has each fault. `durability_backup_stores_corrupt_page.py` failed before the fix.
+**Tests.** `PostgresImageTest` has each fault. `durability_backup_stores_corrupt_page.py` failed before the fix, and
+so did the retest's two scripts, whose faults that class now has.

@@ -1,7 +1,9 @@
 package io.lazyrep.engine.postgres.backup;
 
 import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.engine.postgres.server.PostgresServer;
@@ -15,6 +17,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -47,6 +51,23 @@ final class PageVerifier {
           AND pg_relation_filepath(c.oid::regclass) = $2::text
           AND number < pg_relation_size(c.oid::regclass) / $4::int8)
       SELECT number, lsn FROM pages WHERE pg_relation_filepath(to_regclass(name)) = $2::text""";
+
+  private static final String LIST_CACHED_PAGES =
+      """
+      SELECT CASE WHEN database_id = '0' THEN concat('global/', file_node)
+          ELSE concat('base/', database_id, '/', file_node) END,
+        concat(file_node), concat(array_agg(page_number ORDER BY page_number))
+      FROM lazyrep_internal.list_buffers() WHERE fork_number = '0'
+      GROUP BY database_id, file_node, page_number / $1::int8""";
+
+  private static final String CHECK_BTREE =
+      """
+      SELECT lazyrep_internal.check_btree(c.oid::regclass)
+      FROM pg_class c JOIN pg_index ON indexrelid = c.oid JOIN pg_am a ON a.oid = relam
+      WHERE c.oid = pg_filenode_relation('0', $1::oid)::oid AND amname = 'btree' AND indisvalid
+        AND pg_relation_filepath(c.oid::regclass) = $2::text""";
+
+  private static final String INDEX_CORRUPTED = "XX002";
 
   /** Reads a file of the image. The result is shorter if the file has been truncated. */
   interface FileReader {
@@ -132,7 +153,7 @@ final class PageVerifier {
   /**
    * A page of zeros has no checksum, and is valid if it is new. Fails with {@link
    * EngineCorruptionException} if the server has content in such a page that the WAL does not
-   * restore.
+   * restore, or if a B-tree refers to it.
    */
   synchronized CompletableFuture<Void> checkZeroPages() {
     Map<RelationFile, BitSet> pageNumbers = Map.copyOf(zeroPageNumbers);
@@ -149,28 +170,107 @@ final class PageVerifier {
                 Collectors.groupingBy(
                     number -> number / MAX_QUERY_PAGES,
                     Collectors.mapping(String::valueOf, Collectors.joining(",", "{", "}"))));
+    AtomicBoolean hasUninitializedPage = new AtomicBoolean();
     return Futures.forEachInOrder(
-        arrays.values(),
-        array ->
-            readPageLsns(file, array, 1)
-                .thenAccept(pages -> pages.rows().forEach(page -> requireNewPage(file, page))));
+            arrays.values(),
+            array ->
+                readPageLsns(file, array)
+                    .thenAccept(
+                        pages -> {
+                          for (Row page : pages.rows()) {
+                            requireNewPage(file, page);
+                            if (parseLsn(page.getBytes(1)) == 0) {
+                              hasUninitializedPage.set(true);
+                            }
+                          }
+                        }))
+        .thenCompose(
+            checked ->
+                hasUninitializedPage.get()
+                    ? checkBtree(file)
+                    : CompletableFuture.completedFuture(null));
+  }
+
+  /** A crash can leave an unused page of zeros in an intact index. Ignores other relations. */
+  private CompletableFuture<Void> checkBtree(RelationFile file) {
+    return queryRelation(() -> connection.query(CHECK_BTREE, file.fileNode(), file.path()), 1)
+        .thenRun(() -> {});
+  }
+
+  /**
+   * A write that the disk has lost leaves an older page with a valid checksum. Fails with {@link
+   * EngineCorruptionException} if the server's buffers hide such a page from queries.
+   */
+  CompletableFuture<Void> checkCachedPages(DiskQueue disk) {
+    return connection
+        .query(LIST_CACHED_PAGES, MAX_QUERY_PAGES)
+        .thenCompose(
+            ranges ->
+                Futures.forEachInOrder(ranges.rows(), range -> checkCachedRange(range, disk)));
+  }
+
+  private CompletableFuture<Void> checkCachedRange(Row range, DiskQueue disk) {
+    RelationFile file = new RelationFile(range.getString(0), range.getString(1));
+    return readPageLsns(file, range.getString(2))
+        .thenCompose(
+            pages ->
+                disk.perform(
+                    () -> {
+                      for (Row page : pages.rows()) {
+                        requireWrittenPage(file, page.getLong(0), parseLsn(page.getBytes(1)));
+                      }
+                    }));
+  }
+
+  /** The WAL has a full copy of each page that has changed after {@link #startLsn}. */
+  private void requireWrittenPage(RelationFile file, long pageNumber, long cachedLsn)
+      throws IOException {
+    if (cachedLsn > startLsn) {
+      return;
+    }
+    long segmentIndex = pageNumber / segmentPages;
+    String path =
+        PostgresServer.DATA + "/" + file.path() + (segmentIndex == 0 ? "" : "." + segmentIndex);
+    long offset = pageNumber % segmentPages * pageBytes;
+    long storedLsn = parseLsn(Arrays.copyOf(readRange(path, offset, pageBytes), Long.BYTES));
+    // The LSN is 0 after a concurrent truncation, and for a page that checkZeroPages covers.
+    if (storedLsn != 0 && storedLsn < cachedLsn) {
+      throw new EngineCorruptionException(
+          "block %d of relation %s is outdated on disk".formatted(pageNumber, file.path()));
+    }
+  }
+
+  private CompletableFuture<QueryResult> readPageLsns(RelationFile file, String pageNumbers) {
+    return queryRelation(
+        () ->
+            connection.query(READ_PAGE_LSNS, file.fileNode(), file.path(), pageNumbers, pageBytes),
+        1);
   }
 
   /** The query fails if the relation is dropped, renamed or truncated meanwhile. */
-  private CompletableFuture<QueryResult> readPageLsns(
-      RelationFile file, String pageNumbers, int attempt) {
-    return connection
-        .query(READ_PAGE_LSNS, file.fileNode(), file.path(), pageNumbers, pageBytes)
+  private CompletableFuture<QueryResult> queryRelation(
+      Supplier<CompletableFuture<QueryResult>> query, int attempt) {
+    return query
+        .get()
         .exceptionallyCompose(
-            failure ->
-                attempt < MAX_QUERY_ATTEMPTS
-                    ? readPageLsns(file, pageNumbers, attempt + 1)
-                    : CompletableFuture.failedFuture(failure));
+            failure -> {
+              if (Futures.unwrap(failure) instanceof PostgresException error
+                  && error.getSqlState().equals(INDEX_CORRUPTED)) {
+                throw new EngineCorruptionException(String.valueOf(error.getMessage()));
+              }
+              return attempt < MAX_QUERY_ATTEMPTS
+                  ? queryRelation(query, attempt + 1)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private static long parseLsn(byte[] pageHeader) {
+    ByteBuffer halves = ByteBuffer.wrap(pageHeader).order(ByteOrder.nativeOrder());
+    return ((long) halves.getInt() << Integer.SIZE) | Integer.toUnsignedLong(halves.getInt());
   }
 
   private void requireNewPage(RelationFile file, Row page) {
-    ByteBuffer halves = ByteBuffer.wrap(page.getBytes(1)).order(ByteOrder.nativeOrder());
-    long lsn = ((long) halves.getInt() << Integer.SIZE) | Integer.toUnsignedLong(halves.getInt());
+    long lsn = parseLsn(page.getBytes(1));
     if (lsn != 0 && lsn <= startLsn) {
       throw new EngineCorruptionException(
           "block %d of relation %s has only zeros on disk".formatted(page.getLong(0), file.path()));

@@ -114,8 +114,10 @@ public final class PostgresImage implements EngineImage {
 
   @Override
   public CompletableFuture<Void> endBaseCopy() {
-    return Objects.requireNonNull(pages)
-        .checkZeroPages()
+    PageVerifier verifier = Objects.requireNonNull(pages);
+    return verifier
+        .checkCachedPages(disk)
+        .thenCompose(checked -> verifier.checkZeroPages())
         .thenCompose(
             checked -> disk.perform(() -> memoryFiles.put(CONTROL_FILE, readControlFile())))
         .thenCompose(

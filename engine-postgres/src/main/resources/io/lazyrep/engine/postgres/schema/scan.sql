@@ -123,3 +123,16 @@ $$;
 -- contrib module pageinspect, which only a superuser can call. CREATE EXTENSION would show in pg_dump.
 CREATE OR REPLACE FUNCTION lazyrep_internal.read_page(relation_name text, page_number int8)
 RETURNS bytea LANGUAGE C STRICT AS '$libdir/pageinspect', 'get_raw_page_1_9';
+
+-- Lists the pages in the server's buffers, with the function of the contrib module pg_buffercache.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_buffers()
+RETURNS TABLE (buffer_id int, file_node oid, tablespace_id oid, database_id oid, fork_number int2,
+    page_number int8, is_dirty boolean, usage_count int2, pin_count int)
+LANGUAGE C AS '$libdir/pg_buffercache', 'pg_buffercache_pages';
+
+-- Fails if a reachable page of a B-tree is corrupt, with the function of the contrib module amcheck. It
+-- evaluates no index expression.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_btree(index_id regclass)
+RETURNS void LANGUAGE C STRICT AS '$libdir/amcheck', 'bt_index_check';
+
+REVOKE ALL ON FUNCTION lazyrep_internal.list_buffers, lazyrep_internal.check_btree FROM PUBLIC;

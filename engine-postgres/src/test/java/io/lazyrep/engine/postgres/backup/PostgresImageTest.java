@@ -15,6 +15,7 @@ import io.lazyrep.replica.engine.EngineImage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each fault changes a file while the server's buffers hold the intact content. */
+/** Each fault changes a file of a running server. */
 class PostgresImageTest {
   private static final int PAGE_BYTES = 8192;
 
@@ -68,6 +69,15 @@ class PostgresImageTest {
         """
         CREATE TABLE seats (id int PRIMARY KEY) WITH (autovacuum_enabled = off);
         INSERT INTO seats SELECT generate_series(1, 1000)""");
+    startImage();
+  }
+
+  private void reopenImage() {
+    server.getEventLoop().execute(image::close);
+    startImage();
+  }
+
+  private void startImage() {
     image =
         server.await(
             () ->
@@ -107,6 +117,43 @@ class PostgresImageTest {
     assertThatThrownBy(this::copyImage)
         .isInstanceOf(EngineCorruptionException.class)
         .hasMessageContaining("has only zeros on disk");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seats", "seats_pkey"})
+  void refusesAPageWhoseLastWriteWasLost(String relation) throws IOException {
+    String path = getRelationPath(relation);
+    byte[] oldContent = Files.readAllBytes(directory.resolve("data").resolve(path));
+    executeScript("INSERT INTO seats VALUES (1001)");
+    reopenImage();
+    changeFile(path, 0, oldContent.length, content -> oldContent);
+
+    assertThatThrownBy(this::copyImage)
+        .isInstanceOf(EngineCorruptionException.class)
+        .hasMessageContaining("is outdated on disk");
+  }
+
+  /** CREATE INDEX bypasses the server's buffers. */
+  @Test
+  void refusesAnUncachedIndexPageOfZeros() throws IOException {
+    executeScript("CREATE INDEX uncached ON seats (id)");
+    reopenImage();
+    changeFile(getRelationPath("uncached"), PAGE_BYTES, PAGE_BYTES, page -> new byte[PAGE_BYTES]);
+
+    assertThatThrownBy(this::copyImage)
+        .isInstanceOf(EngineCorruptionException.class)
+        .hasMessageContaining("unexpected zero page at block 1");
+  }
+
+  @Test
+  void acceptsAnUnusedIndexPageOfZeros() throws IOException {
+    Files.write(
+        directory.resolve("data").resolve(getRelationPath("seats_pkey")),
+        new byte[PAGE_BYTES],
+        StandardOpenOption.APPEND);
+    reopenImage();
+
+    assertThat(copyImage()).extracting(ImageFile::path).contains("data/backup_label");
   }
 
   @Test
