@@ -10,9 +10,15 @@ of 2", and the backup that would replace the segment found no replica in service
 **Fix.** If a certifier lacks that record, its reply carries the committed position. That hash verifies a replica at the
 same version, and otherwise the next writeset does, whose running hash covers the replica's.
 
-**Not covered.** A replica that lacks a lost version waits for the next base backup.
+A model that retested this fix found a circular wait with two replicas: one that lacked a lost version waited for the
+next base backup, which needs both. The replay of a rebuild ended there too. Now, once every certifier has reported
+the version as missing five times, the replica leaves service. If a peer serves, it is rebuilt from a source that
+includes the version. Otherwise it keeps its data.
+
+**Not covered.** The only peer is copied without a comparison. While a certifier is down, the replica waits for it.
 
 **Cost.** One field in a message.
 
 **Test.** `suspected_corrupt_segment_blocks_replica_start.py`, which failed before. It now also starts a replica after a
-later commit.
+later commit. `durability_lagging_replica_waits_for_corrupt_segment.py` and
+`durability_rebuild_waits_for_corrupt_segment.py` show the circular wait, and `SourceSelectorTest` has the sources.

@@ -535,6 +535,25 @@ public final class ReplicaAgent {
       onEngineFailure(cause);
     }
 
+    /** Keeps the data unless a peer serves, which a replica without {@code version} must not. */
+    @Override
+    public void onLostVersion(long version) {
+      String reason = "no certifier can read version " + version;
+      if (isServing) {
+        onEngineFailure(new EngineUnavailableException(reason));
+        return;
+      }
+      lastFailure = reason;
+      rebuilder.checkRebuildHelps(
+          () -> {
+            if (applier != null && appliedVersion.get() < version) {
+              rebuilder.recordLostVersion(version);
+              requestRebuild(new RebuildCause(reason, RebuildCause.Kind.TRUNCATED));
+            }
+          },
+          () -> {});
+    }
+
     @Override
     public void onUnavailable(RebuildCause cause) {
       requestRebuild(cause);

@@ -55,6 +55,9 @@ public final class StreamApplier implements CertifierClient.StreamListener {
 
     /** The log cannot bring the engine's data up to date. */
     void onUnavailable(RebuildCause cause);
+
+    /** See {@link CertifierClient.StreamListener#onLostVersion}. */
+    void onLostVersion(long version);
   }
 
   /** An open snapshot and the state that it shows. */
@@ -198,6 +201,11 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     if (incompleteBatchEnd == null) {
       listener.onCommittedVersion(version);
     }
+  }
+
+  @Override
+  public void onLostVersion(long version) {
+    listener.onLostVersion(version);
   }
 
   @Override

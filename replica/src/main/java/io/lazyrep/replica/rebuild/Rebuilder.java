@@ -109,6 +109,11 @@ public final class Rebuilder {
     selector.recordRecovery();
   }
 
+  /** Restricts the next rebuild to sources that include {@code version}, which the log lacks. */
+  public void recordLostVersion(long version) {
+    selector.recordLostVersion(version);
+  }
+
   public void rebuildData(RebuildCause cause, Engine engine, Listener listener) {
     LOG.warn("rebuilding: {}", cause.reason());
     setDetail(cause, () -> "looking for a source");

@@ -40,6 +40,9 @@ final class SourceSelector {
   /** The version of the last backup, or 0, after which the replica has not entered service. */
   private long replayStartVersion = NO_REPLAY;
 
+  /** A version that no certifier can read, or 0. */
+  private long lostVersion;
+
   /** Returns the usable sources, the best first. Ties keep the order of {@code offers}. */
   List<Source> listSources(
       Map<String, Offer> offers, List<String> certifierIds, RebuildCause.Kind kind) {
@@ -52,6 +55,7 @@ final class SourceSelector {
     List<Backup> backups = new ArrayList<>();
     offers.forEach(
         (id, offer) -> offer.backups().forEach(image -> backups.add(new Backup(id, image))));
+    backups.removeIf(backup -> getVersion(backup.manifest()) < lostVersion);
     backups.sort(Comparator.comparingLong(backup -> -getVersion(backup.manifest())));
     long certifierCount = certifierIds.stream().filter(offers::containsKey).count();
     boolean hasMajority = certifierCount > certifierIds.size() / 2;
@@ -64,7 +68,8 @@ final class SourceSelector {
     backups.stream()
         .filter(backup -> getVersion(backup.manifest()) > replayStartVersion)
         .forEach(sources::add);
-    boolean isLogComplete = backups.isEmpty() && hasMajority && kind != RebuildCause.Kind.TRUNCATED;
+    boolean isLogComplete =
+        backups.isEmpty() && hasMajority && lostVersion == 0 && kind != RebuildCause.Kind.TRUNCATED;
     if (isLogComplete && !hasReplayFailed()) {
       sources.add(new EmptyDatabase());
     }
@@ -105,8 +110,13 @@ final class SourceSelector {
     replayStartVersion = version;
   }
 
+  void recordLostVersion(long version) {
+    lostVersion = version;
+  }
+
   /** Called when the replica enters service. */
   void recordRecovery() {
+    lostVersion = 0;
     replayStartVersion = NO_REPLAY;
     failureCounts.clear();
   }

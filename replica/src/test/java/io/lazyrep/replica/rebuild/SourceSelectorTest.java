@@ -51,6 +51,18 @@ class SourceSelectorTest {
     assertThat(listSources(offers)).containsExactly(new Backup("certifier-1", IMAGE));
   }
 
+  @Test
+  void selectsNoSourceBeforeALostVersion() {
+    selector.recordLostVersion(7);
+    assertThat(listSources(Map.of("certifier-1", WITH_BACKUP)))
+        .containsExactly(new Backup("certifier-1", IMAGE));
+
+    selector.recordLostVersion(8);
+    assertThat(listSources(Map.of("certifier-1", WITH_BACKUP))).isEmpty();
+    assertThat(listSources(Map.of("certifier-1", WITH_BACKUP, "replica-1", REPLICA)))
+        .containsExactly(new Peer("replica-1", false));
+  }
+
   private List<Source> listSources(Map<String, Offer> offers) {
     return selector.listSources(
         new TreeMap<>(offers), List.of("certifier-1"), RebuildCause.Kind.DAMAGED);

@@ -58,6 +58,9 @@ public interface CertifierClient extends AutoCloseable {
     /** A source reported its committed version. Sent on connection and periodically. */
     void onCommittedVersion(long version);
 
+    /** No certifier can read {@code version}, the next one. Repeats while the stream retries. */
+    default void onLostVersion(long version) {}
+
     /** The log no longer holds the next version, or holds another history. The stream has ended. */
     void onUnavailable(String reason, boolean isOtherHistory);
   }

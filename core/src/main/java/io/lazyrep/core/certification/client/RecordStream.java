@@ -29,6 +29,9 @@ public final class RecordStream implements CertifierClient.Subscription {
 
   private static final int MAX_SILENT_TICKS = 150;
 
+  /** A record is lost once every source has reported it as missing this often in a row. */
+  private static final int MAX_MISSING_REPORTS = 5;
+
   /** Receives the events of the stream. Each method may cancel it. */
   public interface Listener {
     void onRecords(List<LogRecord> records);
@@ -44,6 +47,9 @@ public final class RecordStream implements CertifierClient.Subscription {
       return false;
     }
 
+    /** Every source lacks the next record, which is retained. Repeats while the stream retries. */
+    default void onLostRecord() {}
+
     /** The next record was truncated. The listener must cancel the stream or call {@link #seek}. */
     void onTruncated(long retainedVersion);
   }
@@ -54,6 +60,7 @@ public final class RecordStream implements CertifierClient.Subscription {
     private long leaderTerm = -1;
     private long lastMessageTick;
     private long penaltyEndTick;
+    private int missingReportCount;
 
     void send(StreamRequest request) {
       if (link != null) {
@@ -88,7 +95,12 @@ public final class RecordStream implements CertifierClient.Subscription {
           listener.onTruncated(missing.retainedVersion());
         } else if (!listener.trySkipMissingRecord(missing.committedPosition())) {
           penaltyEndTick = tick + PENALTY_TICKS;
+          missingReportCount++;
           selectSource();
+          if (sources.stream().allMatch(node -> node.missingReportCount >= MAX_MISSING_REPORTS)) {
+            resetMissingReports();
+            listener.onLostRecord();
+          }
         }
       }
     }
@@ -149,6 +161,7 @@ public final class RecordStream implements CertifierClient.Subscription {
   /** Continues at {@code newCursor}. */
   public void seek(LogCursor newCursor) {
     cursor = newCursor;
+    resetMissingReports();
     if (source != null) {
       subscribe(source);
     } else {
@@ -156,7 +169,12 @@ public final class RecordStream implements CertifierClient.Subscription {
     }
   }
 
+  private void resetMissingReports() {
+    sources.forEach(node -> node.missingReportCount = 0);
+  }
+
   private void onRecords(StreamResponse.Records message) {
+    resetMissingReports();
     cursor = message.nextCursor();
     stalledTicks = 0;
     for (LogRecord record : message.records()) {

@@ -112,6 +112,11 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
   }
 
   @Override
+  public void onLostRecord() {
+    listener.onLostVersion(position.version() + 1);
+  }
+
+  @Override
   public void onTruncated(long retainedVersion) {
     fail(
         "the log starts at version %d, after version %d"
