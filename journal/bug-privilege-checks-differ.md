@@ -12,3 +12,8 @@ Found by a model that tested the guards.
 
 `lastval` costs one more call of the agent (reasoned). The tests are in `RolesTest`, and
 `DdlReplicationTest.swapsTheNamesOfRoles`.
+
+A model that retested the fix found that each notification copied the whole setting, so 10,000 exceeded a timeout of 10 s.
+Those of a read-only subtransaction also arrived after its parent's later ones. The lists now merge like the digits of a
+binary counter, which copies n values in n log n time (reasoned), and later notifications join them.
+`RolesTest.notificationsOfAReadOnlySubtransactionKeepTheirOrder` checks the order, and asserts no speed.

@@ -11,6 +11,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.postgresql.PGConnection;
@@ -51,6 +52,27 @@ class RolesTest {
     // Each event loop of the dispatcher has its own cache.
     for (int loginCount = 0; loginCount < 40; loginCount++) {
       assertThat(findLoginState("contractor", 1)).isEqualTo("28P01");
+    }
+  }
+
+  @Test
+  void refusesALoginAfterRevokeConnect() throws SQLException {
+    for (String user : List.of("team_lead", "direct", "cascaded")) {
+      cluster.execute("CREATE USER " + user + " PASSWORD 'secret'");
+    }
+    cluster.execute(
+        "REVOKE CONNECT ON DATABASE lazyrep FROM PUBLIC",
+        "GRANT CONNECT ON DATABASE lazyrep TO team_lead WITH GRANT OPTION");
+    try (Connection grantor = connectAs("team_lead")) {
+      execute(grantor, "GRANT CONNECT ON DATABASE lazyrep TO direct, cascaded");
+      assertThat(findLoginState("direct", 2)).isEqualTo("00000");
+      execute(grantor, "REVOKE CONNECT ON DATABASE lazyrep FROM direct");
+      assertThat(findLoginState("direct", 2)).isEqualTo("28P01");
+      assertThat(findLoginState("cascaded", 2)).isEqualTo("00000");
+      cluster.execute("REVOKE CONNECT ON DATABASE lazyrep FROM team_lead CASCADE");
+      assertThat(findLoginState("cascaded", 2)).isEqualTo("28P01");
+    } finally {
+      cluster.execute("GRANT CONNECT ON DATABASE lazyrep TO PUBLIC");
     }
   }
 
@@ -148,14 +170,37 @@ class RolesTest {
       execute(
           sender,
           "NOTIFY changes, 'undone'; ROLLBACK TO s; SELECT pg_notify('changes', 'é'); COMMIT");
-      List<String> payloads = new ArrayList<>();
-      for (int attempt = 0; attempt < 30 && !payloads.contains("é"); attempt++) {
-        for (PGNotification received : listener.unwrap(PGConnection.class).getNotifications(1000)) {
-          payloads.add(received.getParameter());
-        }
-      }
-      assertThat(payloads).containsExactly("first", "second", "é");
+      assertThat(receivePayloads(listener, "é")).containsExactly("first", "second", "é");
     }
+  }
+
+  @Test
+  void notificationsOfAReadOnlySubtransactionKeepTheirOrder() throws SQLException {
+    try (Connection listener = cluster.connect(2);
+        Connection sender = cluster.connect()) {
+      execute(listener, "LISTEN numbers");
+      execute(
+          sender,
+          """
+          BEGIN; NOTIFY numbers, '0'; SAVEPOINT s; SET TRANSACTION READ ONLY;
+          SELECT count(pg_notify('numbers', n::text)) FROM generate_series(1, 1000) n;
+          SAVEPOINT undone;
+          SELECT count(pg_notify('numbers', n::text)) FROM generate_series(-100, -1) n;
+          ROLLBACK TO undone; RELEASE s; NOTIFY numbers, '1001'; COMMIT""");
+      assertThat(receivePayloads(listener, "1001"))
+          .isEqualTo(IntStream.rangeClosed(0, 1001).mapToObj(Integer::toString).toList());
+    }
+  }
+
+  private static List<String> receivePayloads(Connection listener, String lastPayload)
+      throws SQLException {
+    List<String> payloads = new ArrayList<>();
+    for (int attempt = 0; attempt < 30 && !payloads.contains(lastPayload); attempt++) {
+      for (PGNotification received : listener.unwrap(PGConnection.class).getNotifications(1000)) {
+        payloads.add(received.getParameter());
+      }
+    }
+    return payloads;
   }
 
   @Test

@@ -90,19 +90,32 @@ END $$;
 
 -- Notifications ---------------------------------------------------------------------------------
 
--- A read-only transaction cannot insert events, so it keeps its notifications in a setting, as a list of
--- hexadecimal values. After seal_transaction the insertion fails instead.
+-- A read-only transaction cannot insert events, so it keeps its notifications in settings, as lists of
+-- hexadecimal values, and later ones follow them there. The setting with the suffix n is empty or has 2^n
+-- values, which are older than those of lower suffixes. So each value is copied at most 31 times. After
+-- seal_transaction the insertion fails instead.
 SELECT lazyrep_internal.rename_built_in('pg_notify');
 CREATE OR REPLACE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  pending text := coalesce(current_setting('lazyrep_internal.notifications', true), '');
+  state text := coalesce(current_setting('lazyrep_internal.notifications', true), '');
+  merged_list text;
+  older_list text;
+  list_name text;
 BEGIN
   -- The original validates the arguments. No backend listens.
   PERFORM lazyrep_pg_notify($1, $2);
-  IF current_setting('transaction_read_only')::boolean AND pending <> 'sealed' THEN
-    PERFORM lazyrep_set_config('lazyrep_internal.notifications',
-      concat_ws(' ', nullif(pending, ''), encode(lazyrep_internal.encode_fields($1, $2), 'hex')), true);
+  IF state = 'pending' OR (state = '' AND current_setting('transaction_read_only')::boolean) THEN
+    merged_list := encode(lazyrep_internal.encode_fields($1, $2), 'hex');
+    FOR suffix IN 0..30 LOOP
+      list_name := concat('lazyrep_internal.notifications_', suffix);
+      older_list := coalesce(current_setting(list_name, true), '');
+      EXIT WHEN older_list = '';
+      merged_list := concat(older_list, ' ', merged_list);
+      PERFORM lazyrep_set_config(list_name, '', true);
+    END LOOP;
+    PERFORM lazyrep_set_config(list_name, merged_list, true),
+            lazyrep_set_config('lazyrep_internal.notifications', 'pending', true);
   ELSE
     INSERT INTO lazyrep_internal.events (kind, first_value)
     VALUES ('n', lazyrep_internal.encode_fields($1, $2));

@@ -67,7 +67,10 @@ BEGIN
     RETURN QUERY SELECT * FROM lazyrep_internal.extract_rows(secret);
     IF current_setting('lazyrep_internal.notifications', true) <> '' THEN
         RETURN QUERY SELECT 'n'::"char", 0::oid, last_command, decode(fields, 'hex'), NULL::bytea
-        FROM string_to_table(current_setting('lazyrep_internal.notifications'), ' ') fields;
+        FROM generate_series(0, 30) suffix,
+            string_to_table(current_setting(concat('lazyrep_internal.notifications_', suffix), true), ' ')
+            WITH ORDINALITY AS list (fields, index)
+        ORDER BY suffix DESC, index;
     END IF;
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, NULL::bytea, NULL::bytea
     FROM lazyrep_internal.list_table_locks(is_writer) l;
