@@ -14,3 +14,7 @@ references there, and otherwise if its text has the name without a schema.
 
 The cost is a scan of some catalogs for DDL on a backend that has had temporary objects (reasoned). The tests are
 `keepsTheGrantorOfADatabasePrivilege` and `neverRepeatsDdlOnTheTableThatATemporaryOneHides` in `DdlReplicationTest`.
+`RolesTest.refusesALoginAfterRevokeConnect` checks the logins.
+
+A model that retested the fix found needless refusals: a `COMMENT` whose string had the hidden name, and a view with the
+operator `LIKE`. Both are now judged by `pg_depend`. A `CREATE TABLE` with the word `LIKE` is still judged by its text.

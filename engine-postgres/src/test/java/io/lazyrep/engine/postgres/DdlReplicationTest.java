@@ -191,6 +191,8 @@ class DdlReplicationTest {
         hide,
         "CREATE TABLE export (LIKE public.payments)",
         "ALTER TABLE export ADD payments int",
+        "COMMENT ON TABLE export IS 'copy of payments'",
+        "CREATE VIEW round AS SELECT payments.id FROM public.payments WHERE id::text LIKE '%0'",
         "GRANT SELECT ON public.payments TO PUBLIC",
         "CREATE TABLE copied AS TABLE payments");
     assertThat(PAIR.queryRows("SELECT has_table_privilege('public', 'payments', 'SELECT')"))

@@ -50,8 +50,9 @@ BEGIN
             UNION ALL SELECT FROM pg_type WHERE typname = object_name AND typnamespace <> pg_my_temp_schema()
                 AND NOT pg_is_other_temp_schema(typnamespace))
         THEN false
-        WHEN command_tag IN ('CREATE TABLE AS', 'SELECT INTO') OR (source !~* '\mlike\M|%.*\mtype\M'
-            AND command_tag ~ '^(CREATE (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|FUNCTION|PROCEDURE)|ALTER TABLE)$')
+        WHEN command_tag IN ('CREATE TABLE AS', 'SELECT INTO') OR (source !~* '%.*\mtype\M'
+            AND (command_tag <> 'CREATE TABLE' OR source !~* '\mlike\M')
+            AND command_tag ~ '^(CREATE (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|FUNCTION|PROCEDURE)|ALTER TABLE|COMMENT)$')
         THEN EXISTS (SELECT FROM pg_depend WHERE refclassid = class_id AND refobjid = object_id
             AND lazyrep_internal.is_own_row(xmin) AND cmin::text::bigint > start_id)
         ELSE lazyrep_internal.has_unqualified_name(source, object_name) END;
