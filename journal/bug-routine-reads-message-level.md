@@ -8,3 +8,8 @@ which returns the client's level during the trace. Refusing computed names would
 
 Reasoned, not measured: planning a call costs two inlinings. With a constant name, execution costs the same as before. The
 test is `SessionStateTest.showsItsOwnMessageLevelToDynamicSql`.
+
+A model that retested the fix found that a dynamic `SHOW` still returned `log`. `SHOW` calls no function that could be
+replaced, so the trace now gives it the `0A000` of a static `SHOW`. The test is
+`SessionStateTest.refusesADynamicShowOfTheLoweredMessageLevel`. A routine's `SHOW ALL` still lists the trace's values,
+because a refusal would also fail the readers of its other rows.

@@ -10,3 +10,9 @@ tells which of those readings a savepoint has left in effect.
 
 The cost is three more statements for `RESET ALL` (reasoned). The tests are `RolesTest.sessionLeavesItsDefaultRole` and
 `SessionStateTest.keepsOnlyTheSessionLevelRoleAcrossResetAll`.
+
+A model that retested the fix found two regressions. `SET role FROM CURRENT` ran without the session's role, like any lone
+role change, and so stored the login role. It now keeps the role. `RESET ALL` after a routine's `SET ROLE` got `0A000`,
+because the tracker journaled a local assignment of its own. It now restores the role's erased entries instead, which saves
+one statement. The tests are `keepsTheRoleThatIsSetFromCurrent` and `keepsTheRoleOfARoutineAcrossResetAll` in
+`SessionStateTest`.

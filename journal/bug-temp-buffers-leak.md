@@ -9,3 +9,7 @@ transaction.
 
 The cost is a new backend after each transaction with an `ON COMMIT DROP` table or `CREATE TABLE AS` (reasoned). The test
 is `clients_temp_buffers_leaks_between_sessions.py`.
+
+A model that retested the fix found that `EXPLAIN ANALYZE CREATE TEMP TABLE AS` fires no event trigger. An `EXPLAIN` with
+the word `CREATE`, `EXECUTE` or `INTO` (other than `INSERT INTO`) now also closes its backend, at the top level and in
+dynamic SQL. One in a routine's static SQL is seen only while the trace of dynamic SQL runs, so that case remains.

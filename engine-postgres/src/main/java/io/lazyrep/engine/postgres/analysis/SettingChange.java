@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name in lower case, one char for each byte; {@link #ALL} for {@code RESET ALL}
  */
-public record SettingChange(String name, boolean isLocal, boolean isReset) {
+public record SettingChange(String name, boolean isLocal, boolean isReset, boolean isFromCurrent) {
   public static final String ALL = "*";
   public static final String MESSAGE_LEVEL = "client_min_messages";
 
@@ -60,7 +60,8 @@ public record SettingChange(String name, boolean isLocal, boolean isReset) {
         tokens.get(start).isWord("reset")
             || index >= tokens.size()
             || value.equals("default")
-            || ("timezone".equals(special) && value.equals("local")));
+            || ("timezone".equals(special) && value.equals("local")),
+        value.equals("from"));
   }
 
   /** Whether PostgreSQL creates the parameter {@code name} on its first assignment. */

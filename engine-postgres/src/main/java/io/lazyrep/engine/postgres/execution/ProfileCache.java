@@ -95,12 +95,14 @@ public final class ProfileCache {
     return isOneCommand(entries, StatementProfile::runsOutsideTransaction);
   }
 
-  /** Whether the only statement of {@code entries} sets or resets the role. */
+  /** Whether the only statement of {@code entries} replaces the role, whatever it was. */
   public static boolean isOneRoleChange(@Nullable Entry[] entries) {
     return isOneCommand(
         entries,
         profile ->
-            profile.settingChange() != null && profile.settingChange().name().equals("role"));
+            profile.settingChange() != null
+                && profile.settingChange().name().equals("role")
+                && !profile.settingChange().isFromCurrent());
   }
 
   private static boolean isOneCommand(

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,9 @@ public final class SettingTracker {
 
   /** The server reports its assignment when the backend may allocate its temporary buffers. */
   private static final String LOCAL_BUFFERS = "lazyrep_internal.local_buffers";
+
+  private static final Pattern CREATION_KEYWORD =
+      Pattern.compile("(?i)\\b(create|execute|(?<!\\binsert )into)\\b");
 
   private static final String GET_STATE = "SELECT * FROM pg_catalog.lazyrep_get_session_state($1)";
   private static final String RECORD_SETTING =
@@ -138,11 +142,18 @@ public final class SettingTracker {
     return new String(name, StandardCharsets.ISO_8859_1);
   }
 
+  /** Whether the {@code EXPLAIN} in {@code sql} may create a table, which no trigger reports. */
+  public static boolean mayExplainCreation(String sql) {
+    return CREATION_KEYWORD.matcher(sql).find();
+  }
+
   /** Prepares for a statement that is not known to be safe. */
   public void beforeStatement(StatementProfile profile, RoutineFacts currentRoutines) {
     watchNestedChanges(profile.effects());
     mayCreateTable |=
         profile.kind() == StatementKind.DDL || profile.kind() == StatementKind.PROCEDURAL;
+    backend.isRetired |=
+        profile.kind() == StatementKind.EXPLAIN && mayExplainCreation(profile.statement().text());
     if (profile.kind() == StatementKind.DDL) {
       backend.customSettingNames.addAll(profile.effects().getCustomSettingNames());
     } else {
@@ -266,8 +277,6 @@ public final class SettingTracker {
     if (resetsAll) {
       byte[] index = PooledBackend.toBytes(Integer.toString(probesBeforeReset.size() - 1));
       writeCall(RESTORE_SETTING, handler, RESET_INDEX, index, true);
-      // A routine's later SET ROLE is detected as a difference from this value.
-      writeCall(RECORD_SETTING, handler, ClientSettings.ROLE, true, false);
     }
   }
 
@@ -313,11 +322,11 @@ public final class SettingTracker {
     if (entries.containsKey("N")) {
       throw new SqlErrorException(RoutineRefusals.NOTIFY);
     }
+    restoreRoleEntries(entries);
     Set<String> assignedNames = listNestedAssignments();
     Map<String, String> settings = new HashMap<>(state.settings());
     if (entries.containsKey("S" + SettingChange.ALL)) {
       settings.keySet().retainAll(Set.of(ClientSettings.ROLE));
-      applyRoleBeforeReset(entries, settings);
     }
     entries.forEach(
         (key, value) -> {
@@ -361,17 +370,16 @@ public final class SettingTracker {
         entries.containsKey("T"));
   }
 
-  /** Applies the last session-level assignment of the role that {@code RESET ALL} has erased. */
-  private void applyRoleBeforeReset(
-      Map<String, @Nullable String> lastEntries, Map<String, String> settings) {
+  /** Adds the role's journal entries that {@code RESET ALL} has erased to {@code lastEntries}. */
+  private void restoreRoleEntries(Map<String, @Nullable String> lastEntries) {
     Map<String, @Nullable String> entries = lastEntries;
-    String roleKey = "S" + ClientSettings.ROLE;
     for (int index = probesBeforeReset.size() - 1; index >= 0; index--) {
       if (Integer.toString(index).equals(entries.get("C" + RESET_INDEX))) {
         entries = readEntries(probesBeforeReset.get(index).join());
-        if (entries.containsKey(roleKey)) {
-          assign(settings, ClientSettings.ROLE, entries.get(roleKey));
-          return;
+        for (String key : List.of("S" + ClientSettings.ROLE, "L" + ClientSettings.ROLE)) {
+          if (entries.containsKey(key) && !lastEntries.containsKey(key)) {
+            lastEntries.put(key, entries.get(key));
+          }
         }
       }
     }
@@ -455,7 +463,8 @@ public final class SettingTracker {
     // A rollback or RESET ALL has replaced the baseline's value, without an entry for the new one.
     boolean isBaselineOutdated =
         earlier.containsKey("L" + name)
-            || !Objects.equals(earlier.get("C" + RESET_INDEX), entries.get("C" + RESET_INDEX));
+            || (!name.equals(ClientSettings.ROLE)
+                && !Objects.equals(earlier.get("C" + RESET_INDEX), entries.get("C" + RESET_INDEX)));
     return isBaselineOutdated
         ? hasAssignerRun
         : !current.equals(Objects.requireNonNullElse(earlier.get("C" + name), ""));

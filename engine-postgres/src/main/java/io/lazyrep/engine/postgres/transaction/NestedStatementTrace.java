@@ -9,6 +9,7 @@ import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.analysis.TokenLimit;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.session.SettingTracker;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
@@ -241,13 +242,29 @@ final class NestedStatementTrace {
         List<Token> statement = tokens.subList(start, index);
         start = index + 1;
         backend.code.addDynamicStatement(statement);
-        backend.isRetired |= !statement.isEmpty() && statement.get(0).isWord("prepare");
-        SqlError refusal = RoutineRefusals.findNestedRefusal(statement, acceptsChange);
+        backend.isRetired |=
+            startsWith(statement, "prepare")
+                || (startsWith(statement, "explain") && SettingTracker.mayExplainCreation(text));
+        SqlError refusal =
+            showsLoweredLevel(statement)
+                ? LOWERED
+                : RoutineRefusals.findNestedRefusal(statement, acceptsChange);
         if (refusal != null) {
           refusalHandler.accept(refusal);
           return;
         }
       }
     }
+  }
+
+  private boolean showsLoweredLevel(List<Token> statement) {
+    return minSeverityIndex > 0
+        && startsWith(statement, "show")
+        && statement.size() == 2
+        && statement.get(1).value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL);
+  }
+
+  private static boolean startsWith(List<Token> statement, String keyword) {
+    return !statement.isEmpty() && statement.get(0).isWord(keyword);
   }
 }

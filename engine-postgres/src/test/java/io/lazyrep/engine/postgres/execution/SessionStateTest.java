@@ -171,6 +171,42 @@ class SessionStateTest extends SharedReplica {
   }
 
   @Test
+  void keepsTheRoleThatIsSetFromCurrent() {
+    session.query("CREATE ROLE current_reader", "GRANT current_reader TO lazyrep");
+    session.query("SET ROLE current_reader");
+    session.query("SET role FROM CURRENT");
+    assertThat(session.query("SELECT current_user")).containsExactly("current_reader");
+    session.query("RESET ROLE");
+  }
+
+  @Test
+  void keepsTheRoleOfARoutineAcrossResetAll() {
+    String assignment = "DO 'BEGIN SET ROLE nested_reader; END'";
+    session.query("CREATE ROLE nested_reader", "GRANT nested_reader TO lazyrep");
+    session.query(assignment, "RESET ALL");
+    assertThat(session.query("SELECT current_user")).containsExactly("nested_reader");
+    session.query("RESET ROLE");
+    session.query("RESET ALL", assignment);
+    assertThat(session.query("SELECT current_user")).containsExactly("nested_reader");
+    session.query("RESET ROLE");
+    assertThat(session.run("SET LOCAL ROLE nested_reader", "RESET ALL", assignment).getSqlState())
+        .isEqualTo("0A000");
+  }
+
+  @Test
+  void refusesADynamicShowOfTheLoweredMessageLevel() {
+    session.query(
+        """
+        CREATE FUNCTION show_setting(name text, OUT result text) LANGUAGE plpgsql
+          AS $$ BEGIN EXECUTE 'SHOW ' || name INTO result; END $$""");
+    session.query("SET work_mem = '5MB'");
+    assertThat(session.query("SELECT show_setting('work_mem')")).containsExactly("5MB");
+    assertThat(session.run("SELECT show_setting('client_min_' || 'messages')").getSqlState())
+        .isEqualTo("0A000");
+    session.query("DROP FUNCTION show_setting");
+  }
+
+  @Test
   void showsItsOwnMessageLevelToDynamicSql() {
     session.query(
         "CREATE TABLE audited AS SELECT 'client_min_' || 'messages' AS name",
