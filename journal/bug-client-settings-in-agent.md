@@ -15,3 +15,15 @@ not measured.
 `AgentSettingsTest` runs a workload with nearly every user parameter changed, by a seed, in the session and in the database.
 The other tests are `clients_quote_all_identifiers_hangs_sequences.py`, `adoption_dump_fails_after_unrelated_truncate.py`,
 `adoption_implicit_cast_breaks_sequences.py` and `adoption_catalog_revoke_breaks_cluster.py`.
+
+## An implicit cast of a key's type
+
+A model that retested the fix found that an implicit cast from the enum of a primary key to `text` stopped all replicas
+with `42725` at the next `UPDATE`. The operators of enums, arrays, ranges and records are polymorphic, so the parser finds
+no exact match, and SQL cannot select an operator by its operand types. The applier now uses such an operator only if the
+type has no implicit cast to a built-in type. Otherwise it compares the results of the type's output function. That also
+replaces the cast to `text` for keys without equality, which a client could redefine.
+
+No index serves that column, so applying an `UPDATE` or `DELETE` can scan the table (reasoned, not measured). An
+`AS ASSIGNMENT` cast costs nothing. The online import's `ImageQuery` still uses the operator. The test is
+`AgentIsolationTest.appliesRowsWhoseKeyHasAnImplicitCast`.

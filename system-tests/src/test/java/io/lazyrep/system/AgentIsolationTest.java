@@ -18,11 +18,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLWarning;
 
@@ -214,6 +218,64 @@ class AgentIsolationTest {
   }
 
   @Test
+  void bulkCopyRunsWithoutPrivilegesOfTheAgent() throws Exception {
+    cluster.execute(
+        "CREATE TABLE loaded (id int PRIMARY KEY, n int); INSERT INTO loaded VALUES (0, 0)",
+        "CREATE STATISTICS probed ON (n + probe(0)) FROM loaded");
+    String rows =
+        IntStream.rangeClosed(1, 50_000).mapToObj(id -> id + "\t1\n").collect(Collectors.joining());
+    try (Connection connection = cluster.connect()) {
+      copyRows(connection, "COPY loaded FROM STDIN", rows);
+      assertThat(Sql.queryValue(connection, "SELECT sum(n) FROM loaded")).isEqualTo("50000");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          enum_key       | ENUM ('a', 'b')           | k            | a       | b       | a
+          array_key      | ENUM ('a', 'b')           | k[]          | {a}     | {b}     | {a}
+          range_key      | RANGE (subtype = numeric) | k            | [1,2]   | [3,4]   | [1.0,2]
+          multirange_key | RANGE (subtype = numeric) | k_multirange | {[1,2]} | {[3,4]} | {[1.0,2]}
+          composite_key  | (x numeric)               | k            | (1)     | (2)     | (1.0)
+          """)
+  void appliesRowsWhoseKeyHasAnImplicitCast(
+      String schema,
+      String definition,
+      String keyType,
+      String firstKey,
+      String secondKey,
+      String equalKey)
+      throws Exception {
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "CREATE SCHEMA %1$s; SET search_path = %1$s".formatted(schema));
+      execute(
+          connection,
+          """
+          CREATE TYPE k AS %1$s; CREATE DOMAIN d AS %2$s;
+          CREATE TABLE t (id %2$s PRIMARY KEY, n int);
+          CREATE FUNCTION format_key(%2$s) RETURNS text RETURN public.probe(1)::text"""
+              .formatted(definition, keyType));
+      execute(
+          connection, "INSERT INTO t VALUES ('%s', 0), ('%s', 1)".formatted(firstKey, secondKey));
+      execute(connection, "UPDATE t SET n = n + 1");
+      execute(
+          connection, "CREATE CAST (" + keyType + " AS text) WITH FUNCTION format_key AS IMPLICIT");
+      execute(connection, "UPDATE t SET n = n * 10");
+      execute(connection, "UPDATE t SET id = '" + equalKey + "', n = 11 WHERE n = 10");
+      execute(connection, "SELECT FROM t FOR UPDATE; DELETE FROM t WHERE n = 20");
+      execute(
+          connection, "CREATE TABLE later (id d PRIMARY KEY, n int); INSERT INTO later TABLE t");
+      execute(connection, "UPDATE later SET n = n + 1");
+      assertThat(Sql.queryColumn(connection, "SELECT concat(id, n) FROM later"))
+          .containsExactly(equalKey + "12");
+    }
+  }
+
+  @Test
   void earlyApplyNoticesNewExpressions() throws Exception {
     // The check pauses the early apply until its replica has the statistics object.
     cluster.execute(
@@ -261,12 +323,14 @@ class AgentIsolationTest {
     }
   }
 
+  private static void copyRows(Connection connection, String sql, String rows)
+      throws SQLException, IOException {
+    connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(rows));
+  }
+
   private void execute(Connection connection, String sql) throws SQLException, IOException {
     if (sql.startsWith("COPY")) {
-      connection
-          .unwrap(PGConnection.class)
-          .getCopyAPI()
-          .copyIn(sql, new StringReader("100\t1\n101\t2\n"));
+      copyRows(connection, sql, "100\t1\n101\t2\n");
       return;
     }
     try (Statement statement = connection.createStatement()) {

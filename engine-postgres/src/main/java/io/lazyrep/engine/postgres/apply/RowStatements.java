@@ -259,12 +259,11 @@ record RowStatements(
   private static String buildKeyCondition(Table table, String alias, boolean startsWithAny) {
     List<String> terms = new ArrayList<>();
     for (Table.IdentityColumn column : table.identity()) {
-      String value = "u.c" + column.field() + column.cast();
+      String value = column.formatOperand("u.c" + column.field());
       terms.add(
-          "%s.%s %s %s"
+          "%s %s %s"
               .formatted(
-                  alias,
-                  quoteColumn(table, column.field()) + column.cast(),
+                  column.formatOperand(alias + "." + quoteColumn(table, column.field())),
                   column.comparison(),
                   startsWithAny && terms.isEmpty() ? "ANY (ARRAY[" + value + "])" : value));
     }

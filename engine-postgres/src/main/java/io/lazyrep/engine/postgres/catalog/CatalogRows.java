@@ -302,6 +302,7 @@ record CatalogRows(
    * @param labelHashes for an enum, a hash of each label with its OID
    * @param hasDeterministicComponents false if the bounds of a range, or a field of another type
    *     than {@code text} and {@code varchar}, have a nondeterministic collation
+   * @param hasImplicitCast whether it has an implicit cast to a built-in type
    */
   record DataType(
       long oid,
@@ -312,7 +313,8 @@ record CatalogRows(
       List<Long> components,
       List<Long> labelHashes,
       boolean isCollatable,
-      boolean hasDeterministicComponents) {
+      boolean hasDeterministicComponents,
+      boolean hasImplicitCast) {
     private static final String QUERY =
         """
         WITH RECURSIVE key_types (type_id) AS (
@@ -331,7 +333,9 @@ record CatalogRows(
             SELECT rngcollation FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
             UNION ALL SELECT attcollation FROM pg_attribute
             WHERE attrelid = t.typrelid AND NOT attisdropped
-              AND atttypid NOT IN ('text'::regtype, 'varchar'::regtype))))
+              AND atttypid NOT IN ('text'::regtype, 'varchar'::regtype)))),
+          EXISTS (SELECT FROM pg_cast
+            WHERE castsource = t.oid AND casttarget < 16384 AND castcontext = 'i')
         FROM key_types JOIN pg_type t ON t.oid = type_id
         """;
 
@@ -345,7 +349,8 @@ record CatalogRows(
           parseNumbers(row.getString(5)),
           parseNumbers(row.getString(6)),
           row.getBoolean(7),
-          row.getBoolean(8));
+          row.getBoolean(8),
+          row.getBoolean(9));
     }
   }
 

@@ -111,6 +111,13 @@ final class KeyTypes {
                     : mayLackEquality(part.oid()));
   }
 
+  /** A polymorphic operator is no exact match, so it competes with that of a cast's target type. */
+  boolean mayHaveAmbiguousOperator(IndexColumn column) {
+    DataType operandType = types.get(column.operandTypeOid());
+    return (operandType == null || operandType.kind().equals("p"))
+        && getBaseType(column.typeOid()).hasImplicitCast();
+  }
+
   boolean hasObjectReferences(long typeOid) {
     DataType type = getBaseType(typeOid);
     return type.isObjectReference()

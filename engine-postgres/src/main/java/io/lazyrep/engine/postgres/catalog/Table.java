@@ -172,7 +172,11 @@ public record Table(
    * A column of the identifying index.
    *
    * @param comparison the SQL between the column and a value, with the index's equality operator
-   * @param cast the SQL that follows both operands, or empty
+   * @param sqlPrefix with {@code sqlSuffix}, surrounds each operand
    */
-  public record IdentityColumn(int field, String comparison, String cast) {}
+  public record IdentityColumn(int field, String comparison, String sqlPrefix, String sqlSuffix) {
+    public String formatOperand(String sql) {
+      return sqlPrefix + sql + sqlSuffix;
+    }
+  }
 }

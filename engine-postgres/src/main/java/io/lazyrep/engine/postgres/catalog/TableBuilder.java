@@ -84,10 +84,14 @@ final class TableBuilder {
     }
     List<Table.IdentityColumn> identity = new ArrayList<>();
     for (IndexColumn column : identityIndex) {
-      if (keyTypes.mayLackEquality(column.typeOid())) {
+      if (keyTypes.mayLackEquality(column.typeOid()) || keyTypes.mayHaveAmbiguousOperator(column)) {
+        // Unlike a cast to text, which a client can define, concat calls the output function.
         identity.add(
             new Table.IdentityColumn(
-                getField(column.number()), "OPERATOR(pg_catalog.=)", "::pg_catalog.text"));
+                getField(column.number()),
+                "COLLATE pg_catalog.\"C\" OPERATOR(pg_catalog.=)",
+                "pg_catalog.concat(",
+                ")"));
         continue;
       }
       String collation = column.collation() == null ? "" : "COLLATE " + column.collation() + " ";
@@ -98,6 +102,7 @@ final class TableBuilder {
           new Table.IdentityColumn(
               getField(column.number()),
               collation + column.operator(),
+              "",
               isEnumDomain ? "::" + baseType.name() : ""));
     }
     boolean needsOwnerRights = relation.hasTextImages() || relation.hasUserExpressions();
