@@ -44,7 +44,10 @@ final class RetryPolicy {
     }
     ByteBuf body =
         Unpooled.wrappedBuffer(failure.errorResponse()).skipBytes(WireFormat.HEADER_BYTES);
-    return !"exec_stmt_raise".equals(ErrorFields.read(body).fields().get('R'));
+    ErrorFields error = ErrorFields.read(body);
+    // A RAISE of the agent names its schema if another attempt can succeed.
+    return !"exec_stmt_raise".equals(error.fields().get('R'))
+        || "lazyrep_internal".equals(error.fields().get('s'));
   }
 
   /**

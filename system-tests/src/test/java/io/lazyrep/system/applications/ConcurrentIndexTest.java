@@ -46,6 +46,21 @@ class ConcurrentIndexTest {
         "INSERT INTO fans (email, rank) SELECT 'fan' || n, n FROM generate_series(1, 100) n");
   }
 
+  /** As on one server, it holds no snapshot between its statements. */
+  @Test
+  void waitsForNoIdleTransactionAtReadCommitted() throws SQLException {
+    cluster.execute("CREATE TABLE notes (id int)");
+    try (Connection writer = cluster.connect();
+        Connection builder = cluster.connect()) {
+      execute(writer, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      execute(writer, "INSERT INTO notes VALUES (1)");
+      execute(builder, "SET statement_timeout = '60s'");
+      execute(builder, "CREATE INDEX CONCURRENTLY ON fans (rank)");
+      execute(writer, "COMMIT");
+    }
+    waitForIndexes("fans_rank_idx");
+  }
+
   /** No replay could repeat these writers' results, and they never retry. */
   @Test
   void abortsNoWriter() throws Exception {

@@ -57,7 +57,7 @@ final class BulkInserter {
   CompletableFuture<Void> insertRows(Table table, List<byte[]> images) {
     int[] fields = RowStatements.streamStoredFields(table).toArray();
     filledOids.add(table.oid());
-    connection.enqueue(
+    connection.enqueueUncached(
         "COPY %s (%s) FROM STDIN (FORMAT binary, FREEZE %b)"
             .formatted(
                 table.name().toSql(),

@@ -100,7 +100,7 @@ public final class BackendConnection {
     return collector.getFuture();
   }
 
-  /** Like {@link #enqueue}, for a statement that runs once. */
+  /** Like {@link #enqueue}, for a statement that runs once, or that COPY data follows. */
   public CompletableFuture<QueryResult> enqueueUncached(
       String sql, @Nullable Object... parameters) {
     ResultCollector collector = new ResultCollector(null, 'C');
@@ -145,6 +145,8 @@ public final class BackendConnection {
     StatementCache.Entry entry = statements.find(sql, segment);
     String name = entry != null ? entry.name : prepare(sql, encodeUtf8(sql), List.of(), handler);
     writeInternalExecution(name, handler, parameters);
+    // An open portal keeps its snapshot, for which a concurrent index build would wait.
+    writeClose('P', INTERNAL_PORTAL, ReplyHandler.IGNORE);
   }
 
   private void writeInternalExecution(

@@ -73,6 +73,7 @@ DECLARE
     changes_used_function boolean := false;
 BEGIN
     PERFORM lazyrep_internal.check_referenced_indexes(relation_ids);
+    PERFORM lazyrep_internal.check_generated_names();
     PERFORM lazyrep_internal.check_identity_rules(command_tag, relation_ids);
     IF command_tag ~ '^(CREATE|ALTER) (FUNCTION|ROUTINE)' THEN
         changes_used_function := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() command,
@@ -259,4 +260,28 @@ BEGIN
             start_id, NOT EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'G')) expressions,
         LATERAL (SELECT (current_date + days)::text FROM generate_series(-2, 2) days) near (day)
     WHERE strpos(expressions, day) > 0 AND strpos(statement, day) = 0;
+END $$;
+
+-- A generated name, such as orders_id_seq1, has a number because the previous name is in use. If that is
+-- invisible, an uncommitted relation has it, and other replicas would choose it. A name near the limit of
+-- 63 bytes can be truncated, so its predecessor is unknown, and only the trial detects the difference.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_generated_names() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    generated_name name;
+BEGIN
+    SELECT relname INTO generated_name
+    FROM pg_event_trigger_ddl_commands() command JOIN pg_class c ON c.oid = command.objid,
+        regexp_match(relname, '^(.*_(?:pkey|key|idx|seq|excl))([1-9][0-9]{0,8})$') AS parts
+    WHERE command.command_tag IN ('CREATE SEQUENCE', 'CREATE INDEX') AND octet_length(relname) < 59
+        AND parts IS NOT NULL
+        AND to_regclass(relnamespace::regnamespace::text || '.'
+            || quote_ident(parts[1] || coalesce(nullif(parts[2]::integer - 1, 0)::text, ''))) IS NULL
+        AND NOT EXISTS (
+            SELECT FROM lazyrep_internal.own_events WHERE CASE WHEN kind = '['
+                THEN convert_from(second_value, 'UTF8') ~* substring(relname::text FROM '_[a-z]+[0-9]+$') END);
+    IF FOUND THEN
+        RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE =
+            format('the generated name "%s" depends on a concurrent transaction', generated_name);
+    END IF;
 END $$;

@@ -1,0 +1,41 @@
+#!/usr/bin/python3
+"""CREATE TABLE with a serial column gets 0A000 after it has waited for a creation that rolls back.
+
+Class: other broken promise. Promises: S1, C5.
+Trigger: two transactions on one replica create the same table, and the first rolls back. The first can also be an
+abandoned attempt of the same statement on a slow replica.
+Cause: PostgreSQL's generated names avoid uncommitted relations, so the origin names the sequence orders_id_seq1.
+The trial then names it orders_id_seq.
+Control: the first transaction ends before the second starts.
+"""
+
+import concurrent.futures
+
+import psycopg2
+
+from harness import Cluster, execute, run_reproducer, wait_until
+
+CREATE_SQL = "CREATE TABLE orders (id bigserial PRIMARY KEY)"
+WAITER_SQL = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster:
+        first = cluster.connect()
+        execute(first, f"BEGIN; {CREATE_SQL}; {'ROLLBACK' if is_control else ''}")
+        creation = concurrent.futures.ThreadPoolExecutor().submit(cluster.execute, CREATE_SQL)
+        if not is_control and not wait_until(lambda: cluster.execute(WAITER_SQL), 60):
+            raise RuntimeError("the second CREATE TABLE did not wait within 60 s")
+        execute(first, "ROLLBACK")
+        try:
+            creation.result()
+        except psycopg2.Error as error:
+            return False, f"CREATE TABLE failed with {error.pgcode}: {error}"
+        # These names have a number on one server too.
+        cluster.execute(f"ALTER TABLE orders RENAME TO old_orders; {CREATE_SQL}")
+        cluster.execute("CREATE TABLE seats (id int CONSTRAINT Seats_Key2 UNIQUE)")
+        names = cluster.execute("SELECT sequencename FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1")
+    return names == [("orders_id_seq",), ("orders_id_seq1",)], f"sequences: {names}"
+
+
+run_reproducer(reproduce)
