@@ -5,15 +5,21 @@ fails, or became read-only after writing a temporary table too. `COMMIT` succeed
 
 **Cause.** The local commit, which runs the cursor's query and stores the position, follows the verdict.
 
-**Fix.** `check_local_commit` precedes the submission. It runs each new scrollable held cursor to its end and moves it
-back, and refuses the read-only case with 0A000. A cursor that is not scrollable, by `NO SCROLL` or by its plan,
-cannot move back, so the bug remains for it. It also remains for a transaction without a writeset that has called
-`lazyrep.transaction_id()`. Two designs were rejected without being built: adding `SCROLL` to every declaration
-changes error positions and repeats volatile functions, and a new run of the query's text has another snapshot and no
-parameters.
+**Fix.** `check_local_commit` precedes the submission, and refuses the read-only case with 0A000. The cursor's case is
+open, also for a query that calls an advisory lock function, and for a transaction without a writeset that has called
+`lazyrep.transaction_id()`.
 
-**Cost** (reasoned, not measured). In a transaction with a writeset, the unread part of a scrollable held cursor runs
-three times instead of once.
+**Failed attempt.** The check ran each new scrollable held cursor to its end and moved it back. A model that retested
+it found that this stored the query's side effects three times, and failed valid commits after a failed `FETCH` or by
+`statement_timeout`. That was worse than the bug, so it was undone. Two designs were rejected without being built:
+adding `SCROLL` to every declaration changes error positions and repeats volatile functions, and a new run of the
+query's text has another snapshot and no parameters.
 
-**Tests.** `PostgresSessionTest.aFailingHeldCursorPreventsTheCommit` and
-`aHeldCursorKeepsItsPositionAcrossTheCommitOfAWrite`. `suspected_failing_held_cursor_commits.py` shows the open part.
+**A stopped replica.** The same model found that such a lock call stopped the replica's applier: the dispatcher
+aborted the attempt without an answer, the agent ignored an abort during a commit, and the backend waited forever. An
+abort or a failed call now cancels the backend's commit, and the applier then applies the writeset itself.
+
+**Cost** (reasoned, not measured). One round trip to the backend in a transaction with both permanent and local effects.
+
+**Tests.** `HeldCursorCommitTest` and `PostgresSessionTest.refusesReadOnlyModeAfterPermanentAndTemporaryWrites`.
+`suspected_failing_held_cursor_commits.py` shows the open part.

@@ -9,6 +9,10 @@ a wait for an advisory lock.
 both idle timeouts. If `set_config` or a routine sets `idle_in_transaction_session_timeout` in the open transaction,
 the dispatcher lacks the value, and the backend still enforces it. No attempt failed.
 
+A model that retested it found that the dispatcher ignored values such as `3e2` and `'0x100'`, which it now parses
+(`LockLimitsTest`). A timeout that the backend enforces ends only the transaction, not the session, which is open
+(`clients_dispatcher_misses_local_set_config.py`).
+
 **Cost** (reasoned, not measured). Five bytes per Sync.
 
 **Tests.** `PostgresSessionTest.idleTimeoutsSpareASessionThatWaitsForALock` and

@@ -7,6 +7,10 @@ Found by a model that tested the import. With WIN866, LATIN7 or LATIN8 the paylo
 **Fix.** `ClientEncoding` maps the names, and has tables for LATIN6 and LATIN8. A character that cannot be converted
 ends the listening session with 22P05. Java has no EUC_JIS_2004, so only ASCII converts to it. No attempt failed.
 
+A model that retested it found that a listener with the alias `UNICODE`, which Java takes for UTF-16, received nothing.
+That is fixed. Java's EUC-JP lacks some characters of PostgreSQL's, which is open
+(`clients_euc_jp_listener_lacks_characters.py`).
+
 **Cost** (reasoned, not measured). None.
 
-**Tests.** `ClientEncodingTest`.
+**Tests.** `ClientEncodingTest` and `suspected_notification_has_wrong_encoding.py`.

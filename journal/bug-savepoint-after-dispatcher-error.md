@@ -14,7 +14,11 @@ releases its locks forbids a replay. `COPY` data waits for no claim. Callbacks f
 session through its `SessionGuard`, which ends only that connection. No attempt failed.
 
 A `SAVEPOINT` or `RELEASE` that fails in the backend ends the transaction too
-(`TransactionControlTest.aCancelledSavepointCommandEndsTheTransaction`).
+(`TransactionControlTest.aCancelledSavepointCommandEndsTheTransaction`). A model that retested this found that it
+included syntax errors, which are recoverable again (`PostgresSessionTest.recoversFromASyntaxErrorInASavepointCommand`).
+
+The guard at first missed the timers and callbacks of index changes, lock waits and lock confirmations
+(`SessionGuardTest`).
 
 **Cost** (reasoned, not measured). A cancel request that arrives during a barrier, a claim or a replay ends the whole
 transaction, where PostgreSQL would end only the statement.

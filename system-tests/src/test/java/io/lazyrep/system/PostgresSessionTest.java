@@ -231,6 +231,34 @@ class PostgresSessionTest {
   }
 
   @Test
+  void recoversFromASyntaxErrorInASavepointCommand() throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "BEGIN; SELECT count(*) FROM pg_class; SAVEPOINT attempt");
+      assertFails(connection, "SAVEPOINT select", "42601");
+      execute(connection, "ROLLBACK TO attempt");
+      assertThat(queryValue(connection, "SELECT 1")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void retriesAFailedTableLockAfterAQuery() throws SQLException {
+    cluster.execute("CREATE TABLE locked_seats (id int); CREATE TABLE migrations (id int)");
+    try (Connection writer = cluster.connect();
+        Connection migration = cluster.connect()) {
+      useReplica(writer, "replica-1");
+      useReplica(migration, "replica-1");
+      execute(writer, "BEGIN; INSERT INTO locked_seats VALUES (1)");
+      execute(migration, "BEGIN; SELECT count(*) FROM migrations; SAVEPOINT attempt");
+      assertFails(migration, "LOCK TABLE locked_seats NOWAIT", "55P03");
+      execute(migration, "ROLLBACK TO attempt");
+      execute(writer, "COMMIT");
+      execute(migration, "LOCK TABLE locked_seats");
+      assertThat(queryValue(migration, "TABLE locked_seats")).isEqualTo("1");
+      execute(migration, "COMMIT");
+    }
+  }
+
+  @Test
   void idleTimeoutsSpareASessionThatWaitsForALock() throws Exception {
     cluster.execute("CREATE TABLE fenced (id int)");
     try (Connection holder = cluster.connect();

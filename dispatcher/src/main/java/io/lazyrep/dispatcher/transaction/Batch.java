@@ -228,6 +228,10 @@ public final class Batch {
     return resumesPortal;
   }
 
+  boolean closesPortal() {
+    return operations.stream().anyMatch(Operation.ClosePortal.class::isInstance);
+  }
+
   /** Whether that operation creates or releases a savepoint, which always ends a batch. */
   boolean isSavepointCommand(int operationIndex) {
     if (operationIndex != operations.size() - 1 || statements.isEmpty()) {

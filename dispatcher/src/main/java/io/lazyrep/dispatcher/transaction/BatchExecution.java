@@ -41,6 +41,7 @@ public final class BatchExecution
     implements Watchdog.Watched,
         Attempt.Listener,
         Certification.Listener,
+        LocalCommit.Listener,
         LockCallHandler.Caller,
         ConflictRecovery.Caller {
   /** The result of an update is held up to this size, so that the update can be retried. */
@@ -151,7 +152,7 @@ public final class BatchExecution
     return WaitEvent.of(machine.getState());
   }
 
-  /** Handles a CancelRequest. A commit that has begun completes. */
+  /** Handles a CancelRequest. A submitted writeset still gets its verdict. */
   public void cancel() {
     if (transaction.contention.cancelInQueue(transaction)) {
       return;
@@ -161,7 +162,13 @@ public final class BatchExecution
     } else if (machine.getState() instanceof Running running && !isFirstBatch) {
       stopWaiting();
       running.attempt().cancel();
-    } else if (machine.getPhase() != Phase.COMMITTING_LOCALLY) {
+    } else if (machine.getState() instanceof CommittingLocally committing) {
+      if (!committing.commit().isCertified()) {
+        forbidRetry();
+        stopWaiting();
+        committing.findAttempt().cancel();
+      }
+    } else {
       fail(ClusterErrors.CANCELED);
     }
   }
@@ -659,15 +666,16 @@ public final class BatchExecution
     transaction.hasEffects = true;
     // A replay omits the batch, but ROLLBACK TO does not restore a portal that it has moved or
     // closed.
-    if (!transaction.history.isBeforeSnapshot()
+    if ((batch.closesPortal() && !transaction.history.isBeforeSnapshot())
         || batch.takesSnapshot()
         || batch.resumesPortal()
         || batch.getStatementCount() == 0) {
       transaction.history.discard();
     }
-    if (batch.isSavepointCommand(failure.operationIndex())) {
+    if (batch.isSavepointCommand(failure.operationIndex())
+        && !failure.sqlState().equals(SyntaxCheck.SYNTAX_ERROR)) {
       // ROLLBACK TO could reach an older savepoint of the same name, and undo acknowledged
-      // statements.
+      // statements. A command with a syntax error names no savepoint.
       transaction.abort(DetachedRun.readFields(failure).toSqlError());
     }
     acceptResult(source, result);
@@ -770,26 +778,36 @@ public final class BatchExecution
       reportCommit(state, certification, null);
       return;
     }
-    LocalCommit commit =
-        new LocalCommit(
-            cluster, state.attempt(), result -> onLocalCommitEnd(state, certification, result));
+    LocalCommit commit = new LocalCommit(cluster, state.attempt(), certification, this);
     machine.transitionTo(new CommittingLocally(state, commit));
-    if (certification == null) {
-      commit.start(0, cluster.timeouts().commitNanos());
-    } else {
-      commit.start(certification.getCommittedVersion(), certification.getTimeoutNanos());
-    }
+    commit.start();
   }
 
-  private void onLocalCommitEnd(
-      Finished state, @Nullable Certification certification, Completion result) {
+  @Override
+  public void onLocalCommitOutput(Attempt source, byte[] notices) {
+    // The notices precede the held result, which the client must not see before the commit.
+    forbidRetry();
+    transaction.history.discard();
+    listener.onOutput(notices);
+    listener.awaitClient(() -> source.acknowledge(notices.length));
+  }
+
+  @Override
+  public void onLocalCommitEnd(byte[] notices, Completion result) {
+    CommittingLocally committing = (CommittingLocally) machine.getState();
+    Finished state = committing.finished();
+    Certification certification = committing.commit().getCertification();
+    stopWaiting();
+    output.addLastPart(notices);
     if (result.outcome() instanceof Outcome.Finished) {
       reportCommit(state, certification, result);
     } else if (certification != null) {
       session.recordMissedCommit(state.attempt().getReplica());
       reportCommit(state, certification, null);
     } else if (result.outcome() instanceof Outcome.Aborted aborted) {
-      onReplicaAbort(state.attempt(), aborted.error());
+      onReplicaAbort(
+          state.attempt(),
+          Objects.requireNonNullElse(state.attempt().takeCancelCause(), aborted.error()));
     } else {
       loseSession(((Outcome.SessionLost) result.outcome()).reason());
     }
@@ -959,7 +977,7 @@ public final class BatchExecution
   }
 
   private void adoptAttempt(Attempt winner) {
-    if (machine.getPhase() != Phase.RUNNING) {
+    if (machine.getPhase() != Phase.RUNNING && machine.getPhase() != Phase.COMMITTING_LOCALLY) {
       machine.transitionTo(new Running(winner));
     }
   }

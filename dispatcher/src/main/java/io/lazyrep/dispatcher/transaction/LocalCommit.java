@@ -4,53 +4,85 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.dispatcher.routing.Attempt;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has a replica commit the temporary tables and held cursors of a finished transaction. No cancel
- * request interrupts it, and a timeout loses the session, whose state is then unknown.
+ * Has a replica commit the temporary tables and held cursors of a finished transaction. Its reply
+ * decides the outcome, also after a cancel request. A timeout loses the session, whose state is
+ * then unknown.
  */
 final class LocalCommit implements Attempt.Listener {
-  private final ClusterAccess cluster;
-  private final Attempt attempt;
-  private final Consumer<Completion> callback;
-  private long version;
-  private long timeoutNanos;
+  /**
+   * Gets chunks and lock calls only if the commit is not certified, because a certified one runs in
+   * the replica's applier, which must wait neither for a client nor for a lock.
+   */
+  interface Listener {
+    void onLockCall(Attempt source, LockCall call);
 
-  /** {@code callback} gets one Finished, Aborted or SessionLost. */
-  LocalCommit(ClusterAccess cluster, Attempt attempt, Consumer<Completion> callback) {
-    this.cluster = cluster;
-    this.attempt = attempt;
-    this.callback = callback;
+    /** Takes a chunk of notices, and must acknowledge it. */
+    void onLocalCommitOutput(Attempt source, byte[] notices);
+
+    /** Called once, with Finished, Aborted or SessionLost. */
+    void onLocalCommitEnd(byte[] notices, Completion result);
   }
 
-  /** {@code committedVersion} is 0 if the transaction needed no certification. */
-  void start(long committedVersion, long commitTimeoutNanos) {
-    version = committedVersion;
-    timeoutNanos = commitTimeoutNanos;
+  private final ClusterAccess cluster;
+  private final Attempt attempt;
+  private final @Nullable Certification certification;
+  private final Listener listener;
+
+  /** {@code certification} has committed, or is null if the transaction needs none. */
+  LocalCommit(
+      ClusterAccess cluster,
+      Attempt attempt,
+      @Nullable Certification certification,
+      Listener listener) {
+    this.cluster = cluster;
+    this.attempt = attempt;
+    this.certification = certification;
+    this.listener = listener;
+  }
+
+  void start() {
     if (attempt.hasEnded()) {
-      callback.accept(attempt.getReplica().createFailure());
+      listener.onLocalCommitEnd(new byte[0], attempt.getReplica().createFailure());
     } else {
-      attempt.resolve(version, this);
+      attempt.resolve(certification == null ? 0 : certification.getCommittedVersion(), this);
     }
+  }
+
+  @Nullable Certification getCertification() {
+    return certification;
+  }
+
+  boolean isCertified() {
+    return certification != null;
   }
 
   /** The query of a held cursor can run for any time, but the result of a verdict must not wait. */
   void check(long nowNanos) {
+    long timeoutNanos =
+        certification == null ? cluster.timeouts().commitNanos() : certification.getTimeoutNanos();
     if (nowNanos - attempt.getSentNanos() >= timeoutNanos
-        && (version != 0 || attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0))) {
+        && (isCertified() || attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0))) {
       loseSession("its replica did not commit its temporary tables or cursors in time");
     }
   }
 
   @Override
   public void onOutput(Attempt source, byte[] messages) {
-    source.acknowledge(messages.length);
+    if (isCertified()) {
+      source.acknowledge(messages.length);
+    } else {
+      listener.onLocalCommitOutput(source, messages);
+    }
   }
 
   @Override
   public void onLockCall(Attempt source, LockCall call) {
-    if (call instanceof LockCall.Claim) {
+    if (!isCertified()) {
+      listener.onLockCall(source, call);
+    } else if (call instanceof LockCall.Claim) {
       source.answerLockCall(true);
     } else {
       loseSession("the query of a held cursor called an advisory lock function during the commit");
@@ -60,7 +92,7 @@ final class LocalCommit implements Attempt.Listener {
   @Override
   public void onDone(Attempt source, byte[] messages, Completion completion) {
     attempt.abort();
-    callback.accept(completion);
+    listener.onLocalCommitEnd(messages, completion);
   }
 
   private void loseSession(String reason) {

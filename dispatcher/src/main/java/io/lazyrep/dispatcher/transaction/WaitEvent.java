@@ -24,6 +24,11 @@ public enum WaitEvent {
   }
 
   static WaitEvent of(ExecutionState state) {
+    if (state instanceof ExecutionState.CommittingLocally committing
+        && !committing.commit().isCertified()) {
+      // Its effects end with the session, so a termination need not wait for it.
+      return REPLICA;
+    }
     Stage stage = state.phase().getStage();
     Attempt attempt = state.findAttempt();
     if (stage == null) {
