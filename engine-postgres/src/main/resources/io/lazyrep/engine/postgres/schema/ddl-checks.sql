@@ -73,7 +73,8 @@ DECLARE
     changes_used_function boolean := false;
 BEGIN
     PERFORM lazyrep_internal.check_referenced_indexes(relation_ids);
-    PERFORM lazyrep_internal.check_generated_names();
+    -- An import passes an empty command_tag, and runs outside an event trigger.
+    PERFORM lazyrep_internal.check_generated_names() WHERE command_tag <> '';
     PERFORM lazyrep_internal.check_identity_rules(command_tag, relation_ids);
     IF command_tag ~ '^(CREATE|ALTER) (FUNCTION|ROUTINE)' THEN
         changes_used_function := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() command,
