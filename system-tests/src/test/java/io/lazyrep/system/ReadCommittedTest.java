@@ -310,22 +310,21 @@ class ReadCommittedTest {
     assertThat(Sql.queryColumn(writer, "TABLE scans UNION TABLE visits")).contains("-1");
   }
 
-  /** The block waits for a seat while another transaction inserts a scan. */
+  /** The procedure waits for a seat while another transaction inserts a scan. */
   @Test
   void routineThatReadsAndThenLocksATableLosesNoRow() throws Exception {
-    createSeats("id int, code int", "");
-    cluster.execute("CREATE TABLE scans (id int PRIMARY KEY)");
-    local = connectTo("");
-    otherLocal = connectTo("");
-    executeEach(otherLocal, BEGIN, "SELECT FROM seats FOR UPDATE");
-    executeEach(local, BEGIN, PREVENT_REPLAY);
-    String block =
+    createSeats("id int PRIMARY KEY, code int", "");
+    cluster.execute(
         """
-        DO 'BEGIN INSERT INTO visits TABLE scans; PERFORM FROM seats FOR UPDATE;
-          LOCK scans; DELETE FROM scans; END'; COMMIT""";
-    CompletableFuture<String> result = Sql.startStatement(local, block);
-    waitForLockWaiter(Sql.queryValue(otherLocal, "SHOW lazyrep.last_replica"));
-    executeEach(otherLocal, "INSERT INTO scans VALUES (1)", "COMMIT");
+        CREATE TABLE scans (id int PRIMARY KEY);
+        CREATE PROCEDURE archive_scans() LANGUAGE plpgsql AS 'BEGIN INSERT INTO visits TABLE scans;
+          PERFORM FROM seats FOR UPDATE; LOCK scans; DELETE FROM scans; END'""");
+    Connection writer = connectTo("");
+    executeEach(writer, BEGIN, "TABLE seats FOR UPDATE");
+    CompletableFuture<String> result =
+        Sql.startStatement(connectTo(""), BEGIN + "; CALL archive_scans(); COMMIT");
+    waitForLockWaiter(Sql.queryValue(writer, "SHOW lazyrep.last_replica"));
+    executeEach(writer, "INSERT INTO scans VALUES (1); COMMIT");
 
     assertThat(result.get()).isIn("", "40001");
     assertThat(Sql.queryColumn(remote, "TABLE scans UNION TABLE visits")).containsExactly("1");
