@@ -13,10 +13,15 @@ cover the columns, constraints, indexes, owner, privileges and policies of each 
 described from the snapshot's catalog rows, because `pg_get_indexdef` would see a running `REINDEX CONCURRENTLY`.
 Temporary objects and pending indexes are omitted.
 
+A model that retested this fix found that `LIKE ... INCLUDING INDEXES` names its copies in OID order too, as partitions
+do. If generated names collide, the origin now records each name's definition, and replicas rename their indexes.
+
 **Not covered.** Functions, triggers, the queries of views, types, schemas and roles are not compared, nor are the
 contents of indexes, or any definition of the embedded engine.
 
 **Cost (reasoned).** One catalog query for each relation in a comparison, and one for each statement with `REFERENCES`.
+One more for each table that a statement creates or alters.
 
 **Tests.** `changedDefinitionChangesTheChecksums`, `localObjectsChangeNoChecksum` and
-`foreignKeyUsesTheSameIndexAfterALocalReindex` in `ChecksumSnapshotTest`. `apply_reindex_order_diverges.py` failed before.
+`foreignKeyUsesTheSameIndexAfterALocalReindex` in `ChecksumSnapshotTest`. `apply_reindex_order_diverges.py` failed before,
+and so did `copiedIndexesHaveTheSameNamesAfterALocalReindex`.

@@ -298,6 +298,9 @@ BEGIN
             WHEN bounds <> '{}' THEN 'replace_bounds'
             ELSE 'repeat' END,
         replacement, TG_TAG] || bounds));
+    IF TG_TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA') THEN
+        PERFORM lazyrep_internal.record_index_names(start_id, relation_ids);
+    END IF;
     IF source ~* '\mreferences\M' THEN
         PERFORM lazyrep_internal.record_referenced_indexes(start_id);
     END IF;

@@ -296,3 +296,54 @@ BEGIN
             AND refclassid = 'pg_class'::regclass AND refobjid = old_index_id;
     END IF;
 END $$;
+
+-- Maps the name of each index of table_id to its definition.
+CREATE OR REPLACE FUNCTION lazyrep_internal.describe_indexes(table_id oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT jsonb_object_agg(relname,
+            concat(indisunique, contype, condeferrable, condeferred, lazyrep_internal.describe_index(indexrelid)))
+        FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+        LEFT JOIN pg_constraint ON conrelid = indrelid AND conindid = indexrelid AND contype <> 'f'
+        WHERE indrelid = table_id AND NOT lazyrep_internal.is_pending_index(indexrelid));
+END $$;
+
+-- LIKE and partitions copy indexes in OID order too, and append a number to a name that is taken.
+-- This records which index has got which name on the origin.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_index_names(start_id bigint, relation_ids oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.record_agent_statement(format(
+        'SELECT lazyrep_internal.set_index_names(%L, %L)', table_id::regclass, lazyrep_internal.describe_indexes(table_id)))
+    FROM unnest(relation_ids) table_id
+    WHERE (SELECT count(*) > 1 AND bool_or(relname ~ '_(idx|key|excl)[0-9]+$')
+        FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
+        WHERE indrelid = table_id AND relpersistence <> 't'
+            AND lazyrep_internal.is_own_row(i.xmin) AND int8in(cidout(i.cmin)) > start_id);
+END $$;
+
+-- Permutes the names of the indexes of table_id, so that describe_indexes returns expected.
+CREATE OR REPLACE FUNCTION lazyrep_internal.set_index_names(table_id regclass, expected jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    actual jsonb := lazyrep_internal.describe_indexes(table_id::oid);
+    schema_id regnamespace := (SELECT relnamespace FROM pg_class WHERE oid = table_id::oid);
+    temporary_prefix uuid := gen_random_uuid();
+    old_names text[];
+    new_names text[];
+BEGIN
+    SELECT array_agg(a.key), array_agg(e.key) INTO old_names, new_names
+    FROM (SELECT *, row_number() OVER (PARTITION BY value ORDER BY key) FROM jsonb_each_text(actual)
+        WHERE expected ->> key <> value) a
+    JOIN (SELECT *, row_number() OVER (PARTITION BY value ORDER BY key) FROM jsonb_each_text(expected)
+        WHERE actual ->> key <> value) e USING (value, row_number);
+    IF old_names @> new_names THEN
+        FOR i IN 1 .. cardinality(old_names) LOOP
+            EXECUTE format('ALTER INDEX %s.%I RENAME TO %I', schema_id, old_names[i], concat(temporary_prefix, i));
+        END LOOP;
+        FOR i IN 1 .. cardinality(old_names) LOOP
+            EXECUTE format('ALTER INDEX %s.%I RENAME TO %I', schema_id, concat(temporary_prefix, i), new_names[i]);
+        END LOOP;
+    END IF;
+END $$;
