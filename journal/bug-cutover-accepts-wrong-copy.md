@@ -16,7 +16,10 @@ new requirement and would wait for open transactions. Tables that it cannot deci
 truncated all the time, are compared while the source is closed.
 
 **Not covered.** Changes that arrive during that comparison are checked only by the one after the cutover. A superuser
-can still run DDL in the closed source, or disable the triggers.
+can still disable the triggers.
+
+A model that retested the fix showed that the closed source committed a superuser's migration. An event trigger now
+refuses DDL (`adoption_closed_source_accepts_migration.py`).
 
 **Cost (reasoned).** Each attempt of `--cutover` first reads the source and the copy, which took 176 s for 10 GB in the
 final comparison, and then catches up. The source is closed for two more statements per table.

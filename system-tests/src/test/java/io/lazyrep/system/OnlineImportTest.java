@@ -155,6 +155,7 @@ class OnlineImportTest {
                     PERFORM pg_sleep(0.002);
                     COMMIT;
                   END LOOP;
+                  ALTER EVENT TRIGGER lazyrep_cutover DISABLE;
                   ALTER TABLE log DISABLE TRIGGER lazyrep_cutover;
                   INSERT INTO log VALUES (1);
                   DELETE FROM log;

@@ -39,6 +39,7 @@ public record SchemaFingerprint(Map<String, Long> hashesByObject) {
       }
     }
     hashes.remove("EVENT TRIGGER " + SourcePublication.NAME);
+    hashes.remove("EVENT TRIGGER " + SourcePublication.CUTOVER_NAME);
     hashes.keySet().removeIf(CUTOVER_TRIGGER.asMatchPredicate());
     hashes.put(
         "the roles or their settings",

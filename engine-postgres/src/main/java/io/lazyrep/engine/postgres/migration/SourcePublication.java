@@ -273,7 +273,7 @@ public final class SourcePublication implements AutoCloseable {
     session.executeScript(
         """
         SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed';
-        SET synchronous_commit = local; SET lock_timeout = 0""");
+        SET synchronous_commit = local; SET lock_timeout = 0; SET lazyrep_import.allows_ddl = on""");
     return session;
   }
 

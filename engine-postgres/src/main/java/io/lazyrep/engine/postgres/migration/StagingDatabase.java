@@ -38,7 +38,7 @@ public final class StagingDatabase {
 
   private static final Pattern IMPORT_TRIGGER_ENTRY =
       Pattern.compile(
-          "\\d+; \\d+ \\d+ (?:EVENT TRIGGER - %s|TRIGGER \\S+ .* %s) .*"
+          "\\d+; \\d+ \\d+ (?:EVENT TRIGGER - (?:%1$s|%2$s)|TRIGGER \\S+ .* %2$s) .*"
               .formatted(SourcePublication.NAME, SourcePublication.CUTOVER_NAME));
 
   private static final Pattern RESTORE_ERROR =

@@ -12,6 +12,23 @@ BEGIN
   RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved to a lazyrep cluster';
 END $$;
 
+-- At the end of the command, so that DROP SCHEMA lazyrep_cutover has already removed this trigger.
+CREATE OR REPLACE FUNCTION lazyrep_cutover.refuse_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT obj_description(to_regnamespace('lazyrep_import'), 'pg_namespace')::jsonb ? 'reopening_sql'
+    OR current_setting('lazyrep_import.allows_ddl', true) = 'on'
+    OR (SELECT bool_and(schema_name = 'pg_temp') FROM pg_event_trigger_ddl_commands())
+  THEN
+    RETURN;
+  END IF;
+  RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved to a lazyrep cluster';
+END $$;
+
+DROP EVENT TRIGGER IF EXISTS lazyrep_cutover;
+CREATE EVENT TRIGGER lazyrep_cutover ON ddl_command_end EXECUTE FUNCTION lazyrep_cutover.refuse_ddl();
+ALTER EVENT TRIGGER lazyrep_cutover ENABLE ALWAYS;
+
 -- One transaction for each table, because the server's lock table is limited. The next marker flushes
 -- these commits. A session that keeps a table locked has connected after the closing, and is ended.
 DO $$
