@@ -24,7 +24,7 @@ A model that retested this fix found two more losses: a lost write that leaves a
 newer one is cached, and a zeroed index page that is not cached. The LSN comparison and `amcheck` cover them.
 
 **Not covered.** Files without a checksum, such as `pg_xact`, and two faults of an uncached index page: a lost write,
-and zeros in an index that is no B-tree (`durability_backup_stores_zeroed_gin_page.py`). They
+and zeros in an index that is no B-tree (`durability_backup_stores_zeroed_gist_page.py`). They
 need a server that starts on the copy, and certifiers have none. The only replica of
 a cluster has no witness, so a zeroed page that is not cached passes there.
 

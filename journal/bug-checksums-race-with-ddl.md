@@ -16,11 +16,13 @@ catalog, and shows a truncated table as empty.
   rounds without progress, the comparison fails and names the tables. It rebuilds nothing for them.
 - `ChecksumScan` reads ranges of pages, and releases the lock after each. A range that takes over 200 ms is divided.
   One page has no time limit, so no table is too large or too slow.
-
-**Not covered.** A table that is rewritten, or loses a column, during every scan of it is never compared.
+- After three rounds without progress, each remaining table stays locked for its scan. A model that retested the fix
+  found that a table that was truncated during every scan still failed each backup.
 
 **Cost (reasoned).** One round trip for up to 1,024 pages, and a second scan of a table that DDL has changed.
+DDL that meets a locked scan waits for it, and apply on that replica waits behind the DDL.
 
 **Tests.** `ChecksumSnapshotTest` runs 12 kinds of DDL between a snapshot and its scan.
 `operator_verify_rebuilds_intact_replica.py`, `operator_checksum_blocks_add_column.py` and
-`operator_truncate_fails_base_backup.py` failed before the fix.
+`operator_truncate_fails_base_backup.py` failed before the fix. `operator_reloaded_table_fails_base_backup.py` and
+`scanWithALockEndsBeforeAWaitingTruncation` cover the lock.

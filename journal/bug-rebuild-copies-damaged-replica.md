@@ -11,8 +11,12 @@ replica-2. All three then had 852 of 1,000 acknowledged rows.
 backup and the log, which makes the new replica independent of the remaining one.
 
 **Not covered.** If that replay fails, or no certifier has a backup, the only peer in service is copied unchecked, with
-a warning. Such a copy still votes. Outvoting an intact replica then takes unusable certifier data, silent damage of
-that peer, and the intact replica's absence during the rebuild.
+a warning.
+
+A model that retested the fix showed that such a copy outvoted an intact replica that was stopped meanwhile. So it is
+now taken only if every other replica is being rebuilt too. The cost is availability: the rebuild waits until an absent
+replica returns or is removed. `operator_unchecked_copy_outvotes_intact_replica.py` shows it. A first attempt waited
+only for an answer, and failed, because a starting replica answers before it serves.
 
 **Cost (reasoned).** A rebuild from a peer reads all tables on two replicas after the copy. With two replicas, it
 replays the log since the last backup instead, by default up to half the size of the data.

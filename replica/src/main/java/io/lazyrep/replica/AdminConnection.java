@@ -64,7 +64,8 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
                   closeFuture.thenRun(snapshot.engineSnapshot()::release);
                   return snapshot
                       .engineSnapshot()
-                      .computeRemainingChecksums(Set.copyOf(request.excludedTables()));
+                      .computeRemainingChecksums(
+                          Set.copyOf(request.excludedTables()), request.holdsLocks());
                 });
     Futures.continueOn(
         agent.getScheduler(),

@@ -470,6 +470,10 @@ public final class ReplicaAgent {
     return schemaVersion;
   }
 
+  public boolean isRebuilding() {
+    return !rebuilder.getDetail().isEmpty();
+  }
+
   public boolean isServing() {
     return isServing;
   }

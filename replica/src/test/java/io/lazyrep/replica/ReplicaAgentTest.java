@@ -112,11 +112,11 @@ class ReplicaAgentTest {
 
   @Test
   void opensASnapshotInTheMiddleOfABatch() {
-    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(3, 10_000, List.of()));
+    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(3, 10_000, List.of(), false));
     runOneSecond();
     IntStream.range(0, 5).forEach(index -> certifier.commit("seats", false));
     runOneSecond();
-    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(4, 10_000, List.of()));
+    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(4, 10_000, List.of(), false));
     runOneSecond();
     assertThat(adminResponses.get(0))
         .isEqualTo(

@@ -138,7 +138,7 @@ public final class BackupStore implements ImageConnection.Handler {
               .map(ImageDirectory::getManifest)
               .toList();
       return CompletableFuture.completedFuture(
-          new ImageResponse.Offer(false, false, List.of(), backups));
+          new ImageResponse.Offer(false, false, false, List.of(), backups));
     } else if (request instanceof ImageRequest.Read read) {
       ImageDirectory image = images.get(read.imageId());
       if (image == null || read.blockIndex() >= image.getDurableBlocks()) {

@@ -187,7 +187,7 @@ public final class ReplicaVerifier {
   private Attempt attempt(long version, Duration leadTime) {
     var request =
         new ReplicaAdminRequest.ComputeChecksums(
-            version, getRemainingMillis(), rounds.listComparedTables());
+            version, getRemainingMillis(), rounds.listComparedTables(), rounds.needsLocks());
     Map<String, CompletableFuture<ReplicaAdminResponse>> responses = new LinkedHashMap<>();
     for (String id : listIncludedReplicas()) {
       responses.put(id, client.call(ReplicaAdminRequest.PROTOCOL, id, request));

@@ -13,7 +13,8 @@ public sealed interface ReplicaAdminRequest {
    * it takes to open a snapshot. It is refused if the replica is past that version, or has not
    * reached it after {@code timeoutMs}.
    */
-  record ComputeChecksums(long version, long timeoutMs, List<String> excludedTables)
+  record ComputeChecksums(
+      long version, long timeoutMs, List<String> excludedTables, boolean holdsLocks)
       implements ReplicaAdminRequest {}
 
   /**

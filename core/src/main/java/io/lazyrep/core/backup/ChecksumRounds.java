@@ -18,11 +18,13 @@ public final class ChecksumRounds {
   public static final String MISSING = "missing";
 
   private static final int MAX_ROUNDS_WITHOUT_PROGRESS = 30;
+  private static final int ROUNDS_BEFORE_LOCKING = 3;
 
   private final Map<String, Map<String, String>> checksumsByTable = new TreeMap<>();
   private final Set<String> pendingTables = new TreeSet<>();
   private int minPendingCount = Integer.MAX_VALUE;
   private int roundsWithoutProgress;
+  private boolean needsLocks;
 
   /** {@code resultsByReplica} are of one version, and omit {@link #listComparedTables}. */
   public void addRound(Map<String, TableChecksums> resultsByReplica) {
@@ -46,6 +48,12 @@ public final class ChecksumRounds {
     discardTables(pendingTables);
     roundsWithoutProgress = pendingTables.size() < minPendingCount ? 0 : roundsWithoutProgress + 1;
     minPendingCount = Math.min(minPendingCount, pendingTables.size());
+    needsLocks |= roundsWithoutProgress >= ROUNDS_BEFORE_LOCKING;
+  }
+
+  /** Whether DDL must wait for the scan of its table in the next round, so that the scan ends. */
+  public boolean needsLocks() {
+    return needsLocks;
   }
 
   /** False once all tables are compared, or if further rounds are unlikely to compare more. */

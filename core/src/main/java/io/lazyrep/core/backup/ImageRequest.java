@@ -36,7 +36,8 @@ public sealed interface ImageRequest {
    */
   record Capture(String imageId, @Nullable Long version) implements ImageRequest {}
 
-  record ComputeChecksums(String imageId, List<String> excludedTables) implements ImageRequest {}
+  record ComputeChecksums(String imageId, List<String> excludedTables, boolean holdsLocks)
+      implements ImageRequest {}
 
   record CompleteManifest(String imageId) implements ImageRequest {}
 

@@ -20,7 +20,11 @@ public sealed interface ImageResponse {
    * @param backups the complete backups that a certifier stores
    */
   record Offer(
-      boolean isServing, boolean canOpen, List<String> openImageIds, List<ImageManifest> backups)
+      boolean isServing,
+      boolean canOpen,
+      boolean isRebuilding,
+      List<String> openImageIds,
+      List<ImageManifest> backups)
       implements ImageResponse {
     public boolean holdsImage(String imageId) {
       return openImageIds.contains(imageId)

@@ -148,7 +148,8 @@ public final class ImageVerifier {
     List<CompletableFuture<Void>> calls = new ArrayList<>();
     for (Session session : sessions) {
       var request =
-          new ImageRequest.ComputeChecksums(session.imageId(), rounds.listComparedTables());
+          new ImageRequest.ComputeChecksums(
+              session.imageId(), rounds.listComparedTables(), rounds.needsLocks());
       calls.add(
           session
               .client()

@@ -6,6 +6,7 @@ import io.lazyrep.core.backup.ChecksumRounds;
 import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.replica.engine.EngineSnapshot;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,53 @@ class ChecksumSnapshotTest {
     assertThat(rounds.listPendingTables()).isEmpty();
     assertThat(rounds.getChecksums("first")).isEqualTo(rounds.getChecksums("second"));
     assertThat(rounds.listComparedTables()).containsAll(PAIR.first.computeChecksums().keySet());
+  }
+
+  @Test
+  void scanWithALockEndsBeforeAWaitingTruncation() {
+    createTables();
+    Map<String, String> expected = PAIR.first.computeChecksums();
+    Set<String> excludedTables = new HashSet<>(expected.keySet());
+    excludedTables.remove("public.plain");
+    EngineSnapshot snapshot = openSnapshot(PAIR.second);
+    BackendConnection session = changeSecondReplica("BEGIN; LOCK TABLE plain");
+    String truncation =
+        """
+        DO $$ BEGIN
+          WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'plain'::regclass AND NOT granted)
+          LOOP PERFORM pg_sleep(0.01); END LOOP;
+        END $$;
+        COMMIT; TRUNCATE plain""";
+
+    TableChecksums result =
+        PAIR.second.server.await(
+            () ->
+                snapshot
+                    .computeRemainingChecksums(excludedTables, true)
+                    .thenCombine(
+                        session.executeScript(truncation), (checksums, done) -> checksums));
+
+    assertThat(result.checksums()).containsEntry("public.plain", expected.get("public.plain"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE members (LIKE fans INCLUDING ALL)",
+        "CREATE TABLE members (LIKE fans INCLUDING ALL) PARTITION BY LIST (email);"
+            + " CREATE TABLE others PARTITION OF members DEFAULT;"
+            + " CREATE TABLE guests (email text);"
+            + " ALTER TABLE members ATTACH PARTITION guests FOR VALUES IN ('')"
+      })
+  void copiedIndexesHaveTheSameNamesAfterALocalReindex(String script) {
+    PAIR.commit(
+        "CREATE TABLE fans (email text)",
+        "CREATE UNIQUE INDEX older ON fans (email)",
+        "CREATE INDEX newer ON fans (email text_pattern_ops)");
+    changeSecondReplica("REINDEX INDEX CONCURRENTLY older");
+    PAIR.commit(script.split("; ", -1));
+
+    assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
   }
 
   @Test
@@ -166,6 +214,8 @@ class ChecksumSnapshotTest {
   private static TableChecksums computeChecksums(
       ReplicaPair.Node node, EngineSnapshot snapshot, ChecksumRounds rounds) {
     return node.server.await(
-        () -> snapshot.computeRemainingChecksums(Set.copyOf(rounds.listComparedTables())));
+        () ->
+            snapshot.computeRemainingChecksums(
+                Set.copyOf(rounds.listComparedTables()), rounds.needsLocks()));
   }
 }

@@ -17,8 +17,11 @@ public interface EngineSnapshot {
    * Like {@link #computeChecksums}, but may omit {@code excludedTables}, and reports the tables
    * that concurrent DDL affects instead of failing. The default suits a snapshot that includes the
    * schema.
+   *
+   * @param holdsLocks whether DDL waits for the whole scan of its table
    */
-  default CompletableFuture<TableChecksums> computeRemainingChecksums(Set<String> excludedTables) {
+  default CompletableFuture<TableChecksums> computeRemainingChecksums(
+      Set<String> excludedTables, boolean holdsLocks) {
     return computeChecksums().thenApply(TableChecksums::ofExact);
   }
 

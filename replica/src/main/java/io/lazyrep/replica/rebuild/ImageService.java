@@ -107,7 +107,11 @@ public final class ImageService {
       } else if (request instanceof ImageRequest.Describe) {
         return CompletableFuture.completedFuture(
             new ImageResponse.Offer(
-                agent.isServing(), canOpen(), List.copyOf(entries.keySet()), List.of()));
+                agent.isServing(),
+                canOpen(),
+                agent.isRebuilding(),
+                List.copyOf(entries.keySet()),
+                List.of()));
       } else if (request instanceof ImageRequest.Open open) {
         return openImage(open.hasFiles());
       } else if (request instanceof ImageRequest.EndBaseCopy end) {
@@ -115,7 +119,8 @@ public final class ImageService {
       } else if (request instanceof ImageRequest.Capture capture) {
         return attachSession(capture.imageId()).capture(capture.version());
       } else if (request instanceof ImageRequest.ComputeChecksums compute) {
-        return attachSession(compute.imageId()).computeChecksums(compute.excludedTables());
+        return attachSession(compute.imageId())
+            .computeChecksums(compute.excludedTables(), compute.holdsLocks());
       } else if (request instanceof ImageRequest.CompleteManifest complete) {
         return runStep(complete.imageId(), ImageSession::completeManifest);
       } else if (request instanceof ImageRequest.Close close) {

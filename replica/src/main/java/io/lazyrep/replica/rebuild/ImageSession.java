@@ -87,13 +87,14 @@ final class ImageSession {
         });
   }
 
-  CompletableFuture<ImageResponse> computeChecksums(List<String> excludedTables) {
+  CompletableFuture<ImageResponse> computeChecksums(
+      List<String> excludedTables, boolean holdsLocks) {
     EngineSnapshot captured = snapshot;
     if (captured == null) {
       throw new ImageTransferException("image " + manifest.id() + " has no snapshot");
     }
     return captured
-        .computeRemainingChecksums(Set.copyOf(excludedTables))
+        .computeRemainingChecksums(Set.copyOf(excludedTables), holdsLocks)
         .thenApply(ImageResponse.Checksums::new);
   }
 

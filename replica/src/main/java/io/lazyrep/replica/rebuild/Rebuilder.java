@@ -180,7 +180,9 @@ public final class Rebuilder {
       Optional<ImageDirectory> partial,
       Map<String, Offer> offers,
       Listener listener) {
-    List<Source> sources = selector.listSources(offers, listNodeIds(Role.CERTIFIER), cause.kind());
+    List<Source> sources =
+        selector.listSources(
+            offers, listNodeIds(Role.CERTIFIER), listNodeIds(Role.REPLICA), cause.kind());
     boolean needsWitness =
         sources.stream().noneMatch(source -> source instanceof Peer peer && !peer.needsWitness());
     if (partial.isPresent()) {

@@ -16,7 +16,8 @@ import java.util.Objects;
  * <ol>
  *   <li>A peer that another peer can confirm, because its image is current.
  *   <li>A backup, or an empty database while the log is complete, and then the log.
- *   <li>The only peer in service, if the certifiers' data has proved unusable.
+ *   <li>The only peer in service, if the certifiers' data has proved unusable and no other replica
+ *       has data.
  * </ol>
  */
 final class SourceSelector {
@@ -45,7 +46,10 @@ final class SourceSelector {
 
   /** Returns the usable sources, the best first. Ties keep the order of {@code offers}. */
   List<Source> listSources(
-      Map<String, Offer> offers, List<String> certifierIds, RebuildCause.Kind kind) {
+      Map<String, Offer> offers,
+      List<String> certifierIds,
+      List<String> replicaIds,
+      RebuildCause.Kind kind) {
     List<String> peerIds =
         offers.entrySet().stream()
             .filter(entry -> entry.getValue().canOpen())
@@ -73,7 +77,13 @@ final class SourceSelector {
     if (isLogComplete && !hasReplayFailed()) {
       sources.add(new EmptyDatabase());
     }
+    // The copy and its source would outvote a replica that is absent or recovering.
+    boolean canWitnessReturn =
+        replicaIds.stream()
+            .map(offers::get)
+            .anyMatch(offer -> offer == null || !(offer.isServing() || offer.isRebuilding()));
     if (sources.isEmpty()
+        && !canWitnessReturn
         && (certifierCount == certifierIds.size() || (hasMajority && hasReplayFailed()))) {
       peerIds.forEach(id -> sources.add(new Peer(id, false)));
     }

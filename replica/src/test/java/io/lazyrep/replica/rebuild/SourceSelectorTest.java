@@ -17,9 +17,10 @@ import org.junit.jupiter.api.Test;
 class SourceSelectorTest {
   private static final ImageManifest IMAGE =
       new ImageManifest("image", List.of(), new LogPosition(7, 0));
-  private static final Offer REPLICA = new Offer(true, true, List.of(), List.of());
-  private static final Offer WITH_BACKUP = new Offer(false, false, List.of(), List.of(IMAGE));
-  private static final Offer WITHOUT_BACKUP = new Offer(false, false, List.of(), List.of());
+  private static final Offer REPLICA = new Offer(true, true, false, List.of(), List.of());
+  private static final Offer WITH_BACKUP =
+      new Offer(false, false, false, List.of(), List.of(IMAGE));
+  private static final Offer WITHOUT_BACKUP = new Offer(false, false, false, List.of(), List.of());
 
   private final SourceSelector selector = new SourceSelector();
 
@@ -63,8 +64,27 @@ class SourceSelectorTest {
         .containsExactly(new Peer("replica-1", false));
   }
 
+  @Test
+  void copiesNoUncheckedPeerWhileAnotherReplicaHasData() {
+    Map<String, Offer> offers =
+        new TreeMap<>(Map.of("certifier-1", WITHOUT_BACKUP, "replica-1", REPLICA));
+    List<String> replicaIds = List.of("replica-1", "replica-2");
+    List<String> certifierIds = List.of("certifier-1");
+    RebuildCause.Kind kind = RebuildCause.Kind.TRUNCATED;
+
+    assertThat(selector.listSources(offers, certifierIds, replicaIds, kind)).isEmpty();
+    offers.put("replica-2", new Offer(false, false, false, List.of(), List.of()));
+    assertThat(selector.listSources(offers, certifierIds, replicaIds, kind)).isEmpty();
+    offers.put("replica-2", new Offer(false, false, true, List.of(), List.of()));
+    assertThat(selector.listSources(offers, certifierIds, replicaIds, kind))
+        .containsExactly(new Peer("replica-1", false));
+  }
+
   private List<Source> listSources(Map<String, Offer> offers) {
     return selector.listSources(
-        new TreeMap<>(offers), List.of("certifier-1"), RebuildCause.Kind.DAMAGED);
+        new TreeMap<>(offers),
+        List.of("certifier-1"),
+        List.of("replica-1"),
+        RebuildCause.Kind.DAMAGED);
   }
 }

@@ -11,12 +11,18 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Computes the checksum of one table in ranges of pages. It releases the table's lock after each
- * range, so that DDL, and the queries behind it, wait for one range at most.
+ * Computes the checksum of one table in ranges of pages. By default it releases the table's lock
+ * after each range, so that DDL, and the queries behind it, wait for one range at most.
  */
 final class ChecksumScan {
   /** The savepoint that the connection's transaction must have. */
   static final String SAVEPOINT = "checksum";
+
+  private static final String LOCKED_SAVEPOINT = "locked";
+
+  /** Unlike LOCK TABLE, PREPARE accepts a materialized view. It runs no client code. */
+  private static final String LOCK_TABLE =
+      "ROLLBACK TO %s; PREPARE lock_table AS SELECT FROM ONLY %s; DEALLOCATE lock_table; SAVEPOINT %s";
 
   private static final int RANGE_TIMEOUT_MS = 200;
   private static final int MAX_RANGE_PAGES = 1024;
@@ -45,35 +51,50 @@ final class ChecksumScan {
 
   private static final String UNPOPULATED_VIEW = "55000";
 
+  private static final String LOCK_TIMEOUT = "55P03";
+
   /** A statement timeout and a lock timeout. */
-  private static final Set<String> TIMEOUT_STATES = Set.of("57014", "55P03");
+  private static final Set<String> TIMEOUT_STATES = Set.of("57014", LOCK_TIMEOUT);
 
   private final BackendConnection connection;
   private final Table table;
+  private final boolean holdsLock;
   private final CompletableFuture<Optional<String>> result = new CompletableFuture<>();
   private long firstPage;
   private int rangePages = 64;
   private long rowCount;
   private BigInteger hashSum = BigInteger.ZERO;
 
-  private ChecksumScan(BackendConnection connection, Table table) {
+  private ChecksumScan(BackendConnection connection, Table table, boolean holdsLock) {
     this.connection = connection;
     this.table = table;
+    this.holdsLock = holdsLock;
   }
 
   /** Completes with nothing if {@code table} was replaced or rewritten after the snapshot. */
   static CompletableFuture<Optional<String>> computeChecksum(
-      BackendConnection connection, Table table) {
-    ChecksumScan scan = new ChecksumScan(connection, table);
-    scan.readRange();
-    return scan.result;
+      BackendConnection connection, Table table, boolean holdsLock) {
+    ChecksumScan scan = new ChecksumScan(connection, table, holdsLock);
+    if (!holdsLock) {
+      return scan.readRanges();
+    }
+    return connection
+        .executeScript(LOCK_TABLE.formatted(SAVEPOINT, table.name().toSql(), LOCKED_SAVEPOINT))
+        .thenCompose(locked -> scan.readRanges())
+        .whenComplete((checksum, failure) -> connection.executeScript("ROLLBACK TO " + SAVEPOINT));
+  }
+
+  private CompletableFuture<Optional<String>> readRanges() {
+    readRange();
+    return result;
   }
 
   private void readRange() {
+    String savepoint = holdsLock ? LOCKED_SAVEPOINT : SAVEPOINT;
     // A timeout can also fail the previous rollback. One page may take any time.
     connection.executeScript(
         "ROLLBACK TO %s; SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d"
-            .formatted(SAVEPOINT, RANGE_TIMEOUT_MS, rangePages == 1 ? 0 : RANGE_TIMEOUT_MS));
+            .formatted(savepoint, RANGE_TIMEOUT_MS, rangePages == 1 ? 0 : RANGE_TIMEOUT_MS));
     var rows =
         connection.enqueueUncached(
             READ_RANGE,
@@ -85,7 +106,7 @@ final class ChecksumScan {
                 firstPage,
                 firstPage + rangePages));
     connection.sync();
-    connection.executeScript("ROLLBACK TO " + SAVEPOINT);
+    connection.executeScript("ROLLBACK TO " + savepoint);
     rows.thenAccept(range -> addRange(range.getOnlyRow()))
         .exceptionally(
             failure -> {
@@ -114,7 +135,10 @@ final class ChecksumScan {
 
   private void handleFailure(Throwable cause) {
     String sqlState = cause instanceof PostgresException error ? error.getSqlState() : "";
-    if (TIMEOUT_STATES.contains(sqlState)) {
+    if (holdsLock && sqlState.equals(LOCK_TIMEOUT)) {
+      // The transaction that has locked an index can be waiting for the table's lock.
+      result.complete(Optional.empty());
+    } else if (TIMEOUT_STATES.contains(sqlState)) {
       rangePages = Math.max(1, rangePages / 8);
       readRange();
     } else if (sqlState.equals(UNPOPULATED_VIEW)) {

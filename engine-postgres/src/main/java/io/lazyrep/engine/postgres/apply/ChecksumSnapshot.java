@@ -62,7 +62,7 @@ public final class ChecksumSnapshot implements EngineSnapshot {
 
   @Override
   public CompletableFuture<Map<String, String>> computeChecksums() {
-    return computeRemainingChecksums(Set.of())
+    return computeRemainingChecksums(Set.of(), false)
         .thenApply(
             result -> {
               if (!result.isExact()) {
@@ -74,7 +74,8 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   }
 
   @Override
-  public CompletableFuture<TableChecksums> computeRemainingChecksums(Set<String> excludedTables) {
+  public CompletableFuture<TableChecksums> computeRemainingChecksums(
+      Set<String> excludedTables, boolean holdsLocks) {
     List<Table> tables =
         catalog.getTables().stream()
             .filter(table -> !excludedTables.contains(table.name().toString()))
@@ -88,7 +89,7 @@ public final class ChecksumSnapshot implements EngineSnapshot {
                         .filter(definition -> !excludedTables.contains(definition.key()))
                         .toList(),
                     this::readDefinition))
-        .thenCompose(done -> Futures.forEachInOrder(tables, this::readTable))
+        .thenCompose(done -> Futures.forEachInOrder(tables, table -> readTable(table, holdsLocks)))
         .whenComplete((done, failure) -> connection.close())
         .thenApply(
             done ->
@@ -129,8 +130,8 @@ public final class ChecksumSnapshot implements EngineSnapshot {
     throw new CompletionException(Futures.unwrap(failure));
   }
 
-  private CompletableFuture<Void> readTable(Table table) {
-    return ChecksumScan.computeChecksum(connection, table)
+  private CompletableFuture<Void> readTable(Table table, boolean holdsLock) {
+    return ChecksumScan.computeChecksum(connection, table, holdsLock)
         .exceptionally(this::ignoreErrorAfterDdl)
         .thenAccept(
             checksum -> {
