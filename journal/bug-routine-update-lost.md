@@ -11,6 +11,7 @@ every step that ends before or inside such a command, also in a large transactio
 A first fix recorded all steps of the transaction, and a model that retested it found ordinary migrations refused. It also
 found that the rename of an enum label hid the restored image. After nested DDL that changes labels, attributes or
 names, any later row of a table that can contain them is refused, if the table was written just before. A new column
-of a table whose row type is stored is not covered.
+of a table whose row type is stored hid it too, so for a table with text images every nested `ALTER`, `DROP` and `OR REPLACE`
+counts (`apply_new_column_hides_routine_update.py`). That case is not covered if the transaction has also created the table.
 
 Such a transaction gets `0A000`. The tests are `TriggerOrderTest` and `apply_k5_routine_update_lost.py`.

@@ -38,6 +38,12 @@ final class TriggerOrderCheck {
             && tokens.get(0).isWord("alter")
             && tokens.get(1).isWord("type")
             && ((hasWord.test("rename") && hasWord.test("value")) || hasWord.test("attribute"));
+    // Any table or view can define a stored row type, and DROP can cascade to its columns.
+    boolean changesFields =
+        !tokens.isEmpty()
+            && (tokens.get(0).isWord("alter")
+                || tokens.get(0).isWord("drop")
+                || hasWord.test("replace"));
     boolean changesNames = hasWord.test("rename") || hasWord.test("schema");
     for (long oid : interruptedOids) {
       Table table = catalog.findTable(oid);
@@ -45,7 +51,10 @@ final class TriggerOrderCheck {
           table == null || table.hasTextImages() || !table.enumLabelHashes().isEmpty();
       boolean hasNames =
           table != null && table.columns().stream().anyMatch(Table.Column::hasObjectReferences);
-      if ((changesValues && hasUserTypes) || (changesNames && hasNames)) {
+      boolean mayHaveFields = table != null && table.hasTextImages();
+      if ((changesValues && hasUserTypes)
+          || (changesFields && mayHaveFields)
+          || (changesNames && hasNames)) {
         incomparableOids.add(oid);
       }
     }
