@@ -12,4 +12,4 @@ test is `SessionStateTest.showsItsOwnMessageLevelToDynamicSql`.
 A model that retested the fix found that a dynamic `SHOW` still returned `log`. `SHOW` calls no function that could be
 replaced, so the trace now gives it the `0A000` of a static `SHOW`. The test is
 `SessionStateTest.refusesADynamicShowOfTheLoweredMessageLevel`. A routine's `SHOW ALL` still lists the trace's values,
-because a refusal would also fail the readers of its other rows.
+because a refusal would also fail the readers of its other rows. `apps_routine_shows_wrong_message_level.py` shows that.
