@@ -27,6 +27,12 @@ If the owner cannot read every row, it reads through a view that lasts for that 
 such tables would have broken ordinary schemas with forced row security. `require_lossless_text` now receives only a
 boolean.
 
+A model that retested the fix found that an owner without `USAGE` on a schema in the body of an indexed function cannot
+plan any query on its table. That failed `verify` and every base backup. `scan_without_indexes` is now the third attempt:
+its subtransaction hides the indexes and statistics objects in the catalog, and still runs as the owner. A role with more
+privileges would have lent them to the client's code. DDL on that table waits for the scan (reasoned). The test is
+`AgentIsolationTest.scansATableWhoseOwnerCannotPlanItsExpressions`.
+
 Reading the scripts showed one more way. PL/pgSQL resolves the types of variables once for each backend, so a client that
 called `encode_fields` first, with its own domain `text` in the search path, had that domain's check run for the superuser.
 `function-guards.sql` now revokes every function with such a variable from `PUBLIC`.

@@ -276,6 +276,32 @@ class AgentIsolationTest {
   }
 
   @Test
+  void scansATableWhoseOwnerCannotPlanItsExpressions(@TempDir Path directory) throws Exception {
+    cluster.execute(
+        """
+        CREATE ROLE archivist; GRANT archivist TO lazyrep; GRANT CREATE ON SCHEMA public TO archivist;
+        CREATE SCHEMA util;
+        CREATE FUNCTION util.fold_case(text) RETURNS text IMMUTABLE RETURN lower($1) || probe(0)::text;
+        CREATE FUNCTION normalize_name(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT util.fold_case($1)';
+        CREATE TABLE artists (id int PRIMARY KEY, name text); INSERT INTO artists VALUES (1, 'A');
+        CREATE INDEX ON artists (normalize_name(name));
+        CREATE STATISTICS names ON (normalize_name(name)) FROM artists;
+        CREATE TABLE albums (artist_id int)""",
+        "ALTER TABLE artists OWNER TO archivist");
+    cluster.execute("INSERT INTO albums SELECT id FROM artists FOR SHARE");
+    cluster.runOnDirectory("verify").requireSuccess();
+    cluster.runOnDirectory("backup", "--to=" + directory.resolve("backup")).requireSuccess();
+    try (Connection connection = cluster.connect()) {
+      assertThat(
+              Sql.queryColumn(
+                  connection,
+                  "SELECT stxname FROM pg_statistic_ext JOIN pg_class c ON c.oid = stxrelid"
+                      + " WHERE relname = 'artists' AND relhasindex"))
+          .containsExactly("names");
+    }
+  }
+
+  @Test
   void earlyApplyNoticesNewExpressions() throws Exception {
     // The check pauses the early apply until its replica has the statistics object.
     cluster.execute(

@@ -60,8 +60,29 @@ EXCEPTION WHEN SQLSTATE 'LZ002' THEN
     END IF;
 END $$;
 
--- Returns the result of a query on all rows of table_id. The owner can lack a privilege, or be subject
--- to forced row security.
+-- Like query_as_owner with a view, but the planner sees no index or statistics object of table_id. DDL
+-- on the table waits for the rollback of the catalog rows.
+CREATE OR REPLACE FUNCTION lazyrep_internal.scan_without_indexes(table_id oid, query text)
+RETURNS TABLE (row_id tid, row_xmax xid, value bytea) LANGUAGE plpgsql AS $$
+DECLARE
+    is_complete boolean := false;
+BEGIN
+    -- DDL locks the table before its catalog rows. Parsing does so too, also for a materialized view.
+    PERFORM lazyrep_internal.run_local_ddl(format(
+        'CREATE VIEW lazyrep_internal.lock_%s AS SELECT FROM ONLY %s', lazyrep_pg_backend_pid(), table_id::regclass));
+    UPDATE pg_class SET relhasindex = false WHERE oid = table_id;
+    DELETE FROM pg_statistic_ext WHERE stxrelid = table_id;
+    RETURN QUERY SELECT * FROM lazyrep_internal.query_as_owner(table_id, query, 0, true);
+    is_complete := true;
+    RAISE SQLSTATE 'LZ002';
+EXCEPTION WHEN SQLSTATE 'LZ002' THEN
+    IF NOT is_complete THEN
+        RAISE;
+    END IF;
+END $$;
+
+-- Returns the result of a query on all rows of table_id. The owner can be subject to forced row security,
+-- or lack a privilege, also one that an index or statistics expression needs.
 CREATE OR REPLACE FUNCTION lazyrep_internal.scan_table(table_id oid, query text)
 RETURNS TABLE (row_id tid, row_xmax xid, value bytea) LANGUAGE plpgsql @ALLOW_VIEWS@ AS $$
 BEGIN
@@ -73,7 +94,11 @@ EXCEPTION WHEN insufficient_privilege THEN
                 table_id::regclass),
             'Do not use SET TRANSACTION READ ONLY after a write or a row lock.');
     END IF;
-    RETURN QUERY SELECT * FROM lazyrep_internal.query_as_owner(table_id, query, 0, true);
+    BEGIN
+        RETURN QUERY SELECT * FROM lazyrep_internal.query_as_owner(table_id, query, 0, true);
+    EXCEPTION WHEN insufficient_privilege THEN
+        RETURN QUERY SELECT * FROM lazyrep_internal.scan_without_indexes(table_id, query);
+    END;
 END $$;
 
 -- Like scan_table, for a short and frequent query. It runs as the caller if the expressions of the
