@@ -17,7 +17,8 @@ def reproduce(launcher, port, is_control):
         cluster.execute("SELECT get_fee()", replica=2)
         if not is_control:
             execute_on_server(cluster, "replica-2",
-                              "SET TRANSACTION READ WRITE; UPDATE pg_proc SET prosrc = 'SELECT 2' WHERE proname = 'get_fee'; COMMIT")
+                              "SET TRANSACTION READ WRITE;"
+                              "UPDATE pg_proc SET prosrc = 'SELECT 2' WHERE proname = 'get_fee'; COMMIT")
         fees = [cluster.execute("SELECT get_fee()", replica=replica)[0][0] for replica in (1, 2)]
         exit_code = cluster.run_command("verify", "--no-rebuild", check=False).returncode
     return (exit_code == 0) == (fees[0] == fees[1]), f"verify exited with {exit_code} for the results {fees}"
