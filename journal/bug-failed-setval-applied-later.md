@@ -12,6 +12,8 @@ conditional on that epoch and value. After a rejection, the next attempt allows 
 have moved the counter, so that it succeeds on a busy sequence too.
 
 **Not covered.** If such a later attempt is delayed in the network, it can still undo draws within that distance.
+A delayed command also takes effect after its error if nothing has drawn meanwhile, even if a client has read
+`last_value`. `history_failed_setval_rewinds_idle_sequence.py` shows that, and is expected to fail.
 
 **Cost (reasoned).** One more certifier request for each `setval`, and several on a busy sequence. The log has the new
 command `ReplaceExpectedEpoch`.

@@ -9,7 +9,8 @@ lost the one that a routine set after `RESET ALL`.
 clause reverts a local `set_config`, but not its journal entry. `RESET ALL` and a rollback outdate the baseline.
 
 **Fix.** The journal marks local assignments in routines. A difference from such an entry is ignored unless code with a
-`SET` of that parameter has run, and then gets `0A000`. With an outdated baseline, the session takes the final value if
+`SET` of that parameter has run, and then gets `0A000` if it can be an earlier local value.
+With an outdated baseline, the session takes the final value if
 such code has run.
 
 **Cost (reasoned).** One more journal entry for each assignment.

@@ -122,8 +122,11 @@ public final class RoutineRefusals {
     int start = -1;
     for (int index = 0; index < tokens.size(); index++) {
       if (start < 0) {
+        // A label or a compiler option can precede it.
         if (isWord(tokens, index, "declare")
-            && (isStatementStart(tokens, index) || tokens.get(index - 1).value().endsWith(">"))) {
+            && (isStatementStart(tokens, index)
+                || tokens.get(index - 1).value().endsWith(">")
+                || (index >= 3 && tokens.get(index - 3).isSymbol("#")))) {
           start = index;
         }
       } else if (isWord(tokens, index, "begin")

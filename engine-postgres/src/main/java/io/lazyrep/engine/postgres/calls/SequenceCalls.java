@@ -165,7 +165,8 @@ final class SequenceCalls {
     leases.releaseLeases();
     allocator.readPosition(
         Sequence.parse(fields).definition(),
-        position -> reply.accept(position.value() + " " + position.isCalled()));
+        position ->
+            reply.accept(position.value() + " " + position.isCalled() + " " + position.epoch()));
   }
 
   void setCurrentValue(String sequenceKey, long value) {

@@ -341,7 +341,8 @@ public final class SettingTracker {
     baselines.forEach(
         (name, baseline) -> {
           if (hasNestedChange(name, baseline, entries, assignedNames.contains(name))) {
-            if (nestedLocalNames.contains(name) || mayBeReverted(name, entries)) {
+            if (nestedLocalNames.contains(name)
+                || (mayBeReverted(name, entries) && entries.get("V" + name) == null)) {
               throw createScopeError(name);
             }
             assign(settings, name, entries.get("C" + name));
@@ -376,7 +377,11 @@ public final class SettingTracker {
     for (int index = probesBeforeReset.size() - 1; index >= 0; index--) {
       if (Integer.toString(index).equals(entries.get("C" + RESET_INDEX))) {
         entries = readEntries(probesBeforeReset.get(index).join());
-        for (String key : List.of("S" + ClientSettings.ROLE, "L" + ClientSettings.ROLE)) {
+        if (hasLocalValue(ClientSettings.ROLE, entries)) {
+          lastEntries.remove("V" + ClientSettings.ROLE);
+        }
+        for (String prefix : List.of("S", "L", "R")) {
+          String key = prefix + ClientSettings.ROLE;
           if (entries.containsKey(key) && !lastEntries.containsKey(key)) {
             lastEntries.put(key, entries.get(key));
           }
@@ -410,10 +415,7 @@ public final class SettingTracker {
 
   /** Whether the last journaled assignment of {@code name} ends with the transaction. */
   private static boolean hasLocalValue(String name, Map<String, @Nullable String> entries) {
-    return entries.containsKey("L" + name)
-        && (!entries.containsKey("S" + name)
-            || (entries.get("S" + name) != null
-                && !Objects.equals(entries.get("S" + name), entries.get("L" + name))));
+    return entries.get("R" + name) != null;
   }
 
   /** A value that neither the journal nor the session explains comes from an extension's C code. */

@@ -231,10 +231,6 @@ BEGIN
         FROM lazyrep_internal.own_events WHERE kind = 'D' AND command_id > start_id
     ) objects (is_temporary);
     IF NOT has_permanent THEN
-        -- They report the drawn values for currval and lastval.
-        PERFORM lazyrep_internal.install_identity_triggers(oid, relkind = 'r') FROM pg_class
-        WHERE relkind IN ('r', 'p') AND oid = ANY (ARRAY(
-            SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE TABLE', 'ALTER TABLE')));
         IF TG_TAG ~ '^CREATE TABLE' AND source ~* '\mon\s+commit\s+drop\M' THEN
             PERFORM set_config('lazyrep_internal.transaction_tables', concat_ws(' ',
                 current_setting('lazyrep_internal.transaction_tables', true), objid), true)

@@ -206,13 +206,22 @@ BEGIN
 END $$;
 
 -- A native draw fails at the bound, although a setval that no commit has reported can have moved the
--- counter back. So storage with fewer than 10,000 remaining values takes the counter's position.
-CREATE OR REPLACE FUNCTION lazyrep_internal.align_near_bound(sequence regclass) RETURNS void
+-- counter back. Only then does the storage follow, because it can contain draws that await an exchange.
+CREATE OR REPLACE FUNCTION lazyrep_internal.align_exhausted_storage(sequence regclass) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+  stored_epoch bigint;
 BEGIN
-  PERFORM lazyrep_internal.align_storage(sequence) FROM pg_sequence
-  WHERE seqrelid = sequence AND 10000 >
-    (CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END - pg_sequence_last_value(sequence)::numeric) / seqincrement;
+  SELECT epoch INTO stored_epoch FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id
+  WHERE sequence_id = sequence AND filenode = pg_relation_filenode(sequence)
+    AND pg_sequence_last_value(sequence)::numeric + seqincrement NOT BETWEEN seqmin AND seqmax AND NOT seqcycle;
+  IF NOT FOUND THEN
+    RETURN;
+  ELSIF stored_epoch < split_part(
+    lazyrep_internal.call_agent('position ' || lazyrep_internal.describe_sequence(sequence)), ' ', 3)::bigint
+  THEN
+    PERFORM lazyrep_internal.align_storage(sequence);
+  END IF;
 END $$;
 
 -- A statement inherits the pending draws of its callers.
@@ -329,14 +338,8 @@ DECLARE
   value bigint;
   plan text[] := string_to_array(current_setting('lazyrep_internal.planned_draw', true), ':');
 BEGIN
-  -- It cannot draw the ticket of an observation. Only a temporary table gets here, and keeps its values.
-  IF current_setting('transaction_read_only') = 'on' THEN
-    IF TG_LEVEL = 'ROW' THEN
-      PERFORM lazyrep_report_temporary_value(sequence, native_value, true)
-      FROM lazyrep_internal.list_identity_columns(TG_RELID), lazyrep_internal.find_native_value(sequence) native_value
-      WHERE lazyrep_internal.has_value(NEW, column_name, native_value);
-    END IF;
-    RETURN NEW;
+  IF TG_LEVEL = 'STATEMENT' THEN
+    PERFORM lazyrep_internal.report_temporary_draw();
   END IF;
   -- With a plan, every row has the default of one identity column, and nothing else draws. No code of
   -- a client, which could change the plan, runs while the capture triggers are suspended.
@@ -348,9 +351,11 @@ BEGIN
         context := lazyrep_set_config('lazyrep_internal.identity_values', '', true);
         value := lazyrep_nextval('lazyrep_internal.identity_tickets');
       END IF;
-      PERFORM lazyrep_internal.align_near_bound(plan[1]::oid);
+      PERFORM lazyrep_internal.align_exhausted_storage(plan[1]::oid);
       RETURN NULL;
     ELSIF plan[3] <> '' THEN
+      -- The ticket is for report_temporary_draw.
+      PERFORM lazyrep_nextval('lazyrep_internal.draw_tickets');
       value := plan[3];
       context := lazyrep_set_config(
         'lazyrep_internal.planned_draw', plan[1] || ':' || plan[2] || ':', true);
@@ -369,7 +374,7 @@ BEGIN
       IF pg_partition_root(TG_RELID) IS NOT NULL THEN
         PERFORM lazyrep_internal.align_hash_key(TG_RELID, target.column_name, target.sequence);
       END IF;
-      PERFORM lazyrep_internal.align_near_bound(target.sequence);
+      PERFORM lazyrep_internal.align_exhausted_storage(target.sequence);
       PERFORM lazyrep_internal.begin_identity_statement(target.sequence, depth);
       CONTINUE;
     END IF;
@@ -450,5 +455,5 @@ REVOKE ALL ON FUNCTION
   lazyrep_internal.store_identity_state, lazyrep_internal.exchange_value,
   lazyrep_internal.assign_pending_identities, lazyrep_internal.skip_native_value,
   lazyrep_internal.begin_identity_statement(regclass, int), lazyrep_internal.resolve_identity,
-  lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key, lazyrep_internal.align_near_bound
+  lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key, lazyrep_internal.align_exhausted_storage
 FROM PUBLIC;

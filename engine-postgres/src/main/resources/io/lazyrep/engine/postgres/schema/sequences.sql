@@ -37,6 +37,27 @@ SELECT lazyrep_internal.rename_built_in('setval');
 -- were already returned. The backend's currval of this sequence is not restored, so a lease is valid
 -- only while it names that value. The agent repeats the remainder of a lease that has become invalid.
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS lazyrep_internal.draw_tickets CACHE 1000;
+-- report_temporary_draw needs tickets that differ from the values of clients' sequences.
+ALTER SEQUENCE lazyrep_internal.draw_tickets START 6123456789000000000 RESTART;
+
+-- The identity column of a temporary table draws natively and has no trigger. This reports the
+-- backend's last native draw if it is such a value. Every shared draw ends with a ticket, so this must
+-- precede only lastval and the tickets that belong to no draw.
+CREATE OR REPLACE FUNCTION lazyrep_internal.report_temporary_draw() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_my_temp_schema() = 0 THEN
+    RETURN;
+  END IF;
+  BEGIN
+    PERFORM lazyrep_report_temporary_value(sequence, lazyrep_lastval(), true)
+    FROM unnest(ARRAY(
+      SELECT seqrelid FROM pg_depend JOIN pg_sequence ON seqrelid = objid AND classid = 'pg_class'::regclass
+      WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema())) sequence
+    WHERE lazyrep_internal.find_native_value(sequence) = lazyrep_lastval();
+  EXCEPTION WHEN object_not_in_prerequisite_state THEN
+    RETURN;
+  END;
+END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_shared(sequence regclass) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
@@ -150,6 +171,7 @@ BEGIN
     NEW.value := lazyrep_nextval(NEW.sequence);
     NEW.is_called := true;
   ELSE
+    PERFORM lazyrep_internal.report_temporary_draw();
     description := lazyrep_internal.describe_sequence(NEW.sequence);
     -- The original checks the value's bounds.
     PERFORM lazyrep_setval(NEW.sequence, NEW.value, NEW.is_called);
@@ -217,7 +239,8 @@ DECLARE
   plan text := current_setting('lazyrep_internal.planned_draw');
   ignored text := lazyrep_set_config('lazyrep_internal.planned_draw', '', true);
 BEGIN
-  PERFORM lazyrep_internal.send_to_agent('planned ' || plan);
+  -- The ticket is for report_temporary_draw.
+  PERFORM lazyrep_internal.send_to_agent('planned ' || plan), lazyrep_nextval('lazyrep_internal.draw_tickets');
   RETURN split_part(plan, ':', 3);
 END $$;
 
@@ -253,6 +276,7 @@ BEGIN
   IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
     PERFORM lazyrep_internal.assign_pending_identities();
   END IF;
+  PERFORM lazyrep_internal.report_temporary_draw();
   reply := lazyrep_internal.call_agent(request);
   IF reply = '' THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = message;
@@ -278,7 +302,8 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION pg_catalog.currval(regclass) RETURNS bigint LANGUAGE sql STRICT
-RETURN CASE WHEN lazyrep_check_sequence_access($1) THEN lazyrep_get_drawn_value($1) END;
+RETURN CASE WHEN (SELECT relnamespace FROM pg_class WHERE oid = $1) = pg_my_temp_schema() THEN lazyrep_currval($1)
+  WHEN lazyrep_check_sequence_access($1) THEN lazyrep_get_drawn_value($1) END;
 
 -- The sequence is null unless it is a committed and permanent one.
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_last_draw(OUT value bigint, OUT sequence regclass)
@@ -305,6 +330,7 @@ BEGIN
   IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
     PERFORM lazyrep_internal.assign_pending_identities();
   END IF;
+  PERFORM lazyrep_internal.report_temporary_draw();
   reply := lazyrep_internal.call_agent('position ' || description);
   -- The call has ended the statement's leases, and the new ticket invalidates their copies.
   PERFORM lazyrep_nextval('lazyrep_internal.draw_tickets'),

@@ -28,8 +28,9 @@ END $$;
 -- SET LOCAL before a commit, so assignments are journaled in a setting, which follows savepoints.
 -- The journal is a JSON object: "S<name>" is the session value or null after a reset, "L<name>" is
 -- the last assigned value, and "S*" marks RESET ALL. "R<name>" tells whether a routine has assigned
--- that value locally, so that the end of a SET clause can have reverted it. A client that forges the
--- journal changes only its own settings, with its own rights.
+-- that value locally, so that the end of a SET clause can have reverted it; it is null for a session
+-- value. "V<name>" is the value of all local assignments, or null if they differ. A client that forges
+-- the journal changes only its own settings, with its own rights.
 
 SELECT lazyrep_internal.rename_built_in('set_config');
 
@@ -57,8 +58,10 @@ CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_add_journal_entry(
 RETURNS jsonb LANGUAGE sql STABLE
 RETURN lazyrep_get_setting_journal()
   || jsonb_build_object('L' || lower(name), current_setting(name, true),
-                        'R' || lower(name), is_local AND strpos(context, E'\n') > 0)
-  || CASE WHEN is_local THEN '{}'
+                        'R' || lower(name), CASE WHEN is_local THEN strpos(context, E'\n') > 0 END)
+  || CASE WHEN is_local THEN jsonb_build_object('V' || lower(name), CASE
+            WHEN (lazyrep_get_setting_journal() -> ('V' || lower(name)) = to_jsonb(current_setting(name, true)))
+              IS NOT FALSE THEN current_setting(name, true) END)
           ELSE jsonb_build_object('S' || lower(name),
                                   CASE WHEN NOT is_reset THEN current_setting(name, true) END) END;
 

@@ -78,6 +78,10 @@ class SessionStateTest extends SharedReplica {
     assertThat(session.run(setLocal, "SELECT use_paris()", "CALL use_rome(false)").getSqlState())
         .isEqualTo("0A000");
     assertThat(session.query("SHOW TimeZone")).containsExactly("UTC");
+    assertThat(session.run("RESET TimeZone", "CALL use_rome(true)", setLocal).getSqlState())
+        .isEqualTo("0A000");
+    session.query("CALL use_rome(true)", "SELECT use_paris(), use_paris()");
+    assertThat(session.query("SHOW TimeZone")).containsExactly("Europe/Rome");
     session.query("DROP ROUTINE use_paris, use_rome");
   }
 
@@ -105,6 +109,7 @@ class SessionStateTest extends SharedReplica {
     session.query(
         """
         CREATE FUNCTION get_preference() RETURNS boolean LANGUAGE plpgsql AS $$
+        #variable_conflict use_variable
         DECLARE user_id int; notify boolean; listen boolean;
         BEGIN
           <<nested>> DECLARE BEGIN NOTIFY first_channel; END;

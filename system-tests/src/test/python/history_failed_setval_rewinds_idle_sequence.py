@@ -1,0 +1,58 @@
+#!/usr/bin/python3
+"""A setval that has failed, and was seen to have had no effect, still rewinds an idle sequence later.
+
+Class: wrong answer. Promises: S26, C2.
+Trigger: a partition between a replica and the certifier begins after the setval has read the counter's position.
+  The transaction "DELETE; setval" gets 57014 and rolls back. The client reads last_value on another replica, and
+  finds it unchanged. Nothing draws until the partition ends. The control has pg_sleep instead of setval.
+Expected: the next number follows the last_value that was read after the error.
+Actual: the sequence restarts, and repeats the numbers of committed rows.
+Cause: the condition of ReplaceExpectedEpoch stays true while nothing draws, and nothing invalidates the command
+  before its statement's error is reported.
+"""
+
+import concurrent.futures
+import time
+
+from harness import Cluster, execute, run_reproducer
+from history_support import run_node_behind_proxies
+from isolation_support import try_execute
+
+INSERT = "INSERT INTO tickets DEFAULT VALUES RETURNING number"
+SET_VALUE = "SELECT setval('tickets_number_seq', 1, false)"
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, dispatchers=1) as cluster:
+        cluster.execute("CREATE TABLE tickets (number bigserial)")
+        for _ in range(3):
+            cluster.execute(INSERT, replica=2)
+        with run_node_behind_proxies(cluster, "replica-1", "certifier") as proxies:
+            # An attempt misses the trigger if the partition begins before the position is read.
+            for _ in range(5):
+                connection = cluster.connect(replica=1)
+                execute(connection, "BEGIN; SELECT setval('tickets_number_seq', max(number)) FROM tickets")
+                execute(connection, "DELETE FROM tickets")
+                execute(connection, "SET LOCAL statement_timeout = '2s'")
+                with concurrent.futures.ThreadPoolExecutor(1) as executor:
+                    proxies.response_gate.clear()
+                    statement = executor.submit(try_execute, connection, "SELECT pg_sleep(3)" if is_control else SET_VALUE)
+                    time.sleep(0.15)
+                    proxies.request_gate.clear()
+                    proxies.response_gate.set()
+                    _, sql_state = statement.result()
+                connection.close()
+                if sql_state is None:
+                    raise RuntimeError("the statement succeeded during the partition")
+                [(last_value,)] = cluster.execute("SELECT last_value FROM tickets_number_seq", replica=2)
+                proxies.resume_traffic()
+                time.sleep(4)
+                [(number,)] = cluster.execute(INSERT, replica=2)
+                numbers = [row[0] for row in cluster.execute("SELECT number FROM tickets ORDER BY number")]
+                if number < last_value:
+                    break
+    return (number >= last_value,
+            f"after {sql_state}, last_value was {last_value} and the next number {number}; committed: {numbers}")
+
+
+run_reproducer(reproduce)
