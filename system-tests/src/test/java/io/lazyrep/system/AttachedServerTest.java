@@ -15,15 +15,22 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AttachedServerTest {
   private static final String REPLICA_ID = "replica-2";
 
-  @Test
-  void attachesOnlyToAServerWithTheRequiredSettings() throws Exception {
+  /** With two replicas the rebuild replays the log, and with three it copies a peer. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void attachesOnlyToAServerWithTheRequiredSettings(int replicaCount) throws Exception {
     try (TestCluster cluster =
-        TestCluster.builder(EngineKind.POSTGRES).replicas(3).certifiers(1).dispatchers(1).start()) {
+        TestCluster.builder(EngineKind.POSTGRES)
+            .replicas(replicaCount)
+            .certifiers(1)
+            .dispatchers(1)
+            .start()) {
       cluster.execute(
           "CREATE TABLE fans (id serial PRIMARY KEY)", "INSERT INTO fans DEFAULT VALUES");
       cluster.wipe(REPLICA_ID);
@@ -72,7 +79,11 @@ class AttachedServerTest {
         waitForDetail(cluster, "start PostgreSQL on");
         startServer(cluster, "");
         assertReplicaServes(cluster, "4");
-        assertThat(cluster.readLog(REPLICA_ID)).contains("copying the data from replica-3");
+        if (replicaCount == 3) {
+          assertThat(cluster.readLog(REPLICA_ID)).contains("copying the data from replica-3");
+        } else {
+          assertThat(cluster.readLog(REPLICA_ID)).doesNotContain("copying the data from replica");
+        }
       } finally {
         controlServer(cluster, "stop");
       }
