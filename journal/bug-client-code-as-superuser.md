@@ -53,3 +53,9 @@ read-only after it has locked rows gets `0A000` if its scan needs the view.
 `CapturePrivilegeTest` changes a column's type before a key derivation. Each of these fails without the fix. The last
 one changes the type directly, because a version with the real applier also passed without the fix. So no test covers the
 applier's own call of `exclude_row_type_readers`.
+
+## A collision of scan functions
+
+A model that fixed the object ids saw `23505` on `pg_proc`. Concurrent large `CREATE TABLE AS` statements of a role without tables each
+created its scan function, and one was committed. A function that is rolled back now has its backend's process id in its name.
+`guards_first_tables_of_a_role_collide.py` had 12 errors in 48 statements before, and none after. With small tables it showed nothing.

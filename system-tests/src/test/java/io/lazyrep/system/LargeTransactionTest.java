@@ -67,22 +67,23 @@ class LargeTransactionTest {
         "CREATE TEMP TABLE staged AS SELECT id FROM t; INSERT INTO log SELECT id FROM staged"
       })
   void everyReplicaGetsWhatTheTransactionSaw(String script) throws SQLException {
-    // An origin that commits in place is ready at once, so its commit awaits no early apply.
+    // An origin that commits in place is ready at once, so its commit can precede the early apply.
     boolean isInPlace = script.contains("TEMP");
-    String label = isInPlace ? "applied" : "early";
-    long commitCount = countLargeCommits(label);
-    try (Connection connection = cluster.connect()) {
-      Sql.execute(connection, "BEGIN; " + script);
-      String expectedContent = Sql.queryValue(connection, CONTENT);
-      Sql.execute(connection, "COMMIT");
-      assertContent(expectedContent);
-    }
-    long addedCount = countLargeCommits(label) - commitCount;
-    if (isInPlace) {
-      assertThat(addedCount).as("replicas that have applied the parts").isOne();
-    } else {
-      assertThat(addedCount).isPositive();
-    }
+    int remainingAttemptCount = isInPlace ? 20 : 1;
+    long earlyCount = countLargeCommits("early");
+    do {
+      long commitCount = countLargeCommits("");
+      try (Connection connection = cluster.connect()) {
+        Sql.execute(connection, "BEGIN; " + script);
+        String expectedContent = Sql.queryValue(connection, CONTENT);
+        Sql.execute(connection, "COMMIT");
+        assertContent(expectedContent);
+      }
+      if (isInPlace) {
+        assertThat(countLargeCommits("")).as("applies of the parts").isEqualTo(commitCount + 1);
+      }
+    } while (--remainingAttemptCount > 0 && countLargeCommits("early") == earlyCount);
+    assertThat(countLargeCommits("early")).isGreaterThan(earlyCount);
   }
 
   @Test

@@ -2,13 +2,15 @@
 -- functions in a table's index, statistics and check expressions, and calls those with constant
 -- arguments. So these queries run as the table's owner, in a subtransaction that is rolled back.
 
--- Like prepare_runner, for a query with the columns of scan_table.
-CREATE OR REPLACE FUNCTION lazyrep_internal.prepare_scanner(role_id oid) RETURNS text
+-- Like prepare_runner, for a query with the columns of scan_table. A caller that rolls back passes a
+-- name_suffix, so that a function which it creates does not collide with that of another backend.
+CREATE OR REPLACE FUNCTION lazyrep_internal.prepare_scanner(role_id oid, name_suffix text DEFAULT '') RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
     scanner text := 'lazyrep_private.scan_as_' || role_id::text;
 BEGIN
     IF to_regproc(scanner) IS NULL THEN
+        scanner := scanner || name_suffix;
         PERFORM lazyrep_internal.run_local_ddl(format($definition$
             CREATE FUNCTION %1$s(query text, argument anyelement)
             RETURNS TABLE (row_id tid, row_xmax xid, value bytea)
@@ -49,7 +51,8 @@ BEGIN
             view_name, query));
         query := 'TABLE ' || view_name;
     END IF;
-    RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2)', lazyrep_internal.prepare_scanner(owner_id))
+    RETURN QUERY EXECUTE format('SELECT * FROM %s($1, $2)',
+        lazyrep_internal.prepare_scanner(owner_id, '_' || lazyrep_pg_backend_pid()::text))
     USING query, argument;
     -- The rollback removes the settings, cursors and writes of the client's code.
     is_complete := true;

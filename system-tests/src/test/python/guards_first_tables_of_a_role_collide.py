@@ -1,0 +1,43 @@
+#!/usr/bin/python3
+"""Concurrent CREATE TABLE AS statements of a role that owns no table yet fail with 23505.
+
+Class: other broken promise. Promises: S1, S16.
+Cause: each of them creates the role's scan function (scan.sql), and so does the applier, which commits it.
+Control: the role already owns a table.
+"""
+
+import concurrent.futures
+
+import psycopg2.errors
+
+from harness import Cluster, execute, run_reproducer
+
+ROLE_COUNT = 6
+SESSION_COUNT = 8
+
+
+def count_errors(connection, role, table):
+    try:
+        execute(connection, f"SET ROLE {role}")
+        execute(connection, f"CREATE TABLE {table} AS SELECT generate_series(1, 60000) AS id")
+        return 0
+    except psycopg2.errors.UniqueViolation:
+        return 1
+
+
+def reproduce(launcher, port, is_control):
+    with (Cluster(launcher, port, replicas=1, dispatchers=1) as cluster,
+          concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as executor):
+        connections = [cluster.connect() for _ in range(SESSION_COUNT)]
+        error_count = 0
+        for role in (f"tenant_{index}" for index in range(ROLE_COUNT)):
+            cluster.execute(f"CREATE ROLE {role}; GRANT {role} TO lazyrep; GRANT CREATE ON SCHEMA public TO {role}")
+            if is_control:
+                cluster.execute(f"SET ROLE {role}; CREATE TABLE {role} ()")
+            futures = [executor.submit(count_errors, connection, role, f"{role}_{index}")
+                       for index, connection in enumerate(connections)]
+            error_count += sum(future.result() for future in futures)
+    return error_count == 0, f"{error_count} of {ROLE_COUNT * SESSION_COUNT} statements got 23505"
+
+
+run_reproducer(reproduce)
