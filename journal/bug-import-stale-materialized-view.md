@@ -16,3 +16,13 @@ within the timeout. The work directory has one more record.
 
 **Tests.** `adoption_materialized_view_is_stale.py`, with a concurrent refresh, a dependent view of two batches and an
 unpopulated view.
+
+## Retest
+
+Found by a model that tested this fix.
+
+The cutover failed if the source had refreshed a view from another one, and had then made that input unpopulated again.
+The input's version was unchanged, so the copy had no rows for it. The copy now populates such an input within the
+transaction that refreshes the view.
+
+**Test.** `adoption_emptied_input_view_prevents_cutover.py`.

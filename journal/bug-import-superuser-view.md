@@ -13,3 +13,17 @@ names. It does not inspect routines, and forced row security applies to the role
 **Cost (reasoned).** The former superuser keeps more of its privileges than before.
 
 **Tests.** `adoption_superuser_view_fails_import.py`.
+
+## Retest
+
+Found by a model that tested this fix.
+
+| symptom | cause | fix |
+|---|---|---|
+| A superuser's view and `SECURITY DEFINER` function silently skipped rows. | The new membership replaced "permission denied" with the rows that a forced policy admits. | If any policy would apply to a former superuser, it joins no role that has access to a table with row security. The check then refuses the view, and the function gets `42501`. |
+| A view that names a table only in a `regclass` constant was refused. | `pg_depend` lists such a table too. | The check considers only the view's range table. |
+
+A former superuser that has its own privilege on such a table, as the owner or by a grant, is still subject to the
+policies. The import lists only that it loses `SUPERUSER`.
+
+**Tests.** `adoption_superuser_view_loses_rows.py` and `adoption_regclass_constant_refuses_view.py`.

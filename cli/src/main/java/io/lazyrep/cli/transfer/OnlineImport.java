@@ -9,6 +9,7 @@ import io.lazyrep.engine.postgres.migration.SourceDatabase;
 import io.lazyrep.engine.postgres.migration.SourcePublication;
 import io.lazyrep.engine.postgres.migration.StagingDatabase;
 import io.lazyrep.engine.postgres.migration.UnresumableImportException;
+import io.lazyrep.engine.postgres.migration.ViewVersions;
 import io.lazyrep.engine.postgres.migration.decoding.SpoolWriter;
 import java.io.IOException;
 import java.time.Duration;
@@ -178,6 +179,11 @@ public final class OnlineImport {
         .orElse(false)) {
       // The process may have been killed during a cutover.
       publication.reopenDatabase();
+      // Releases before format 4 wrote no such record, and computed another schema fingerprint.
+      if (directory.readRecord(ViewVersions.class).isEmpty()) {
+        throw new CommandException(
+            "an earlier release of lazyrep started this import, so it cannot be resumed. Use --abort, and start it again with a new cluster.");
+      }
     } else {
       System.out.println("The source stays closed, because the cutover may have committed");
     }

@@ -23,9 +23,15 @@ public record SchemaFingerprint(Map<String, Long> hashesByObject) {
   private static final Pattern CUTOVER_TRIGGER =
       Pattern.compile("TRIGGER .* " + SourcePublication.CUTOVER_NAME + " in schema .*");
 
-  /** {@code script} is the plain output of pg_dump. */
+  /**
+   * {@code script} is the plain output of pg_dump. Each of {@code serverDefaults} has the form
+   * {@code name=value}.
+   */
   static SchemaFingerprint computeHashes(
-      String script, List<String> roleStatements, boolean hasLargeObjects) {
+      String script,
+      List<String> roleStatements,
+      List<String> serverDefaults,
+      boolean hasLargeObjects) {
     Map<String, Long> hashes = new TreeMap<>();
     String object = "the settings of pg_dump";
     for (String line : script.lines().toList()) {
@@ -44,6 +50,11 @@ public record SchemaFingerprint(Map<String, Long> hashesByObject) {
     hashes.put(
         "the roles or their settings",
         Hashing.hash(0, String.join(";", roleStatements.stream().sorted().toList())));
+    for (String setting : serverDefaults) {
+      hashes.put(
+          "the server's default for " + setting.substring(0, setting.indexOf('=')),
+          Hashing.hash(0, setting));
+    }
     hashes.put("large objects", hasLargeObjects ? 1L : 0L);
     return new SchemaFingerprint(hashes);
   }

@@ -208,7 +208,10 @@ public final class SourceDatabase implements AutoCloseable {
   public SchemaFingerprint fetchFingerprint(boolean excludesLargeObjects) throws IOException {
     return SchemaFingerprint.computeHashes(
         runSchemaDump("--schema-only"),
-        session.queryColumn(readQuery("source-roles.sql")),
+        session.queryColumn(readQuery("source-roles.sql").replace(":'server_defaults'", "'[]'")),
+        session.queryColumn(
+            "SELECT setting_name || '=' || setting_value FROM %s WHERE affects_results AND setting_value IS NOT NULL AND %s"
+                .formatted(SERVER_DEFAULTS, IS_IMPORTED_SETTING)),
         !excludesLargeObjects && countLargeObjects() > 0);
   }
 

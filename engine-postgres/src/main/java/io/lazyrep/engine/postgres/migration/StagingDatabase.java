@@ -183,7 +183,8 @@ public final class StagingDatabase {
   /** Runs the query of {@code view} with the database's defaults, and captures nothing. */
   public void refreshView(String view) throws IOException {
     executeScript(
-        "RESET ALL; SET session_replication_role = replica; REFRESH MATERIALIZED VIEW " + view);
+        "SELECT %s AS view_name \\gset\n%s"
+            .formatted(SqlText.quoteLiteral(view), PsqlSession.readScript("refresh-view.sql")));
   }
 
   public SequenceStates readSequences() throws IOException {

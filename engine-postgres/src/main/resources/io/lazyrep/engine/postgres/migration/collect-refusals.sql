@@ -57,6 +57,8 @@ JOIN pg_rewrite r ON ev_class = v.oid AND ev_type = '1'
 JOIN pg_depend ON classid = r.tableoid AND objid = r.oid AND refclassid = v.tableoid
 JOIN pg_class t ON t.oid = refobjid AND t.oid <> v.oid AND t.relkind IN ('r', 'p', 'v', 'm')
 WHERE v.oid IN (SELECT oid FROM lazyrep_internal.user_relations)
+  -- pg_depend also lists a regclass constant, which is not in the range table and needs no privilege.
+  AND strpos(ev_action::text, format(' :relid %s ', t.oid)) > 0
   AND NOT has_any_column_privilege(v.relowner, t.oid, CASE v.relkind WHEN 'm' THEN 'SELECT' ELSE 'SELECT, INSERT, UPDATE' END)
   AND (SELECT option_value FROM pg_options_to_table(v.reloptions) WHERE option_name = 'security_invoker')::boolean IS NOT TRUE;
 

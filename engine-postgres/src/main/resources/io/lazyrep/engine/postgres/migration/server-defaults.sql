@@ -12,6 +12,15 @@ SELECT has_table_privilege('pg_file_settings', 'SELECT')
   FROM pg_file_settings WHERE error IS NULL \gset
 \endif
 
+-- The server's command line overrides the files. postmaster.opts has each argument in double quotes.
+SELECT has_function_privilege('pg_read_file(text, bigint, bigint, boolean)', 'EXECUTE') AS can_read_options \gset
+\if :can_read_options
+  SELECT :'file_settings'::jsonb
+    || coalesce(jsonb_object_agg(lower(replace(parts[1], '-', '_')), parts[2] ORDER BY ordinal), '{}') AS file_settings
+  FROM regexp_matches(pg_read_file('postmaster.opts', 0, 1000000, true),
+    '"(?:-c" "|-c|--)([^="]+)=((?:[^"]|"(?! "|[[:space:]]*$))*)"', 'g') WITH ORDINALITY arguments (parts, ordinal) \gset
+\endif
+
 WITH builtin AS (
   SELECT *, source IN ('configuration file', 'command line', 'environment variable') AS is_visible
   FROM json_to_recordset(:'initial_settings') s (name text, setting text, source text, context text))
@@ -22,8 +31,10 @@ SELECT coalesce(json_agg(defaults), '[]') AS server_defaults FROM (
       '|datestyle|default_t|extra_float_digits|gin_fuzzy|idle_|intervalstyle|lc_|lock_timeout|quote_all|row_security'
       '|search_path|standard_conforming|statement_timeout|timezone|transform_null_equals|xml)|[.]')
   FROM builtin LEFT JOIN json_each_text(:'file_settings') ON key = lower(name)
-  WHERE context = 'user' AND name NOT IN ('client_encoding', 'application_name') AND (is_visible
-    OR (source IN ('user', 'database user', 'client') AND (value IS NOT NULL OR NOT :'can_read_files')))
+  WHERE context IN ('user', 'superuser') AND name !~ '^(client_encoding|application_name|log_)' AND (is_visible
+    -- A stored DateStyle can override only a part of the server's.
+    OR ((source IN ('user', 'database user', 'client') OR name = 'DateStyle' AND source <> 'default')
+      AND (value IS NOT NULL OR NOT :'can_read_files')))
   UNION ALL
   -- pg_settings omits the custom settings of applications.
   SELECT 0, key, value, true FROM json_each_text(:'file_settings')

@@ -7,12 +7,30 @@ own_settings AS (
   FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name
   WHERE setdatabase IN (0, (SELECT oid FROM this_database))
     AND (setrole = 0 OR pg_get_userbyid(setrole) !~ '^pg_') AND @IS_IMPORTED_SETTING@),
+date_style_parts (pattern, server_value) AS (
+  SELECT pattern, substring(replace(lower(setting_value), 'german', '') || implied_value FROM pattern)
+  FROM @SERVER_DEFAULTS@, unnest(ARRAY['iso|sql|postgres|german', 'ymd|dmy|mdy|noneuro|euro|us|german']) pattern,
+    concat(CASE WHEN setting_value ~* 'german' THEN ', dmy, german' END) implied_value
+  WHERE setting_name = 'DateStyle'),
 stored_settings AS (
-  SELECT setrole, setdatabase, setting FROM own_settings
+  -- A stored DateStyle takes the format or the field order that it omits from the server's default.
+  SELECT setrole, setdatabase, concat_ws(', ', setting, (
+      SELECT string_agg(server_value, ', ') FROM date_style_parts
+      WHERE lower(setting_name) = 'datestyle' AND setting !~* pattern)) AS setting
+  FROM own_settings
   UNION ALL
   SELECT setrole, (SELECT oid FROM this_database), setting_name || '=' || setting_value FROM @SERVER_DEFAULTS@
   WHERE affects_results AND setting_value IS NOT NULL AND @IS_IMPORTED_SETTING@
-    AND lower(setting_name) NOT IN (SELECT lower(own.setting_name) FROM own_settings own WHERE own.setrole = 0))
+    AND lower(setting_name) NOT IN (SELECT lower(own.setting_name) FROM own_settings own WHERE own.setrole = 0)),
+-- The superusers to which a policy will apply: it is forced, or they cannot become members of its table's owner.
+policy_subjects AS (
+  SELECT r.oid FROM roles r JOIN pg_class ON relrowsecurity
+  WHERE rolsuper AND (relforcerowsecurity OR relowner <> r.oid AND (pg_get_userbyid(relowner) ~ '^pg_' OR EXISTS (
+    SELECT FROM pg_roles g WHERE (g.rolsuper OR g.rolname = @OWNER@) AND pg_has_role(relowner, g.oid, 'MEMBER'))))),
+-- Membership in these roles would give such a superuser filtered rows instead of an error.
+row_security_roles AS (
+  SELECT rolname FROM roles r JOIN pg_class t ON relrowsecurity
+  WHERE has_any_column_privilege(r.oid, t.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, t.oid, 'DELETE'))
 SELECT statement FROM (
   SELECT 1, format('CREATE ROLE %I %sINHERIT %sCREATEROLE %sLOGIN CONNECTION LIMIT %s', rolname,
       CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
@@ -54,7 +72,8 @@ SELECT statement FROM (
       LOOP
         EXECUTE format('GRANT %%s TO %%I', role_id, %1$L);
       END LOOP;
-    END$$, rolname, ARRAY(SELECT rolname FROM roles WHERE rolsuper ORDER BY 1)))
-  FROM roles WHERE rolsuper
+    END$$, rolname, ARRAY(SELECT rolname FROM roles WHERE rolsuper
+      UNION SELECT rolname FROM row_security_roles WHERE grantee.oid IN (TABLE policy_subjects) ORDER BY 1)))
+  FROM roles grantee WHERE rolsuper
 ) statements (rank, statement)
 ORDER BY rank
