@@ -99,7 +99,9 @@ class OnlineImportTest {
     }
     runSql("shop", "SELECT").requireFailure("too many connections");
     runSql("admin", "BEGIN READ WRITE; DELETE FROM shop.sales").requireFailure("has moved");
-    assertThat(queryAsAdmin(COUNT_IMPORT_OBJECTS)).isEqualTo("0");
+    // Only the trigger that refuses DDL remains.
+    assertThat(queryAsAdmin(COUNT_IMPORT_OBJECTS)).isEqualTo("1");
+    assertThat(queryAsAdmin("SELECT evtname FROM pg_event_trigger")).isEqualTo("lazyrep_cutover");
     assertThat(queryAsAdmin("SELECT relreplident FROM pg_class WHERE relname = 'anonymous'"))
         .isEqualTo("n");
   }
