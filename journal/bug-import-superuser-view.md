@@ -24,6 +24,7 @@ Found by a model that tested this fix.
 | A view that names a table only in a `regclass` constant was refused. | `pg_depend` lists such a table too. | The check considers only the view's range table. |
 
 A former superuser that has its own privilege on such a table, as the owner or by a grant, is still subject to the
-policies. The import lists only that it loses `SUPERUSER`.
+policies. The import lists only that it loses `SUPERUSER`. `adoption_superuser_is_subject_to_own_policy.py` shows this,
+and is expected to fail.
 
 **Tests.** `adoption_superuser_view_loses_rows.py` and `adoption_regclass_constant_refuses_view.py`.

@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+"""A superuser's view of its own table silently skips rows after an import.
+
+Class: wrong answer.
+Trigger: the table belongs to the source's superuser, and has FORCE ROW LEVEL SECURITY.
+Expected: the source's result, or a refusal of the import that names the view.
+Actual: the view counts 1 of 2 rows. The check lists only that the role loses SUPERUSER.
+Cause: the role keeps its privilege on the table, but no longer bypasses the policy.
+Control: row security is enabled, but not forced.
+"""
+
+from adoption_support import Source, run_import
+from harness import Cluster, run_reproducer
+
+SCHEMA = """CREATE TABLE orders (id int PRIMARY KEY);
+INSERT INTO orders VALUES (1), (2);
+ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+CREATE POLICY first_order ON orders USING (id = 1);
+CREATE VIEW order_count AS SELECT count(*) FROM orders"""
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster, Source(cluster) as source:
+        source.execute(SCHEMA)
+        if not is_control:
+            source.execute("ALTER TABLE orders FORCE ROW LEVEL SECURITY")
+        exit_code, output = run_import(cluster, source)
+        if exit_code != 0:
+            return not is_control and "order_count" in output, f"import exited with {exit_code}: {output}"
+        [(row_count,)] = cluster.execute("TABLE order_count")
+        return row_count == 2, f"the imported view counts {row_count} of 2 rows"
+
+
+run_reproducer(reproduce)
