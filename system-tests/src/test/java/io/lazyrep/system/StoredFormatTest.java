@@ -31,7 +31,9 @@ class StoredFormatTest {
     "2, EMBEDDED",
     "2, POSTGRES",
     "3, EMBEDDED",
-    "3, POSTGRES"
+    "3, POSTGRES",
+    "4, EMBEDDED",
+    "4, POSTGRES"
   })
   void opensTheDataDirectories(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
@@ -69,7 +71,9 @@ class StoredFormatTest {
     "2, EMBEDDED",
     "2, POSTGRES",
     "3, EMBEDDED",
-    "3, POSTGRES"
+    "3, POSTGRES",
+    "4, EMBEDDED",
+    "4, POSTGRES"
   })
   void restoresABackup(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
