@@ -25,3 +25,6 @@ None of these remedies is applied yet.
 - `LargeTransactionTest` no longer required an early apply when the origin commits in place. That commit can precede the apply, so the
   test now repeats the transaction until one is early, and checks the content each time.
 - The reference file of stored records lacked the voter file.
+
+`OnlineImportTest` changed afterwards: a closed source keeps one event trigger, which refuses DDL. The test requires exactly that object.
+Another model read the change, and found it as strict.

@@ -1,0 +1,33 @@
+# The fixes of format 4, measured and checked together
+
+## Cost
+
+The runs are in their order, on one 32-core VM. [Performance](../docs/performance.md#cost-of-the-fixes-of-format-4) has the commands.
+
+| commit | on-sale per second | TPC-B at `READ COMMITTED` per second | seconds that the cores waited for the host |
+|---|---|---|---|
+| c1b740d | 44,473 | 2,290 | 49 |
+| ce69ac6 | 31,700 | 533 | 372 |
+| c1b740d | 23,028 | 1,191 | 651 |
+| ce69ac6 | 33,604 | 641 | 302 |
+| c1b740d | 33,779 | 1,582 | 258 |
+| ce69ac6 | 33,963 | 708 | 290 |
+
+The on-sale follows the host's load, and shows no cost at equal load. The new commit had no quiet run. TPC-B keeps about 40% of its rate.
+The likely causes are a barrier before each write and a read of the WAL at each commit, which were not measured alone.
+Concurrent inserts with a serial key were 39 to 52% slower in single runs of 3 s on a loaded machine.
+
+## Checks
+
+A model that wrote none of the fixes recorded clients' requests under kills, pauses, partitions and lost disks. It found no anomaly.
+
+| commit | engine | transactions | faults |
+|---|---|---|---|
+| c8de769 | PostgreSQL 15 | 73,237 | 73 |
+| c8de769 | PostgreSQL 18 | 23,697 | 25 |
+| c8de769 | embedded | 36,003 | 23 |
+| 4650157 | PostgreSQL 15 | 13,149 | 16 |
+
+It also ran the on-sale on 16 PostgreSQL replicas at 500 per second, with a replica paused for 21 s and a killed leader. None of 35,289
+transactions failed or had an anomaly, and `verify` passed. Two observations are unexplained: one `XX000 could not open relation with OID`
+in `ADD PRIMARY KEY USING INDEX` beside other DDL, and one `COMMIT` of 20.6 s under three overlapping faults.
