@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.system.TestCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +51,9 @@ class ConcurrentIndexTest {
   @Test
   void waitsForNoIdleTransactionAtReadCommitted() throws SQLException {
     cluster.execute("CREATE TABLE notes (id int)");
-    try (Connection writer = cluster.connect();
+    String url = cluster.getJdbcUrl(1) + "?preferQueryMode=simple";
+    try (Connection writer =
+            DriverManager.getConnection(url, TestCluster.USER, TestCluster.PASSWORD);
         Connection builder = cluster.connect()) {
       execute(writer, "BEGIN ISOLATION LEVEL READ COMMITTED");
       execute(writer, "INSERT INTO notes VALUES (1)");
