@@ -5,6 +5,8 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.BatchExecution;
@@ -18,6 +20,7 @@ import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -50,6 +53,13 @@ public final class StatementGroup implements ResultListener {
     void onInternalError(StatementGroup group);
   }
 
+  /** After a timeout, each member must wait for its own lock with its own timer. */
+  private static final Set<String> UNGROUPING_SQL_STATES =
+      Set.of(SqlError.SERIALIZATION_FAILURE, SqlError.QUERY_CANCELED, WaitLimit.LOCK_NOT_AVAILABLE);
+
+  /** A slower group probably waits for a lock, which only some of its members need. */
+  private static final Duration TIMEOUT = Duration.ofMillis(250);
+
   private final ClusterAccess cluster;
   private final Listener listener;
   private final SessionContext session;
@@ -59,6 +69,7 @@ public final class StatementGroup implements ResultListener {
   private final Set<Transaction> cancelled = new HashSet<>(0);
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private @Nullable BatchExecution execution;
+  private Cancellable timer = () -> {};
 
   /** The analysis of the statement must be current, and must name its tables. */
   StatementGroup(
@@ -149,7 +160,17 @@ public final class StatementGroup implements ResultListener {
 
   void start() {
     execution = new BatchExecution(cluster, session, transaction, batch, true, this);
+    timer =
+        cluster
+            .scheduler()
+            .scheduleRepeating(TIMEOUT, session.getGuard().wrapCallback(this::onTimeout));
     execution.start();
+  }
+
+  private void onTimeout() {
+    if (execution != null) {
+      execution.cancel();
+    }
   }
 
   /** Rolls the group back, unless it has been submitted. */
@@ -221,7 +242,7 @@ public final class StatementGroup implements ResultListener {
           members.stream().collect(Collectors.partitioningBy(this::isCancelled));
       listener.onRolledBack(byCancellation.getOrDefault(false, List.of()), members.size());
       byCancellation.getOrDefault(true, List.of()).forEach(StatementGroup::reportCancellation);
-    } else if (isCommitFailure || sqlState.equals(SqlError.SERIALIZATION_FAILURE)) {
+    } else if (isCommitFailure || UNGROUPING_SQL_STATES.contains(sqlState)) {
       listener.onUngroupable(members);
     } else if (successCount > 0) {
       // The error may depend on predecessors that have not committed. They go first, by themselves.
@@ -285,6 +306,7 @@ public final class StatementGroup implements ResultListener {
   /** Runs {@code next} once the fences that a starved group has taken are free. */
   private void endSession(Runnable next) {
     execution = null;
+    timer.cancel();
     transaction.abortAttempt();
     session.getLocks().releaseSessionLocks(() -> {});
     if (session.getLocks().hasTransactionLocks()) {

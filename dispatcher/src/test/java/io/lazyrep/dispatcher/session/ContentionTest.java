@@ -176,6 +176,17 @@ class ContentionTest {
     assertThat(cluster.getCount("moves")).isZero();
   }
 
+  @Test
+  void aLockedRowDoesNotBlockTheOtherMembersOfItsGroup() {
+    clients.forEach(client -> client.startQuery("UPDATE seats WHERE id = 1"));
+    assertAllCommit(clients);
+    assertThat(cluster.getCount("groups")).isPositive();
+    clients.get(0).startQuery("UPDATE seats" + FakeAttempt.LOCKED_ROW_CONDITION);
+    clients.get(1).startQuery("UPDATE seats WHERE id = 1");
+    assertThat(clients.get(1).receiveForMillis(1000)).isEqualTo("C:UPDATE Z:I");
+    assertThat(clients.get(0).receiveForMillis(1000)).isEmpty();
+  }
+
   private void causeContention() {
     startUpdates();
     assertAllCommit(clients);

@@ -35,6 +35,9 @@ import java.util.TreeSet;
  * #execute}.
  */
 final class FakeAttempt {
+  /** An update that ends with this text waits until it is cancelled. */
+  static final String LOCKED_ROW_CONDITION = " WHERE id = 999";
+
   static final int LARGE_ROW_COUNT = 100;
   private static final int LARGE_ROW_BYTES = 64 << 10;
 
@@ -235,6 +238,7 @@ final class FakeAttempt {
           throw new SqlErrorException("25006", "read-only transaction");
         }
         writtenTables.add(words[1]);
+        isBlocked = text.endsWith(LOCKED_ROW_CONDITION);
       }
       case "NOTIFY" -> notifications.add(new Notification(words[1], words[2]));
       case "SET" -> settings.put(words[1], words[3]);
