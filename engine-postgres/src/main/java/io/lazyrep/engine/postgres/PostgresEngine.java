@@ -22,6 +22,7 @@ import io.lazyrep.engine.postgres.server.AttachedServer;
 import io.lazyrep.engine.postgres.server.BackendPriority;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.engine.postgres.server.PostmasterMonitor;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
@@ -52,6 +53,7 @@ public final class PostgresEngine implements Engine {
     private @Nullable ReplicatedDatabase database;
     private @Nullable TransactionExecutor executor;
     private @Nullable Prefetcher prefetcher;
+    private @Nullable PostmasterMonitor postmasterMonitor;
     private boolean isClosed;
 
     void close() {
@@ -59,6 +61,9 @@ public final class PostgresEngine implements Engine {
         return;
       }
       isClosed = true;
+      if (postmasterMonitor != null) {
+        postmasterMonitor.close();
+      }
       if (prefetcher != null) {
         prefetcher.close();
       }
@@ -176,6 +181,13 @@ public final class PostgresEngine implements Engine {
                       executor -> {
                         started.executor = executor;
                         if (!started.isClosed) {
+                          started.postmasterMonitor =
+                              new PostmasterMonitor(
+                                  context.reactor(),
+                                  serverThread,
+                                  context.directory().resolve(PostgresServer.DATA),
+                                  socket,
+                                  failureHandler);
                           started.prefetcher =
                               new Prefetcher(
                                   context, connector, database, executor.getPool()::setDiskBound);
