@@ -21,6 +21,7 @@ import io.lazyrep.engine.postgres.capture.WalTracker;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.LockTableRecovery;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.index.IndexChanges;
 import io.lazyrep.engine.postgres.schema.SchemaInstaller;
@@ -119,7 +120,7 @@ public final class ReplicatedDatabase {
         .thenCompose(dropped -> Applier.open(applierConnection, connector, cluster, metrics))
         .thenCompose(
             applier ->
-                WalTracker.open(connector)
+                WalTracker.open(connector, applier.getLockTableRecovery())
                     .thenApply(
                         walTracker ->
                             new ReplicatedDatabase(
@@ -141,7 +142,8 @@ public final class ReplicatedDatabase {
                                 List.of(
                                     applierConnection,
                                     keyConnection,
-                                    walTracker.getConnection()))));
+                                    walTracker.getConnection(),
+                                    walTracker.getFlushConnection()))));
   }
 
   public LogPosition getPosition() {
@@ -170,6 +172,10 @@ public final class ReplicatedDatabase {
 
   public ReplacementHistory getReplacements() {
     return applier.getReplacements();
+  }
+
+  public LockTableRecovery getLockTableRecovery() {
+    return applier.getLockTableRecovery();
   }
 
   public SnapshotGate getSnapshotGate() {

@@ -17,7 +17,9 @@ import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.LockTableRecovery;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.execution.ExecutionErrors;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,6 +44,7 @@ public final class Applier {
 
   private final BackendConnection connection;
   private final Executor eventLoop;
+  private final LockTableRecovery lockTable;
   private final RewriteHistory rewrites = new RewriteHistory();
   private final ReplacementHistory replacements = new ReplacementHistory();
   private final NameHashHistory nameHashes = new NameHashHistory();
@@ -72,6 +75,7 @@ public final class Applier {
       StoredState stored) {
     this.connection = connection;
     this.eventLoop = connector.getEventLoop();
+    this.lockTable = new LockTableRecovery(connector.getEventLoop());
     this.planner = new RowPlanner(catalog);
     this.parallelApplier = new ParallelApplier(connector, positions, cluster, metrics);
     this.earlyApplier = new EarlyApplier(connector, cluster, metrics, () -> planner);
@@ -120,6 +124,10 @@ public final class Applier {
   /** Implements {@code Engine.getIncompleteBatchEnd}. */
   public @Nullable LogPosition getIncompleteBatchEnd() {
     return incompleteEpoch == null ? null : incompleteEpoch.epoch().end();
+  }
+
+  public LockTableRecovery getLockTableRecovery() {
+    return lockTable;
   }
 
   public SnapshotGate getGate() {
@@ -237,7 +245,10 @@ public final class Applier {
                     submitJob(
                         () ->
                             new PendingIndexRecovery(connection, pendingIndexes)
-                                .runWork(() -> commitLarge(commit, writeset))))
+                                .runWork(
+                                    () ->
+                                        lockTable.runWork(
+                                            connection, () -> commitLarge(commit, writeset)))))
             .thenCompose(committed -> apply(rest));
       }
     }
@@ -297,7 +308,10 @@ public final class Applier {
     Supplier<CompletableFuture<Void>> serialApply =
         () ->
             new PendingIndexRecovery(connection, pendingIndexes)
-                .applyBatch(batch, (tried, mode) -> applySerially(tried, target, mode));
+                .applyBatch(
+                    batch,
+                    (tried, mode) ->
+                        lockTable.runWork(connection, () -> applySerially(tried, target, mode)));
     return pendingIndexes.hasUniqueIndex(batch)
         ? serialApply.get()
         : parallelApplier.apply(planner, position, batch, serialApply);
@@ -402,30 +416,40 @@ public final class Applier {
         () ->
             (sequenceBounds.isEmpty()
                     ? commits.get()
-                    : createRunner(false, ApplyMode.DIRECT)
-                        .runSteps(sequenceBounds, 0)
+                    : lockTable
+                        .runWork(
+                            connection,
+                            () -> createRunner(false, ApplyMode.DIRECT).runSteps(sequenceBounds, 0))
                         .thenCompose(stored -> commits.get()))
                 .thenCompose(
                     reached -> {
                       long count = reached.version() - position.version();
                       position = reached;
-                      return positions.enqueueCleanupIfDue(connection, reached, count)
-                          ? connection.sync()
-                          : CompletableFuture.completedFuture(null);
+                      return lockTable.runWork(
+                          connection,
+                          () ->
+                              positions.enqueueCleanupIfDue(connection, reached, count)
+                                  ? connection.sync()
+                                  : CompletableFuture.completedFuture(null));
                     }));
   }
 
   /** Returns a future of whether an ended transaction of {@link #adoptCommit} has committed. */
   public CompletableFuture<Boolean> hasStoredVersion(long version) {
-    return connection
-        .query("SELECT lazyrep_internal.has_applied_version($1::int8)", version)
+    return lockTable
+        .runWork(
+            connection,
+            () ->
+                connection.query("SELECT lazyrep_internal.has_applied_version($1::int8)", version))
         .thenApply(result -> result.getOnlyRow().getBoolean(0));
   }
 
   /** Returns a future of whether a transaction of {@link #adoptCommits} has committed. */
   public CompletableFuture<Boolean> awaitCommit(long transactionId) {
-    return connection
-        .query("SELECT lazyrep_internal.await_commit($1::int8)", transactionId)
+    return lockTable
+        .runWork(
+            connection,
+            () -> connection.query("SELECT lazyrep_internal.await_commit($1::int8)", transactionId))
         .thenApply(result -> result.getOnlyRow().getBoolean(0));
   }
 
@@ -542,6 +566,10 @@ public final class Applier {
       return SqlError.of(
           SqlError.SERIALIZATION_FAILURE,
           "the schema change conflicts with a concurrent transaction: " + message);
+    }
+    if (cause instanceof PostgresException error
+        && (ExecutionErrors.isStorageFailure(error) || error.isLockTableFull())) {
+      return ExecutionErrors.convertFailure(error);
     }
     return SqlError.ofUnsupported(
         "the schema change cannot be repeated on other replicas: " + message,

@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.LockTableRecovery;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import java.util.HashSet;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * temporary replication slot retains it across checkpoints.
  *
  * <p>An error closes the connection, which restarts the engine: the server has then dropped the
- * slot.
+ * slot. So that connection needs no room in the lock table, which a client can fill: it reads no
+ * shared catalog, and takes no transaction id.
  */
 public final class WalTracker {
   private static final Logger LOG = LoggerFactory.getLogger(WalTracker.class);
@@ -40,7 +42,7 @@ public final class WalTracker {
   private static final String SAMPLE_AND_ADVANCE =
       """
       SELECT pg_current_wal_insert_lsn(), (
-        SELECT pg_replication_slot_advance(slot_name, $1::pg_lsn) IS NULL FROM pg_replication_slots
+        SELECT pg_replication_slot_advance(slot_name, $1::pg_lsn) IS NULL FROM pg_get_replication_slots()
         WHERE slot_name = %s AND restart_lsn < least($1::pg_lsn, pg_current_wal_flush_lsn()))
       """
           .formatted(SLOT_NAME);
@@ -49,6 +51,8 @@ public final class WalTracker {
   private static final String FLUSH = "SELECT pg_logical_emit_message(true, 'lazyrep', '')";
 
   private final BackendConnection connection;
+  private final BackendConnection flushConnection;
+  private final LockTableRecovery lockTable;
   private final Set<WalRanges> openRanges = new HashSet<>();
   private final String startParameter =
       "lazyrep_internal.wal_start_" + UUID.randomUUID().toString().replace("-", "");
@@ -61,13 +65,20 @@ public final class WalTracker {
   private boolean isFlushing;
   private boolean needsFlush;
 
-  private WalTracker(BackendConnection connection, long position) {
+  private WalTracker(
+      BackendConnection connection,
+      BackendConnection flushConnection,
+      LockTableRecovery lockTable,
+      long position) {
     this.connection = connection;
+    this.flushConnection = flushConnection;
+    this.lockTable = lockTable;
     this.position = position;
   }
 
   /** Connects, creates the slot, and samples the position until the connection is closed. */
-  public static CompletableFuture<WalTracker> open(Connector connector) {
+  public static CompletableFuture<WalTracker> open(
+      Connector connector, LockTableRecovery lockTable) {
     Map<String, String> settings = SessionSettings.createAgentSettings();
     settings.put("synchronous_commit", "local");
     return connector
@@ -76,12 +87,19 @@ public final class WalTracker {
             connection ->
                 connection
                     .query(CREATE_SLOT)
-                    .thenApply(result -> start(connector, connection, readPosition(result))));
+                    .thenCombine(
+                        connector.connectAsSuperuser(settings),
+                        (result, flushConnection) ->
+                            start(
+                                connector,
+                                new WalTracker(
+                                    connection,
+                                    flushConnection,
+                                    lockTable,
+                                    readPosition(result)))));
   }
 
-  private static WalTracker start(
-      Connector connector, BackendConnection connection, long position) {
-    WalTracker tracker = new WalTracker(connection, position);
+  private static WalTracker start(Connector connector, WalTracker tracker) {
     Future<?> timer =
         connector
             .getEventLoop()
@@ -90,12 +108,16 @@ public final class WalTracker {
                 SAMPLE_INTERVAL_MS,
                 SAMPLE_INTERVAL_MS,
                 TimeUnit.MILLISECONDS);
-    connection.getCloseFuture().thenRun(() -> timer.cancel(false));
+    tracker.connection.getCloseFuture().thenRun(() -> timer.cancel(false));
     return tracker;
   }
 
   public BackendConnection getConnection() {
     return connection;
+  }
+
+  public BackendConnection getFlushConnection() {
+    return flushConnection;
   }
 
   /** The parameter in which a backend keeps the exact start of its transaction's first range. */
@@ -125,7 +147,9 @@ public final class WalTracker {
     needsFlush = isFlushing;
     if (!isFlushing) {
       isFlushing = true;
-      connection.query(FLUSH).whenComplete((result, failure) -> finishFlush(failure));
+      lockTable
+          .runWork(flushConnection, () -> flushConnection.query(FLUSH))
+          .whenComplete((result, failure) -> finishFlush(failure));
     }
   }
 

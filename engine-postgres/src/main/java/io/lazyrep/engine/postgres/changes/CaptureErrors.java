@@ -62,9 +62,10 @@ public final class CaptureErrors {
         "Split it into several transactions.");
   }
 
+  /** Another replica can run the transaction. */
   public static SqlError createSpoolError(Throwable cause) {
     return SqlError.of(
-        "58030",
+        SqlError.SERIALIZATION_FAILURE,
         "the replica cannot keep the changed rows in a temporary file: " + cause.getMessage());
   }
 

@@ -4,11 +4,14 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.Unpooled;
+import java.util.Set;
 
 /** An ErrorResponse of the server, or the loss of a connection. */
 public final class PostgresException extends RuntimeException {
   private static final long serialVersionUID = 1;
   private static final String CONNECTION_FAILURE = "08006";
+  private static final Set<String> INDEX_PAGE_CHECKS =
+      Set.of("_bt_checkpage", "_bt_getmeta", "_hash_checkpage", "gistcheckpage");
 
   private final transient ErrorFields fields;
 
@@ -52,9 +55,18 @@ public final class PostgresException extends RuntimeException {
     return fields.toSqlError();
   }
 
-  /** Whether a page failed its checksum. SQL can raise the code, but not from this source file. */
+  /**
+   * Whether a page failed its checksum, or is no valid page of its index. SQL can raise these
+   * codes, but not from these source locations.
+   */
   public boolean isCorruptPage() {
-    return getSqlState().equals("XX001") && getField('F').equals("bufmgr.c");
+    return (getSqlState().equals("XX001") && getField('F').equals("bufmgr.c"))
+        || (getSqlState().equals("XX002") && INDEX_PAGE_CHECKS.contains(getField('R')));
+  }
+
+  /** Whether the server's shared lock table had no room for a lock. */
+  public boolean isLockTableFull() {
+    return getSqlState().equals("53200") && getField('F').equals("lock.c");
   }
 
   /** Whether the connection ends with this error. */

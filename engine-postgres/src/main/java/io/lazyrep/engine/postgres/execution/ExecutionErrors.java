@@ -21,6 +21,12 @@ public final class ExecutionErrors {
       createRetryable("could not serialize access due to a concurrent commit");
   public static final SqlError SCHEMA_CHANGED =
       createRetryable("could not serialize access due to a concurrent schema change or TRUNCATE");
+  public static final SqlError LOCK_TABLE_FULL =
+      new SqlError(
+          "53200",
+          "out of shared memory: the transaction was aborted because it has the most locks in the replica's full lock table",
+          null,
+          "Release savepoints, or use fewer tables in one transaction.");
   public static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
   public static final SqlError TOO_MANY_PINNED_SESSIONS =

@@ -246,7 +246,11 @@ public final class TransactionExecutor {
               RelationChanges changes = new RelationChanges(oldCatalog, database.getCatalog());
               return blockerResolver.watchQueries(
                   catalogConnection.getProcessId(),
-                  change.isConfined() ? updateFacts(changes) : reloadFacts(changes));
+                  database
+                      .getLockTableRecovery()
+                      .runWork(
+                          catalogConnection,
+                          () -> change.isConfined() ? updateFacts(changes) : reloadFacts(changes)));
             })
         .thenAccept(
             facts -> {

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.pool;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.ReplicatedDatabase;
@@ -62,6 +63,7 @@ public final class BlockerResolver {
     this.scheduler = scheduler;
     aborts = metrics.counter("lazyrep.postgres.applier_blockers_aborted");
     database.setApplierBusyListener(this::onApplierBusy);
+    database.getLockTableRecovery().setHolderAborter(this::abortLargestLockHolder);
     database.getEarlyApplier().setStartListener(this::onEarlyApply);
     onEarlyApply();
   }
@@ -151,6 +153,26 @@ public final class BlockerResolver {
         .thenRun(() -> scheduler.schedule(EARLY_POLL_DELAY, this::pollEarly));
   }
 
+  /** Returns a future of whether a client's backend exceeds its share of the lock table. */
+  private CompletableFuture<Boolean> abortLargestLockHolder() {
+    long startNanos = scheduler.getNanoTime();
+    return monitor
+        .findExcessiveLockHolders()
+        .thenApply(
+            processIds -> {
+              for (int processId : processIds) {
+                PooledBackend backend = pool.findBackend(processId);
+                if (backend != null) {
+                  if (backend.ownerChangeNanos - startNanos <= 0) {
+                    abortHolder(backend, startNanos, ExecutionErrors.LOCK_TABLE_FULL);
+                  }
+                  return true;
+                }
+              }
+              return false;
+            });
+  }
+
   private void schedulePoll(Duration delay) {
     scheduler.schedule(Collections.min(List.of(delay, MAX_POLL_DELAY)), this::poll);
   }
@@ -168,6 +190,11 @@ public final class BlockerResolver {
         && pollNanos - backend.columnAdditionNanos < COLUMN_ADDITION_NANOS) {
       return;
     }
+    abortHolder(backend, pollNanos, ExecutionErrors.BLOCKED_APPLIER);
+  }
+
+  private void abortHolder(PooledBackend backend, long pollNanos, SqlError error) {
+    int processId = backend.connection.getProcessId();
     long firstSeenNanos = blockerNanos.computeIfAbsent(processId, key -> pollNanos);
     if (backend.borrower != null) {
       aborts.increment();
@@ -175,7 +202,7 @@ public final class BlockerResolver {
       if (!backend.connection.isIdle()) {
         backend.startCancelling();
       }
-      backend.borrower.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+      backend.borrower.abortWith(error);
     } else if (pollNanos - firstSeenNanos > TERMINATION_NANOS) {
       backend.terminate();
     }

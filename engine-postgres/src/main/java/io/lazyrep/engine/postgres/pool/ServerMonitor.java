@@ -59,7 +59,27 @@ public final class ServerMonitor {
                   FROM unnest($1::int4[]) AS waiter) AS blockers
             """,
             processIds.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}")))
-        .thenApply(result -> result.rows().stream().map(row -> row.getInt(0)).toList());
+        .thenApply(ServerMonitor::readProcessIds)
+        // The callers poll, and a closed connection is reported to the failure handler.
+        .exceptionally(failure -> List.of());
+  }
+
+  /**
+   * Returns the backends that exceed their share of the lock table, the one with the most locks
+   * first.
+   */
+  CompletableFuture<List<Integer>> findExcessiveLockHolders() {
+    return connection
+        .query(
+            """
+            SELECT pid FROM pg_lock_status() WHERE NOT fastpath AND pid IS NOT NULL GROUP BY pid
+            HAVING count(*) > current_setting('max_locks_per_transaction')::int4 ORDER BY count(*) DESC
+            """)
+        .thenApply(ServerMonitor::readProcessIds);
+  }
+
+  private static List<Integer> readProcessIds(QueryResult result) {
+    return result.rows().stream().map(row -> row.getInt(0)).toList();
   }
 
   /** Returns the process id, the wait event's type and name, and the blockers of each backend. */

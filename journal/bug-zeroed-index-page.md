@@ -1,0 +1,13 @@
+# A replica with a zeroed index page kept serving
+
+Found by a model that tested durability.
+
+**Symptom.** Each query that read the page got XX002, and the replica was never rebuilt.
+
+**Cause.** A page of zeros passes the checksum, and only a failed checksum counted as corruption.
+
+**Fix.** XX002 from the page checks of B-tree, hash and GiST indexes counts too: the query gets 40001, and the replica is rebuilt.
+The routine's name in the error excludes `RAISE`. XX001 for a short read still does not count, because an index function
+that reads its own table during the build can cause it. GIN, SP-GiST and BRIN have no such check.
+
+**Tests.** `durability_zeroed_index_page.py`, `EngineFailureTest.reportsAZeroedIndexPageButNoRaisedError`.
