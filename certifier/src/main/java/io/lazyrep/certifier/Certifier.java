@@ -2,6 +2,7 @@ package io.lazyrep.certifier;
 
 import io.lazyrep.certifier.backup.BackupManager;
 import io.lazyrep.certifier.backup.BackupStore;
+import io.lazyrep.certifier.consensus.Consensus;
 import io.lazyrep.certifier.consensus.RaftConsensus;
 import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.certifier.service.CertifierService;
@@ -12,6 +13,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.storage.DiskMonitor;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.core.storage.WorkerThread;
@@ -39,6 +41,8 @@ public final class Certifier implements RunningNode {
   private final WorkerThread storeWorker = new WorkerThread("certifier-store");
   private final WorkerThread snapshotWorker = new WorkerThread("certifier-snapshot");
   private final WorkerThread backupWorker = new WorkerThread("certifier-backup-files");
+  private final WorkerThread probeWorker = new WorkerThread("disk-probe");
+  private final DiskMonitor diskMonitor;
   private final StreamService stream;
   private final CertifierService service;
   private final BackupManager backups;
@@ -74,6 +78,7 @@ public final class Certifier implements RunningNode {
                 reactor)
             .join();
     Reactor backupReactor = context.transport().createReactor("certifier-backup");
+    diskMonitor = DiskMonitor.start(backupReactor, probeWorker, node.dataDirectory());
     // A backup may use half of the reserve, because it is what lets the log be truncated.
     BackupStore backupStore =
         new BackupStore(
@@ -90,6 +95,7 @@ public final class Certifier implements RunningNode {
                         service,
                         stream,
                         backupStore,
+                        diskMonitor,
                         context.metrics()),
                 backupReactor)
             .join();
@@ -156,13 +162,17 @@ public final class Certifier implements RunningNode {
   public NodeStatus getStatus() {
     String detail =
         Stream.of(
+                diskMonitor.describeStall(),
                 service.getConsensus().getRecoveryDetail(),
                 stream.getRecoveryDetail(),
                 backups.getRecoveryDetail())
             .filter(Objects::nonNull)
             .collect(Collectors.joining("; "));
     CertifierService.View view = service.getView();
-    return new NodeStatus(detail.isEmpty(), detail, view.isLeader(), view.committedVersion(), null);
+    // A state machine that waits for its disk has not yet received the end of its leadership.
+    boolean isLeader =
+        view.isLeader() && service.getConsensus().getConfirmedTerm() != Consensus.NO_TERM;
+    return new NodeStatus(detail.isEmpty(), detail, isLeader, view.committedVersion(), null);
   }
 
   @Override
@@ -173,6 +183,8 @@ public final class Certifier implements RunningNode {
   @Override
   public void close() {
     service.getConsensus().close();
+    diskMonitor.close();
+    probeWorker.close();
     backupWorker.close();
     snapshotWorker.close();
     storeWorker.close();

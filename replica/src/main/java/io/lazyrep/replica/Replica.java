@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.storage.DiskMonitor;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.replica.activity.SessionDirectory;
 import io.lazyrep.replica.engine.Engine;
@@ -28,6 +29,8 @@ public final class Replica implements RunningNode {
   private final Engine engine;
   private final ReplicaAgent agent;
   private final WorkerThread imageWorker = new WorkerThread("image-files");
+  private final WorkerThread probeWorker = new WorkerThread("disk-probe");
+  private final DiskMonitor diskMonitor;
   private volatile ClusterConfig cluster;
 
   private Replica(
@@ -51,9 +54,16 @@ public final class Replica implements RunningNode {
                 sessions));
     Rebuilder rebuilder =
         new Rebuilder(reactor, context.node().id(), () -> cluster, directory, imageWorker);
+    diskMonitor = DiskMonitor.start(reactor, probeWorker, context.node().dataDirectory());
     agent =
         new ReplicaAgent(
-            reactor, certifier, engine, rebuilder, context.cluster(), context.metrics());
+            reactor,
+            certifier,
+            engine,
+            rebuilder,
+            diskMonitor,
+            context.cluster(),
+            context.metrics());
     agent.start();
     agent.serveImages(context.transport().createReactor("image-transfer"), imageWorker);
   }
@@ -104,5 +114,7 @@ public final class Replica implements RunningNode {
         .join();
     imageWorker.close();
     engine.close();
+    diskMonitor.close();
+    probeWorker.close();
   }
 }

@@ -14,12 +14,13 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.runtime.StallDetector;
+import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.apply.AppliedVersion;
 import io.lazyrep.replica.apply.ApplyFailures;
 import io.lazyrep.replica.apply.ApplyLag;
 import io.lazyrep.replica.apply.ApplyPacing;
-import io.lazyrep.replica.apply.StallDetector;
 import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.contention.SemaphoreTable;
@@ -38,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,6 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaAgent.class);
   private static final Duration OPERATOR_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration APPLY_STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofMillis(500);
 
   /** A recovering replica serves once it has applied what was committed this long ago. */
@@ -66,10 +69,12 @@ public final class ReplicaAgent {
   private final CertifierClient certifier;
   private final Engine engine;
   private final Rebuilder rebuilder;
+  private final DiskHealth disk;
   private final RecoveryPolicy recovery;
   private final ImageService images = new ImageService(this);
   private final ApplyFailures applyFailures = new ApplyFailures();
-  private final StallDetector stallDetector = new StallDetector();
+  private final StallDetector stallDetector =
+      new StallDetector(APPLY_STALL_TIMEOUT, ReplicaResponse.HEARTBEAT_INTERVAL);
   private final SemaphoreTable semaphores;
   private final HomeAdmission homeAdmission;
   private final ApplyPacing pacing;
@@ -93,12 +98,14 @@ public final class ReplicaAgent {
       CertifierClient certifier,
       Engine engine,
       Rebuilder rebuilder,
+      DiskHealth disk,
       ClusterConfig cluster,
       MeterRegistry metrics) {
     this.reactor = reactor;
     this.certifier = certifier;
     this.engine = engine;
     this.rebuilder = rebuilder;
+    this.disk = disk;
     recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
     homeAdmission = new HomeAdmission(reactor, () -> isServing && engine.isFull());
@@ -124,7 +131,7 @@ public final class ReplicaAgent {
 
   /** Lets other nodes copy this replica, with blocks read on {@code readWorker}. */
   void serveImages(Reactor transferReactor, Executor readWorker) {
-    images.serve(transferReactor, readWorker);
+    images.serve(transferReactor, readWorker, disk);
   }
 
   /** Asks the dispatchers for no new attempts, and completes once the open ones have ended. */
@@ -151,7 +158,8 @@ public final class ReplicaAgent {
 
   /** May be called from any thread. */
   public NodeStatus getStatus() {
-    String problem = isServing ? describeStall() : lastFailure;
+    String problem =
+        Objects.requireNonNullElse(disk.describeStall(), isServing ? describeStall() : lastFailure);
     boolean isUp = isServing && problem.isEmpty();
     long applied = appliedVersion.get();
     String progress = "applied version " + applied + " of " + Math.max(applied, committedVersion);
@@ -176,7 +184,7 @@ public final class ReplicaAgent {
       return "no certifier leader answers";
     }
     return stallDetector.isStalled()
-        ? "no version was applied for " + StallDetector.TIMEOUT.toSeconds() + " s"
+        ? "no version was applied for " + APPLY_STALL_TIMEOUT.toSeconds() + " s"
         : "";
   }
 
@@ -322,6 +330,11 @@ public final class ReplicaAgent {
     if (!certifier.hasLeaderContact()) {
       dispatchers.forEach(DispatcherConnection::checkWithoutLeader);
     }
+    if (disk.hasTimedOut()) {
+      // The engine keeps running, because a restart would block on the same disk.
+      sendHeartbeats();
+      dispatchers.forEach(DispatcherConnection::failAll);
+    }
     stallDetector.recordCheck(appliedVersion.get(), heldTables.isEmpty() ? committedVersion : 0);
     ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
     if (heartbeat != null) {
@@ -348,7 +361,7 @@ public final class ReplicaAgent {
           Math.min(oldestSnapshotVersion, dispatcher.findOldestSnapshotVersion());
     }
     return new ReplicaResponse.Heartbeat(
-        isServing && !isDraining,
+        isServing && !isDraining && !disk.hasTimedOut(),
         certifier.getHistoryId(),
         appliedVersion.get(),
         queueLength,

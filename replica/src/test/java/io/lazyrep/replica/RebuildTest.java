@@ -8,6 +8,7 @@ import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.replica.rebuild.RebuildCause;
 import io.lazyrep.replica.rebuild.Rebuilder;
@@ -131,7 +132,13 @@ class RebuildTest {
             reactor, nodeId, () -> cluster, directory.resolve(nodeId).resolve("engine"), reactor);
     target =
         new ReplicaAgent(
-            reactor, targetCertifier, targetEngine, rebuilder, cluster, new SimpleMeterRegistry());
+            reactor,
+            targetCertifier,
+            targetEngine,
+            rebuilder,
+            DiskHealth.RESPONSIVE,
+            cluster,
+            new SimpleMeterRegistry());
     target.start();
     target.serveImages(reactor, reactor);
   }

@@ -18,6 +18,7 @@ import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.rebuild.Rebuilder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -57,7 +58,14 @@ class ReplicaAgentTest {
     Rebuilder rebuilder =
         new Rebuilder(reactor, "replica-1", () -> cluster, directory.resolve("engine"), reactor);
     agent =
-        new ReplicaAgent(reactor, certifier, engine, rebuilder, cluster, new SimpleMeterRegistry());
+        new ReplicaAgent(
+            reactor,
+            certifier,
+            engine,
+            rebuilder,
+            DiskHealth.RESPONSIVE,
+            cluster,
+            new SimpleMeterRegistry());
     agent.start();
     client.connect(
         ReplicaRequest.PROTOCOL,

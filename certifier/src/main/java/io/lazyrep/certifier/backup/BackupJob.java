@@ -8,7 +8,10 @@ import io.lazyrep.core.backup.ImageRequest;
 import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.backup.ImageVerifier;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.storage.DiskHealth;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +23,11 @@ import org.slf4j.LoggerFactory;
 final class BackupJob {
   private static final Logger LOG = LoggerFactory.getLogger(BackupJob.class);
 
+  private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final Reactor reactor;
   private final BackupStore store;
+  private final DiskHealth disk;
   private final List<String> replicaIds;
   private final Supplier<CompletableFuture<Long>> committedVersion;
   private final ImageDownload.Pace pace;
@@ -30,11 +36,13 @@ final class BackupJob {
   BackupJob(
       Reactor reactor,
       BackupStore store,
+      DiskHealth disk,
       List<String> replicaIds,
       Supplier<CompletableFuture<Long>> committedVersion,
       ImageDownload.Pace pace) {
     this.reactor = reactor;
     this.store = store;
+    this.disk = disk;
     this.replicaIds = replicaIds;
     this.committedVersion = committedVersion;
     this.pace = pace;
@@ -46,10 +54,23 @@ final class BackupJob {
         .thenCompose(
             offers -> {
               ImageClient source = new ImageClient(reactor, selectSource(offers));
+              // The source retains its WAL while the connection is open.
+              Cancellable diskCheck =
+                  reactor.scheduleRepeating(
+                      DISK_CHECK_INTERVAL,
+                      () -> {
+                        if (disk.hasTimedOut()) {
+                          source.close();
+                        }
+                      });
               return source
                   .fetchManifest(new ImageRequest.Open(true))
                   .thenCompose(manifest -> storeImage(source, manifest))
-                  .whenComplete((manifest, failure) -> source.close());
+                  .whenComplete(
+                      (manifest, failure) -> {
+                        diskCheck.cancel();
+                        source.close();
+                      });
             });
   }
 

@@ -21,6 +21,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.core.writeset.LogPosition;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -42,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings this certifier's backups in line with the log, one job at a time: it fetches the logged
  * ones, deletes the superseded ones, and takes a new one when the leader asks for it. It also logs
- * whether the disk is low.
+ * whether the disk is low, and tells the leader the size of the heap.
  */
 public final class BackupManager {
   private static final Logger LOG = LoggerFactory.getLogger(BackupManager.class);
@@ -58,6 +59,7 @@ public final class BackupManager {
   private final CertifierService service;
   private final StreamService stream;
   private final BackupStore store;
+  private final DiskHealth disk;
   private final RemoteCertifierClient client;
   private final Counter failures;
   private final ImageDownload.Pace pace;
@@ -65,6 +67,7 @@ public final class BackupManager {
   private boolean isJobRunning;
   private boolean isReporting;
   private boolean isInspecting;
+  private boolean isReportingHeap;
 
   /** The free space above {@code certifier.min_free_disk_mb}. */
   private long spareBytes = Long.MAX_VALUE;
@@ -90,6 +93,7 @@ public final class BackupManager {
       CertifierService service,
       StreamService stream,
       BackupStore store,
+      DiskHealth disk,
       MeterRegistry metrics) {
     this.reactor = reactor;
     this.nodeId = nodeId;
@@ -97,6 +101,7 @@ public final class BackupManager {
     this.service = service;
     this.stream = stream;
     this.store = store;
+    this.disk = disk;
     client = new RemoteCertifierClient(reactor, cluster.get());
     failures = metrics.counter("lazyrep.certifier.backup_failures");
     pace =
@@ -105,7 +110,8 @@ public final class BackupManager {
     nextFetchNanoTime = reactor.getNanoTime();
     schedule = new BackupSchedule(cluster.get(), nextFetchNanoTime);
     reactor.serve(
-        ImageRequest.PROTOCOL, () -> new ImageConnection(reactor, reactor, this::handleRequest));
+        ImageRequest.PROTOCOL,
+        () -> new ImageConnection(reactor, reactor, disk, this::handleRequest));
     reactor.scheduleRepeating(TICK_INTERVAL, this::onTick);
   }
 
@@ -119,7 +125,17 @@ public final class BackupManager {
         + (image == null ? "" : ": " + ImageDownload.describeProgress(image));
   }
 
+  private void reportHeapSize() {
+    if (!isReportingHeap) {
+      isReportingHeap = true;
+      client.submit(
+          new Command.ReportHeapSize(nodeId, Runtime.getRuntime().maxMemory()),
+          result -> isReportingHeap = false);
+    }
+  }
+
   private void onTick() {
+    reportHeapSize();
     if (!service.getConsensus().hasCaughtUp()) {
       fetchWithoutLeader();
       return;
@@ -317,7 +333,7 @@ public final class BackupManager {
     List<String> replicaIds = new ArrayList<>(listNodeIds(Role.REPLICA));
     Collections.rotate(replicaIds, -replicaRotation);
     ownBackup =
-        new BackupJob(reactor, store, replicaIds, this::readCommittedVersion, pace)
+        new BackupJob(reactor, store, disk, replicaIds, this::readCommittedVersion, pace)
             .takeBackup()
             .thenCompose(
                 manifest -> {

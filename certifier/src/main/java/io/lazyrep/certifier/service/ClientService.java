@@ -42,6 +42,7 @@ final class ClientService {
   private static final class Leadership {
     final long term;
     final ProposalQueue proposals;
+    final UploadAdmission uploads = new UploadAdmission(Runtime.getRuntime().maxMemory());
     long recordedSecond = Long.MIN_VALUE;
     final HomeTable homes = new HomeTable(HOME_LEASE.dividedBy(LEASE_TICK));
 
@@ -117,6 +118,9 @@ final class ClientService {
     if (leadership != null && request.command().equals(CLAIM_MARKER)) {
       leadership.homes.confirmClaim();
     }
+    if (leadership != null) {
+      leadership.uploads.recordApplied(request.command());
+    }
     Link<CertifierResponse> link =
         leadership == null ? null : linksByClientId.get(request.clientId());
     if (link != null) {
@@ -178,15 +182,17 @@ final class ClientService {
   }
 
   /** Replaces a writeset with its logged refusal when there is no room for it. */
-  private Command admitCommand(Command command, ProposalQueue proposals) {
-    if (proposals.isFull() || state.get().getStorage().isRefusingUpdates()) {
+  private Command admitCommand(Command command, Leadership current) {
+    if (current.proposals.isFull() || state.get().getStorage().isRefusingUpdates()) {
       if (command instanceof Command.Certify certify) {
         return new Command.Abort(certify.id(), Verdict.Cause.REFUSED);
       } else if (command instanceof Command.Fragment fragment) {
         return new Command.Abort(fragment.id(), Verdict.Cause.REFUSED);
       }
     }
-    return command;
+    return command instanceof Command.Fragment fragment
+        ? current.uploads.admitFragment(fragment, state.get().getUploadSizes())
+        : command;
   }
 
   private final class ClientSession implements LinkHandler<CertifierRequest, CertifierResponse> {
@@ -204,11 +210,7 @@ final class ClientService {
         answerBarrier(link, barrier);
       } else if (request instanceof CertifierRequest.Submit submit) {
         if (leadership != null && leadership.term == submit.term()) {
-          recordTime(leadership);
-          Command command =
-              admitCommand(resolveHoming(submit.command(), leadership.homes), leadership.proposals);
-          leadership.proposals.addRequest(
-              new LogEntry.Request(clientId, submit.requestId(), command));
+          handleSubmit(link, submit, leadership);
         }
       } else if (request.equals(CertifierRequest.Heartbeat.PROBE)) {
         announceLeadership(link);
@@ -217,6 +219,18 @@ final class ClientService {
       } else if (request instanceof CertifierRequest.Relay target) {
         relay = new RelaySession(reactor, link, target.nodeId());
       }
+    }
+
+    private void handleSubmit(
+        Link<CertifierResponse> link, CertifierRequest.Submit submit, Leadership current) {
+      if (submit.command() instanceof Command.ReportHeapSize report) {
+        current.uploads.recordHeapSize(report);
+        link.send(new CertifierResponse.Applied(submit.requestId(), new CommandResult.Done()));
+        return;
+      }
+      recordTime(current);
+      Command command = admitCommand(resolveHoming(submit.command(), current.homes), current);
+      current.proposals.addRequest(new LogEntry.Request(clientId, submit.requestId(), command));
     }
 
     private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {

@@ -387,6 +387,11 @@ public final class CertifierState {
     return counters.getRequiredBackupVersion();
   }
 
+  /** Returns the total size in bytes of each incomplete upload. */
+  public Map<TransactionId, Integer> getUploadSizes() {
+    return uploads.getSizes();
+  }
+
   public boolean hasUploads() {
     return !uploads.isEmpty();
   }

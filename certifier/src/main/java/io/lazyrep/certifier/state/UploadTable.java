@@ -65,6 +65,12 @@ final class UploadTable {
             upload.fragments().stream().map(Command.Fragment::bytes).toArray(byte[][]::new)));
   }
 
+  Map<TransactionId, Integer> getSizes() {
+    Map<TransactionId, Integer> sizes = new LinkedHashMap<>();
+    uploads.forEach((id, upload) -> sizes.put(id, upload.totalBytes()));
+    return sizes;
+  }
+
   boolean isEmpty() {
     return uploads.isEmpty();
   }

@@ -5,13 +5,20 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.storage.DiskHealth;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** The serving side of one connection of the image protocol. */
+/**
+ * The serving side of one connection of the image protocol. Its heartbeats let a call take any
+ * time, so it closes the connection when the calls make no progress and the disk has timed out.
+ */
 public final class ImageConnection implements LinkHandler<ImageRequest.Call, Reply> {
   /** Bounds the blocks in memory for one connection. */
   private static final int MAX_PENDING_CALLS = 4 * ImageDownload.BLOCKS_IN_FLIGHT;
+
+  private static final long MAX_INTERVALS_WITHOUT_REPLY =
+      DiskHealth.TIMEOUT.dividedBy(Reply.HEARTBEAT_INTERVAL);
 
   /** Answers the requests of one connection. */
   public interface Handler {
@@ -23,14 +30,18 @@ public final class ImageConnection implements LinkHandler<ImageRequest.Call, Rep
 
   private final Scheduler scheduler;
   private final Executor handlerLoop;
+  private final DiskHealth disk;
   private final Handler handler;
   private Cancellable heartbeats = () -> {};
   private int pendingCalls;
+  private long intervalsWithoutReply;
 
   /** {@code handler} is called on {@code handlerLoop}, and may complete its results anywhere. */
-  public ImageConnection(Scheduler scheduler, Executor handlerLoop, Handler handler) {
+  public ImageConnection(
+      Scheduler scheduler, Executor handlerLoop, DiskHealth disk, Handler handler) {
     this.scheduler = scheduler;
     this.handlerLoop = handlerLoop;
+    this.disk = disk;
     this.handler = handler;
   }
 
@@ -40,7 +51,10 @@ public final class ImageConnection implements LinkHandler<ImageRequest.Call, Rep
         scheduler.scheduleRepeating(
             Reply.HEARTBEAT_INTERVAL,
             () -> {
-              if (link.isWritable()) {
+              intervalsWithoutReply = pendingCalls == 0 ? 0 : intervalsWithoutReply + 1;
+              if (intervalsWithoutReply >= MAX_INTERVALS_WITHOUT_REPLY && disk.hasTimedOut()) {
+                link.close();
+              } else if (link.isWritable()) {
                 link.send(new Reply(Reply.HEARTBEAT_CALL_ID, new ImageResponse.Done()));
               }
             });
@@ -52,16 +66,25 @@ public final class ImageConnection implements LinkHandler<ImageRequest.Call, Rep
       link.close();
       return;
     }
-    CompletableFuture.supplyAsync(() -> handler.handleRequest(call.request()), handlerLoop)
+    CompletableFuture.supplyAsync(() -> handleRequest(call.request()), handlerLoop)
         .thenCompose(result -> result.<ImageResponse>thenApply(response -> response))
         .exceptionally(
             failure -> new ImageResponse.Refused(ImageTransferException.describeFailure(failure)))
         .thenAcceptAsync(
             response -> {
               pendingCalls--;
+              intervalsWithoutReply = 0;
               link.send(new Reply(call.callId(), response));
             },
             scheduler);
+  }
+
+  private CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request) {
+    String stall = disk.describeStall();
+    if (stall != null && request instanceof ImageRequest.Describe) {
+      throw new ImageTransferException(stall);
+    }
+    return handler.handleRequest(request);
   }
 
   @Override

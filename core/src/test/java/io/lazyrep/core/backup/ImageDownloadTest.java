@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
+import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.core.storage.DiskQueue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +30,9 @@ class ImageDownloadTest {
           return CompletableFuture.completedFuture(
               ImageResponse.Block.of(new byte[BlockLayout.BLOCK_BYTES]));
         };
-    source.serve(ImageRequest.PROTOCOL, () -> new ImageConnection(source, source, handler));
+    source.serve(
+        ImageRequest.PROTOCOL,
+        () -> new ImageConnection(source, source, DiskHealth.RESPONSIVE, handler));
     var file = new ImageFile("data", false, (long) BLOCK_COUNT * BlockLayout.BLOCK_BYTES);
     ImageDirectory image =
         ImageDirectory.create(

@@ -842,7 +842,9 @@ public final class BatchExecution
       return;
     }
     SqlError error = ClusterErrors.describeAbort(abort);
-    if (abort.cause() == Verdict.Cause.LOCK_LOST || abort.cause() == Verdict.Cause.REFUSED) {
+    if (abort.cause() == Verdict.Cause.LOCK_LOST
+        || abort.cause() == Verdict.Cause.REFUSED
+        || abort.cause() == Verdict.Cause.TOO_LARGE) {
       fail(error);
     } else if (abort.cause() == Verdict.Cause.FENCED
         && canRetry()

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import java.util.List;
@@ -52,6 +53,12 @@ public final class ClusterErrors {
               "The certifier revoked the lock while this dispatcher was unreachable.");
       case RESOLVED ->
           createConflict("a call of lazyrep.transaction_status before the commit", null);
+      case TOO_LARGE ->
+          new SqlError(
+              MemoryBudget.OUT_OF_MEMORY,
+              "out of memory: the changes of the transaction exceed a quarter of a certifier's heap",
+              null,
+              "Split the transaction, or raise -Xmx in LAZYREP_JAVA_OPTIONS on every certifier.");
       case REFUSED ->
           createUnavailable(
               "the certifiers refuse updates, for example because a log disk is almost full");

@@ -7,6 +7,7 @@ import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.replica.engine.EngineImage;
@@ -53,10 +54,11 @@ public final class ImageService {
     this.agent = agent;
   }
 
-  public void serve(Reactor transferReactor, Executor readWorker) {
+  public void serve(Reactor transferReactor, Executor readWorker, DiskHealth disk) {
     transferReactor.serve(
         ImageRequest.PROTOCOL,
-        () -> new ImageConnection(transferReactor, agent.getScheduler(), new Peer(readWorker)));
+        () ->
+            new ImageConnection(transferReactor, agent.getScheduler(), disk, new Peer(readWorker)));
   }
 
   /** Images do not outlive the run of the engine that opened them. */

@@ -11,6 +11,7 @@ import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
+import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.dispatcher.freshness.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
@@ -202,7 +203,14 @@ final class ClusterSimulation {
     Path directory = config.getNode(nodeId).dataDirectory();
     Rebuilder rebuilder = new Rebuilder(reactor, nodeId, () -> config, directory, reactor);
     ReplicaAgent agent =
-        new ReplicaAgent(reactor, certifier, engine, rebuilder, config, new SimpleMeterRegistry());
+        new ReplicaAgent(
+            reactor,
+            certifier,
+            engine,
+            rebuilder,
+            DiskHealth.RESPONSIVE,
+            config,
+            new SimpleMeterRegistry());
     agents.put(nodeId, agent);
     agent.start();
   }

@@ -14,6 +14,7 @@ import io.lazyrep.certifier.consensus.rpc.PeerRequest;
 import io.lazyrep.certifier.consensus.rpc.PeerResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.runtime.StallDetector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements PeerNetwork.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+  private static final Duration LOG_STALL_TIMEOUT = Duration.ofSeconds(5);
 
   static {
     RaftOptionsFactory.setSystemProperties();
@@ -47,6 +49,8 @@ public final class RaftNode implements PeerNetwork.Handler {
   private final DeliveryQueue deliveries;
   private final RestartRule rule;
   private final Prober prober;
+  private final StallDetector logStallDetector =
+      new StallDetector(LOG_STALL_TIMEOUT, TICK_INTERVAL);
 
   /** Cleared under the lock, so that a caller that holds it never reaches a stopped JRaft. */
   private volatile @Nullable Started started;
@@ -266,11 +270,28 @@ public final class RaftNode implements PeerNetwork.Handler {
       prober.probeIfNeeded(getLeaderId() != null);
       if (current != null) {
         current.leaderMonitor().checkLeader();
+        checkLogProgress(current.node());
         checkCatchUp(current);
       }
     } catch (IOException | IllegalStateException exception) {
       // JRaft throws IllegalStateException once it has failed.
       context.reportFailure(exception);
+    }
+  }
+
+  /**
+   * Throws if this node leads, and its disk stores none of the entries that the other nodes commit.
+   * JRaft always counts the leader as alive. If the disks of a majority are slow, nothing commits,
+   * and the leader stays.
+   */
+  private void checkLogProgress(NodeImpl node) throws IOException {
+    long durableIndex = context.storage().getLastId().index();
+    logStallDetector.recordCheck(
+        durableIndex, node.isLeader(false) ? NodeInternals.getCommitIndex(node) : 0);
+    if (logStallDetector.isStalled()) {
+      throw new IOException(
+          "the disk has not stored the committed entry %d within %d s"
+              .formatted(durableIndex + 1, LOG_STALL_TIMEOUT.toSeconds()));
     }
   }
 

@@ -164,6 +164,10 @@ public sealed interface Command {
   @Tag(0x6802)
   record CertifyUnlessHomed(Certify certify) implements Command {}
 
+  /** Tells the leader the maximum heap size of a certifier. It is not logged. */
+  @Tag(0x6803)
+  record ReportHeapSize(String nodeId, long heapBytes) implements Command {}
+
   /**
    * Certifies and locks the accesses of {@code writeset} for a large transaction, and commits its
    * changes, if any, as a version that accesses no table. The result is {@link

@@ -34,6 +34,8 @@ public sealed interface Verdict {
     /** A status query found no commit and recorded the abort. */
     RESOLVED,
     /** The certifier refuses updates, for example because its disk is almost full. */
-    REFUSED
+    REFUSED,
+    /** The writeset exceeds what the heap of some certifier can hold. */
+    TOO_LARGE
   }
 }

@@ -3,13 +3,16 @@ package io.lazyrep.core.certification.message;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The writesets that one log entry committed, and their conversion to and from records. */
 public record WritesetList(List<CommittedWriteset> writesets) {
   private static final int MAX_PART_BYTES = 256 << 10;
+  private static final int MAX_CONTIGUOUS_BYTES = 1 << 20;
   private static final Codec<WritesetList> CODEC = Codec.of(WritesetList.class);
 
   /** Returns the approximate encoded size. */
@@ -23,7 +26,7 @@ public record WritesetList(List<CommittedWriteset> writesets) {
 
   /** The list must not be empty. */
   public List<LogRecord> encodeRecords() {
-    ByteBuf encoded = Unpooled.buffer(Math.toIntExact(estimateBytes()));
+    ByteBuf encoded = allocateBuffer(Math.toIntExact(estimateBytes()));
     CODEC.write(encoded, this);
     long firstVersion = writesets.get(0).version();
     long lastVersion = writesets.get(writesets.size() - 1).version();
@@ -34,10 +37,28 @@ public record WritesetList(List<CommittedWriteset> writesets) {
     for (int index = 0; index < partCount; index++) {
       byte[] payload = new byte[Math.min(encoded.readableBytes(), MAX_PART_BYTES)];
       encoded.readBytes(payload);
+      if (encoded instanceof CompositeByteBuf composite) {
+        composite.discardReadComponents();
+      }
       records.add(
           new LogRecord(firstVersion, lastVersion, index, partCount, hasNotifications, payload));
     }
     return records;
+  }
+
+  /**
+   * A large buffer has components, so that each can be freed once it has been copied to a record.
+   */
+  private static ByteBuf allocateBuffer(int byteCount) {
+    if (byteCount <= MAX_CONTIGUOUS_BYTES) {
+      return Unpooled.buffer(byteCount);
+    }
+    CompositeByteBuf buffer =
+        new CompositeByteBuf(UnpooledByteBufAllocator.DEFAULT, false, Integer.MAX_VALUE);
+    while (buffer.capacity() < byteCount) {
+      buffer.capacity(buffer.capacity() + MAX_PART_BYTES);
+    }
+    return buffer;
   }
 
   /** Joins consecutive records. */
