@@ -20,8 +20,14 @@ has added. It must keep that of an older column, which a `VACUUM FULL` of the or
 
 A model that retested the fix found that an older log could no longer be replayed: its deletion from a table without a
 key had the value that replicas had computed then. Computed values now only decide between otherwise identical rows.
-An older log in which such a value is part of the primary key still fails. A replica that replays an older log gets the
-origin's values, so take a base backup after the upgrade.
+
+A log of c1b740d with such a value in a primary key still stopped every replica, as a model that checked compatibility
+reproduced. An insertion there has the origin's value, and later images have the replica's. Format 4 therefore logs rows
+under a new tag. For the old one, replicas keep the values that they compute, like those that applied it before the upgrade.
+
+The first attempt still merged old steps in the fallback, which took the two keys of one row for two rows. One connection
+now applies each step alone, which is slower. A row that c1b740d committed in place kept the origin's value at home, so a
+lookup that fails uses the key's other columns. The replay stops if those are ambiguous, and it never restores that value.
 
 ## Cost
 

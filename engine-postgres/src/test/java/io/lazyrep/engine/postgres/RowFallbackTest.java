@@ -3,10 +3,13 @@ package io.lazyrep.engine.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every replica stores the rows that the origin has accepted, with the origin's values. */
@@ -93,6 +96,65 @@ class RowFallbackTest {
     PAIR.apply(PAIR.first, deletion);
     PAIR.apply(PAIR.second, deletion);
     assertThat(PAIR.queryRows("TABLE t")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          note text                                              | false
+          note text                                              | true
+          note xml                                               | true
+          note text CHECK (id < 3 OR duration >= '1 month')      | false
+          """)
+  void replaysLegacyLogWithComputedKey(String noteDefinition, boolean isOneBatch) {
+    PAIR.commit(
+        "CREATE TABLE t (id int, "
+            + noteDefinition
+            + ", "
+            + PERIOD
+            + ", duration interval GENERATED ALWAYS AS (age(ends_at, starts_at)) STORED,"
+            + " PRIMARY KEY (id, duration))");
+    Writeset insertion = captureLegacyWriteset("INSERT INTO t VALUES (1), (2), (3)");
+    PAIR.commit("SET LOCAL TimeZone = 'UTC'", "INSERT INTO t VALUES (1), (2)");
+    // A row that was committed in place had the origin's value in later images.
+    PAIR.commit(BERLIN, "INSERT INTO t VALUES (3)");
+    List<Writeset> log =
+        List.of(
+            insertion,
+            captureLegacyWriteset("UPDATE t SET note = 'used' WHERE id <> 2"),
+            captureLegacyWriteset("DELETE FROM t WHERE id = 2"),
+            PAIR.first.capture(BERLIN, "INSERT INTO t VALUES (4)"));
+    PAIR.commit("DELETE FROM t");
+
+    for (List<Writeset> batch : isOneBatch ? List.of(log) : log.stream().map(List::of).toList()) {
+      PAIR.apply(PAIR.first, batch);
+      PAIR.apply(PAIR.second, batch);
+    }
+
+    assertThat(PAIR.queryRows("SELECT id, duration, note IS NULL FROM t ORDER BY id"))
+        .containsExactly("1|28 days|f", "3|28 days|f", "4|1 mon|t");
+  }
+
+  /** Returns the writeset of {@code sql} as format 3 has logged it, without committing it. */
+  private static Writeset captureLegacyWriteset(String sql) {
+    Writeset captured = PAIR.first.capture(BERLIN, sql);
+    List<Step> steps =
+        Changes.decode(captured.changes()).steps().stream()
+            .map(
+                step ->
+                    step instanceof Step.Rows rows
+                        ? new Step.LegacyRows(
+                            rows.table(), rows.deleted(), rows.updated(), rows.inserted())
+                        : step)
+            .toList();
+    return new Writeset(
+        captured.snapshotVersion(),
+        false,
+        captured.tables(),
+        List.of(),
+        new Changes(steps).encode());
   }
 
   @Test

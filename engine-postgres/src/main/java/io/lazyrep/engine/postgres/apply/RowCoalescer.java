@@ -41,6 +41,18 @@ final class RowCoalescer {
     steps.add(step);
   }
 
+  /** Whether the same statements apply {@code step} and the steps so far. */
+  boolean acceptsStep(Step.Rows step) {
+    return steps.isEmpty()
+        || steps.get(0).isLegacy() == step.isLegacy()
+        || !table.hasComputedColumns();
+  }
+
+  /** Whether the replica's values of computed columns replace the origin's. Requires a step. */
+  boolean keepsComputedValues() {
+    return steps.get(0).isLegacy() && table.hasComputedColumns();
+  }
+
   /** Whether one step inserts at least {@code minRowCount} rows. */
   boolean hasInsertionOf(int minRowCount) {
     return steps.stream().anyMatch(step -> step.inserted().size() >= minRowCount);

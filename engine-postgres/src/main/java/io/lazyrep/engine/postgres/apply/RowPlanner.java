@@ -35,6 +35,7 @@ final class RowPlanner {
 
   private final Catalog catalog;
   private final Map<Long, RowStatements> statements = new ConcurrentHashMap<>();
+  private final Map<Long, RowStatements> legacyStatements = new ConcurrentHashMap<>();
 
   RowPlanner(Catalog catalog) {
     this.catalog = catalog;
@@ -61,13 +62,19 @@ final class RowPlanner {
       if (step instanceof Step.Rows rows && isKeyUpdate.test(step)) {
         RowCoalescer earlier = coalescers.remove(rows.table());
         if (earlier != null) {
-          addRowCalls(calls, earlier.merge(), mode);
+          addRowCalls(calls, earlier.merge(), mode, earlier.keepsComputedValues());
         }
         Table table = getTable(rows.table());
         String statement = Objects.requireNonNull(getStatements(table).keyUpdate());
         List<byte[]> images = List.of(rows.deleted().get(0), rows.inserted().get(0));
         calls.add(() -> ImageArrays.bindImages(table, statement, images, false));
       } else if (step instanceof Step.Rows rows) {
+        RowCoalescer earlier = coalescers.get(rows.table());
+        // Two legacy images of one row can have different keys, so they cannot be merged.
+        if (earlier != null && (!earlier.acceptsStep(rows) || earlier.keepsComputedValues())) {
+          addMergedCalls(calls, earlier, mode);
+          coalescers.remove(rows.table());
+        }
         coalescers
             .computeIfAbsent(rows.table(), name -> new RowCoalescer(getTable(name)))
             .add(rows);
@@ -92,14 +99,16 @@ final class RowPlanner {
 
   private void addMergedCalls(
       List<Supplier<Call>> calls, Map<TableName, RowCoalescer> coalescers, ApplyMode mode) {
-    for (RowCoalescer coalescer : coalescers.values()) {
-      Step.Rows rows = coalescer.merge();
-      addRowCalls(calls, rows, mode);
-      if (mode == ApplyMode.DIRECT) {
-        addAnalysisCall(calls, rows);
-      }
-    }
+    coalescers.values().forEach(coalescer -> addMergedCalls(calls, coalescer, mode));
     coalescers.clear();
+  }
+
+  private void addMergedCalls(List<Supplier<Call>> calls, RowCoalescer coalescer, ApplyMode mode) {
+    Step.Rows rows = coalescer.merge();
+    addRowCalls(calls, rows, mode, coalescer.keepsComputedValues());
+    if (mode == ApplyMode.DIRECT) {
+      addAnalysisCall(calls, rows);
+    }
   }
 
   /**
@@ -147,9 +156,12 @@ final class RowPlanner {
     SequencePositions positions = new SequencePositions();
     for (Step step : steps) {
       if (step instanceof Step.Rows rows && !getTable(rows.table()).needsOwnerRights()) {
-        coalescers
-            .computeIfAbsent(rows.table(), name -> new RowCoalescer(getTable(name)))
-            .add(rows);
+        RowCoalescer coalescer =
+            coalescers.computeIfAbsent(rows.table(), name -> new RowCoalescer(getTable(name)));
+        if (!coalescer.acceptsStep(rows)) {
+          return Optional.empty();
+        }
+        coalescer.add(rows);
       } else if (SequencePositions.isPosition(step)) {
         positions.add(step);
       } else if (step instanceof Step.Large large
@@ -169,7 +181,8 @@ final class RowPlanner {
               getTable(rows.table()), rows, coalescer.hasInsertionOf(MIN_ANALYZED_ROWS));
       int largestLane = 0;
       for (int lane = 0; lane < laneCount; lane++) {
-        addRowCalls(lanes.get(lane), parts.get(lane), ApplyMode.DIRECT);
+        addRowCalls(
+            lanes.get(lane), parts.get(lane), ApplyMode.DIRECT, coalescer.keepsComputedValues());
         if (parts.get(lane).inserted().size() > parts.get(largestLane).inserted().size()) {
           largestLane = lane;
         }
@@ -207,13 +220,23 @@ final class RowPlanner {
     return statements.computeIfAbsent(table.oid(), oid -> RowStatements.create(table));
   }
 
-  private void addRowCalls(List<Supplier<Call>> calls, Step.Rows rows, ApplyMode mode) {
-    boolean isDirect = mode == ApplyMode.DIRECT;
-    Table table = isDirect ? getTable(rows.table()) : getTable(rows.table()).toFallback();
-    RowStatements tableStatements = isDirect ? getStatements(table) : RowStatements.create(table);
-    addCalls(calls, table, getStatements(getTable(rows.table())).delete(), rows.deleted());
-    addCalls(calls, table, tableStatements.update(), rows.updated());
-    addCalls(calls, table, tableStatements.insert(), rows.inserted());
+  private void addRowCalls(
+      List<Supplier<Call>> calls, Step.Rows rows, ApplyMode mode, boolean keepsComputedValues) {
+    Table table = getTable(rows.table());
+    RowStatements tableStatements =
+        keepsComputedValues ? getLegacyStatements(table) : getStatements(table);
+    String delete = tableStatements.delete();
+    if (mode == ApplyMode.FALLBACK && !keepsComputedValues) {
+      table = table.toFallback();
+      tableStatements = RowStatements.create(table);
+    }
+    addCalls(calls, table, delete, rows.deleted(), mode);
+    addCalls(calls, table, tableStatements.update(), rows.updated(), mode);
+    addCalls(calls, table, tableStatements.insert(), rows.inserted(), mode);
+  }
+
+  private RowStatements getLegacyStatements(Table table) {
+    return legacyStatements.computeIfAbsent(table.oid(), oid -> RowStatements.createLegacy(table));
   }
 
   private void addAnalysisCall(List<Supplier<Call>> calls, Step.Rows rows) {
@@ -230,10 +253,16 @@ final class RowPlanner {
   }
 
   private static void addCalls(
-      List<Supplier<Call>> calls, Table table, @Nullable String statement, List<byte[]> images) {
+      List<Supplier<Call>> calls,
+      Table table,
+      @Nullable String statement,
+      List<byte[]> images,
+      ApplyMode mode) {
     if (statement != null) {
       for (List<byte[]> chunk : ImageArrays.splitIntoChunks(images)) {
-        calls.add(() -> ImageArrays.bindImages(table, statement, chunk, false));
+        calls.add(
+            () ->
+                ImageArrays.bindImages(table, statement, chunk, false, mode == ApplyMode.FALLBACK));
       }
     }
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +32,27 @@ record RowStatements(
   private static final String DIFFERENCE_CALL = "lazyrep_internal.raise_generated_difference()";
 
   static RowStatements create(Table table) {
-    String update = buildUpdate(table);
+    return create(table, false);
+  }
+
+  /** Returns statements whose computed columns may differ from the origin's values. */
+  static RowStatements createLegacy(Table table) {
+    return create(table, true);
+  }
+
+  private static RowStatements create(Table table, boolean isLegacy) {
+    String update = buildUpdate(table, isLegacy);
     String keyUpdate = buildKeyUpdate(table);
     return new RowStatements(
         ImageArrays.prepareStatement(
-            table, table.identity().isEmpty() ? buildDeleteByImage(table) : buildDelete(table)),
+            table,
+            table.identity().isEmpty() ? buildDeleteByImage(table) : buildDelete(table, isLegacy)),
         update == null ? null : ImageArrays.prepareStatement(table, update),
-        ImageArrays.prepareStatement(table, buildInsert(table)),
+        ImageArrays.prepareStatement(table, buildInsert(table, isLegacy)),
         keyUpdate == null ? null : ImageArrays.prepareStatement(table, keyUpdate));
   }
 
-  private static String buildInsert(Table table) {
+  private static String buildInsert(Table table, boolean isLegacy) {
     int[] fields = streamStoredFields(table).toArray();
     String columnList =
         fields.length == 0
@@ -53,7 +64,7 @@ record RowStatements(
                 table.name().toSql() + " AS t",
                 columnList,
                 joinFields(fields, field -> "c" + field));
-    if (!table.hasComputedColumns()) {
+    if (isLegacy || !table.hasComputedColumns()) {
       return insert + buildSource(table);
     }
     return """
@@ -68,7 +79,7 @@ record RowStatements(
             encodeOriginValues(table));
   }
 
-  private static @Nullable String buildUpdate(Table table) {
+  private static @Nullable String buildUpdate(Table table, boolean isLegacy) {
     int[] fields =
         streamStoredFields(table)
             .filter(field -> Arrays.binarySearch(table.fixedFields(), field) < 0)
@@ -90,9 +101,9 @@ record RowStatements(
                 joinFields(
                     IntStream.concat(IntStream.of(fields), IntStream.of(computedFields)).toArray(),
                     field -> "c" + field),
-                buildLookup(table),
+                buildLookup(table, isLegacy),
                 buildSource(table));
-    return computedFields.length == 0
+    return isLegacy || computedFields.length == 0
         ? update
         : "WITH stored AS (%s RETURNING %s <> %s AS differs) SELECT %s FROM stored WHERE differs"
             .formatted(
@@ -141,7 +152,7 @@ record RowStatements(
         .formatted(
             table.name().toSql(),
             buildSource(table),
-            buildKeyCondition(table, "t", true),
+            buildKeyCondition(table, table.identity(), "t", true),
             joinFields(updatedFields, field -> quoteColumn(table, field) + " = u.c" + field),
             buildMissingRowCall(table),
             joinFields(storedFields, field -> quoteColumn(table, field)),
@@ -166,7 +177,7 @@ record RowStatements(
                     encodeRow(table, table.selectStoredRow("u")),
                     buildMissingRowCall(table),
                     oldRow)
-            : buildLookup(table) + " FROM " + oldRow + buildAliases(table);
+            : buildLookup(table, false) + " FROM " + oldRow + buildAliases(table);
     return """
         UPDATE ONLY %s t SET %s FROM (
           SELECT n.*, (SELECT %s) AS row_id FROM (SELECT %s) pair (images), unnest(images[2:2]) n%s
@@ -181,9 +192,9 @@ record RowStatements(
             buildAliases(table));
   }
 
-  private static String buildDelete(Table table) {
+  private static String buildDelete(Table table, boolean isLegacy) {
     return "DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(SELECT %s FROM %s))"
-        .formatted(table.name().toSql(), buildLookup(table), buildSource(table));
+        .formatted(table.name().toSql(), buildLookup(table, isLegacy), buildSource(table));
   }
 
   /** Deletes as many of the rows with each image as the array has, in one scan of the table. */
@@ -250,15 +261,30 @@ record RowStatements(
             table.hasComputedColumns() ? "row_id IS NULL, differs," : "");
   }
 
-  private static String buildLookup(Table table) {
-    return "coalesce((SELECT k.ctid FROM ONLY %s k WHERE %s), %s)"
-        .formatted(
-            table.name().toSql(), buildKeyCondition(table, "k", false), buildMissingRowCall(table));
+  /**
+   * A legacy image has the origin's computed key if its row was committed in place. The key's other
+   * columns then identify the row, and the statement fails if several rows have them.
+   */
+  private static String buildLookup(Table table, boolean isLegacy) {
+    List<Table.IdentityColumn> storedKey =
+        table.identity().stream()
+            .filter(column -> !isLegacy || !table.columns().get(column.field()).isComputed())
+            .toList();
+    return Stream.of(table.identity(), storedKey)
+        .distinct()
+        .map(
+            key ->
+                "(SELECT k.ctid FROM ONLY %s k WHERE %s)"
+                    .formatted(
+                        table.name().toSql(),
+                        key.isEmpty() ? "true" : buildKeyCondition(table, key, "k", false)))
+        .collect(Collectors.joining(", ", "coalesce(", ", " + buildMissingRowCall(table) + ")"));
   }
 
-  private static String buildKeyCondition(Table table, String alias, boolean startsWithAny) {
+  private static String buildKeyCondition(
+      Table table, List<Table.IdentityColumn> key, String alias, boolean startsWithAny) {
     List<String> terms = new ArrayList<>();
-    for (Table.IdentityColumn column : table.identity()) {
+    for (Table.IdentityColumn column : key) {
       String value = column.formatOperand("u.c" + column.field());
       terms.add(
           "%s %s %s"

@@ -33,7 +33,13 @@ public record Changes(List<Step> steps) {
     if (input.isReadable() && input.readableBytes() != Long.BYTES) {
       throw new IllegalArgumentException(input.readableBytes() + " bytes follow the changes");
     }
-    return changes;
+    return new Changes(changes.steps().stream().map(Changes::convertLegacyRows).toList());
+  }
+
+  private static Step convertLegacyRows(Step step) {
+    return step instanceof Step.LegacyRows rows
+        ? new Step.Rows(rows.table(), rows.deleted(), rows.updated(), rows.inserted(), true)
+        : step;
   }
 
   /** Adds a number by which the origin recognizes encoded changes. {@link #decode} ignores it. */

@@ -53,13 +53,21 @@ public final class ImageArrays {
    */
   public static Call bindImages(
       Table table, String statement, List<byte[]> images, boolean isQuery) {
-    if (!table.needsOwnerRights()) {
+    return bindImages(table, statement, images, isQuery, false);
+  }
+
+  /** As above. With {@code isFallback}, no check or index expression can make the call fail. */
+  public static Call bindImages(
+      Table table, String statement, List<byte[]> images, boolean isQuery, boolean isFallback) {
+    if (!table.needsOwnerRights() && !isFallback) {
       return new Call(
           statement, new Object[] {encodeBinaryArray(RowImage.FOREIGN_TYPE_OID, images)});
     }
     String call =
         "SELECT lazyrep_internal.run_as_owner($1::oid, $2::text, %s, $3::boolean, "
             + !table.hasComputedColumns()
+            + ", "
+            + isFallback
             + ")";
     if (table.hasTextImages()) {
       // As a literal it is read with the owner's rights, and domain constraints run as the owner.

@@ -12,9 +12,29 @@ public sealed interface Step {
    * the insertions, so a unique value can move between rows.
    *
    * @param updated the new images of rows whose {@code Table.fixedFields} are unchanged
+   * @param isLegacy whether it was logged as {@link LegacyRows}
+   */
+  @Tag(0xa3da)
+  record Rows(
+      TableName table,
+      List<byte[]> deleted,
+      List<byte[]> updated,
+      List<byte[]> inserted,
+      boolean isLegacy)
+      implements Step {
+    public Rows(
+        TableName table, List<byte[]> deleted, List<byte[]> updated, List<byte[]> inserted) {
+      this(table, deleted, updated, inserted, false);
+    }
+  }
+
+  /**
+   * The rows of formats 1 to 3, which {@link Changes#decode} converts to {@link Rows}. Replicas
+   * stored their own values of computed columns, and later writesets identify rows by those.
    */
   @Tag(0xa3d9)
-  record Rows(TableName table, List<byte[]> deleted, List<byte[]> updated, List<byte[]> inserted)
+  record LegacyRows(
+      TableName table, List<byte[]> deleted, List<byte[]> updated, List<byte[]> inserted)
       implements Step {}
 
   /**

@@ -14,7 +14,8 @@ public final class UpdateSplitter {
             rows.table(),
             Stream.concat(rows.deleted().stream(), rows.updated().stream()).toList(),
             List.of(),
-            Stream.concat(rows.inserted().stream(), rows.updated().stream()).toList())
+            Stream.concat(rows.inserted().stream(), rows.updated().stream()).toList(),
+            rows.isLegacy())
         : step;
   }
 }

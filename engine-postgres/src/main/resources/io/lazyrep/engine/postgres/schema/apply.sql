@@ -10,7 +10,8 @@ BEGIN
         SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
             'extract_row_locks(bytea, text, pg_lsn[])',
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
-            'require_lossless_text(anyelement, text)', 'run_as_owner(oid, text, anyelement, boolean)']) signature
+            'require_lossless_text(anyelement, text)', 'run_as_owner(oid, text, anyelement, boolean)',
+            'run_as_owner(oid, text, anyelement, boolean, boolean)']) signature
     LOOP
         CONTINUE WHEN function_id IS NULL;
         EXECUTE format('ALTER EXTENSION plpgsql DROP FUNCTION %1$s; DROP FUNCTION %1$s', function_id);
@@ -215,9 +216,11 @@ END $$;
 
 -- Runs a statement on a table as its owner. The rows are already authorized, so for its duration
 -- the owner has the default privileges and is exempt from policies. With stores_all_values, the
--- statement assigns every stored generated column, and no expression can make it fail.
+-- statement assigns every stored generated column. With that or is_fallback, no check or index
+-- expression can make it fail.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_as_owner(
-    table_id oid, statement text, argument anyelement, is_query boolean, stores_all_values boolean)
+    table_id oid, statement text, argument anyelement, is_query boolean, stores_all_values boolean,
+    is_fallback boolean DEFAULT false)
 RETURNS bytea LANGUAGE plpgsql AS $$
 DECLARE
     saved record;
@@ -278,7 +281,7 @@ BEGIN
                 has_named_schemas := true;
                 saved_schemas := saved_schemas || lazyrep_internal.grant_schema_usage(
                     saved.relowner, lazyrep_internal.list_named_schemas(table_id));
-            ELSIF is_query OR NOT stores_all_values THEN
+            ELSIF is_query OR NOT (stores_all_values OR is_fallback) THEN
                 RAISE;
             ELSE
                 PERFORM lazyrep_internal.run_unchecked(table_id, saved.relowner, settings, statement, argument);
