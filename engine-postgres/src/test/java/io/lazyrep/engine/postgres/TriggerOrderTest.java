@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The writes of a client's trigger can be captured before the change that fired it. */
@@ -95,6 +96,45 @@ class TriggerOrderTest {
         "CREATE FUNCTION rewrite() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE t SET v = 8;"
             + " ALTER TYPE tier RENAME VALUE 'guest' TO 'member'; RETURN 0; END $$");
     assertThat(PAIR.getSqlState("UPDATE t SET v = 7 RETURNING rewrite()")).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          addresses | ROW('Oslo') | ALTER TABLE addresses ADD country text
+          regclass  | 'addresses' | ALTER TABLE addresses RENAME TO cities
+          tier      | 'guest'     | ALTER TYPE tier RENAME VALUE 'guest' TO 'member'
+          """)
+  void refusesChangedImagesOfColumnThatTransactionHasAdded(String type, String value, String ddl) {
+    PAIR.commit(
+        "CREATE TYPE tier AS ENUM ('guest')",
+        "CREATE TABLE addresses (city text)",
+        "CREATE FUNCTION rewrite() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE t SET v = 8; "
+            + ddl
+            + "; RETURN 0; END $$");
+    String creation = "CREATE TABLE t (id int PRIMARY KEY, v int)";
+    String addition = "ALTER TABLE t ADD detail " + type;
+    String insertion = "INSERT INTO t VALUES (1, 6, " + value + ")";
+    String indexing = "CREATE INDEX ON t (v)";
+    String update = "UPDATE t SET v = 7 RETURNING rewrite()";
+    assertThat(PAIR.getSqlState(creation, addition, insertion, indexing, update))
+        .isEqualTo("0A000");
+    PAIR.commit(creation);
+    assertThat(PAIR.getSqlState(addition, insertion, indexing, update)).isEqualTo("0A000");
+  }
+
+  @Test
+  void acceptsInsertionsAroundNestedDdl() {
+    PAIR.commit(
+        "CREATE TABLE addresses (city text)",
+        "CREATE PROCEDURE migrate() LANGUAGE plpgsql AS 'BEGIN"
+            + " CREATE TABLE t (id int PRIMARY KEY, address addresses); INSERT INTO t VALUES (0);"
+            + " UPDATE t SET id = 1; ALTER TABLE addresses ADD country text; INSERT INTO t VALUES (2); END'");
+    PAIR.commit("DO 'BEGIN CALL migrate(); END'");
+    assertThat(PAIR.queryRows("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
   }
 
   @Test

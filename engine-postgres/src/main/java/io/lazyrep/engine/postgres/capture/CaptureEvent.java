@@ -144,6 +144,10 @@ record CaptureEvent(
         || kind == FOR_KEY_SHARE;
   }
 
+  boolean hasTextImages() {
+    return kind == TEXT_ROW || kind == COPIED_TEXT_ROW;
+  }
+
   boolean isCopiedRow() {
     return kind == COPIED_BINARY_ROW || kind == COPIED_TEXT_ROW;
   }

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Turns the events of a transaction into the steps that replicas apply. */
 final class StepBuilder {
@@ -42,6 +43,7 @@ final class StepBuilder {
   private final IdentityHashMap<Step, List<CaptureEvent>> eventsByStep = new IdentityHashMap<>();
 
   private final List<CaptureEvent> events;
+  private final Predicate<CaptureEvent> isDeletionPlaceholder;
   private final Step.IndexSettings indexSettings;
   private final TriggerOrderCheck orderCheck = new TriggerOrderCheck();
 
@@ -50,6 +52,13 @@ final class StepBuilder {
 
   /** The {@code events} are in command order. */
   StepBuilder(Catalog catalog, List<CaptureEvent> events) {
+    this(catalog, events, event -> false);
+  }
+
+  /** {@code isDeletionPlaceholder} selects the insertions that stand for events with old images. */
+  StepBuilder(
+      Catalog catalog, List<CaptureEvent> events, Predicate<CaptureEvent> isDeletionPlaceholder) {
+    this.isDeletionPlaceholder = isDeletionPlaceholder;
     this.catalog = catalog;
     this.events = events;
     indexSettings = findIndexSettings(events);
@@ -130,8 +139,8 @@ final class StepBuilder {
         case CaptureEvent.DDL_START, CaptureEvent.DDL_END, CaptureEvent.AGENT_STATEMENT -> {
           if (changesSchema) {
             flushPendingSteps(mayInterruptDml(event));
-            if (mayInterruptDml(event) && ddlSteps.get(event) instanceof Step.Ddl ddl) {
-              orderCheck.recordInterruptingDdl(ddl.sql(), catalog);
+            if (ddlSteps.get(event) instanceof Step.Ddl ddl) {
+              orderCheck.recordDdl(ddl.sql(), mayInterruptDml(event), catalog);
             }
             Optional.ofNullable(ddlSteps.get(event)).ifPresent(steps::add);
           }
@@ -159,6 +168,12 @@ final class StepBuilder {
           Step.Rows rows = buildRowStep(oid, rowEvents);
           if (changesSchema) {
             orderCheck.checkStep(oid, rows, mayInterruptDml);
+            if (mayInterruptDml
+                && (!rows.deleted().isEmpty()
+                    || rowEvents.stream().anyMatch(isDeletionPlaceholder))) {
+              orderCheck.recordInterruptedTable(
+                  oid, rowEvents.stream().anyMatch(CaptureEvent::hasTextImages));
+            }
           } else {
             eventsByStep.put(rows, rowEvents);
           }

@@ -56,7 +56,7 @@ final class StepStreamer {
         runsByPlaceholder.put(placeholder, run);
         events.add(
             new CaptureEvent(
-                CaptureEvent.BINARY_ROW,
+                sample.hasTextImages() ? CaptureEvent.TEXT_ROW : CaptureEvent.BINARY_ROW,
                 sample.relationOid(),
                 sample.commandId(),
                 null,
@@ -64,7 +64,12 @@ final class StepStreamer {
       }
     }
     events.sort(Comparator.comparingInt(CaptureEvent::commandId));
-    builder = new StepBuilder(catalog, events);
+    builder = new StepBuilder(catalog, events, this::isDeletionPlaceholder);
+  }
+
+  private boolean isDeletionPlaceholder(CaptureEvent event) {
+    RowLayout.Run run = runsByPlaceholder.get(event.second());
+    return run != null && run.blocks().stream().anyMatch(RowBlock::hasOldImages);
   }
 
   void streamSteps() {

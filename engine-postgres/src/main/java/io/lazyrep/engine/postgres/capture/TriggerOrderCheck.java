@@ -9,8 +9,10 @@ import io.lazyrep.engine.postgres.changes.ByteString;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -24,13 +26,32 @@ final class TriggerOrderCheck {
   private record Image(long tableOid, ByteString bytes) {}
 
   private final Set<Image> replacedImages = new HashSet<>(0);
-  private final Set<Long> interruptedOids = new HashSet<>(0);
+
+  /** Whether each table with a replaced image has text images. */
+  private final Map<Long, Boolean> interruptedTables = new HashMap<>(0);
 
   /** The tables in which one row can have different images before and after the DDL. */
   private final Set<Long> incomparableOids = new HashSet<>(0);
 
-  /** Must follow the steps before each command that may have run inside a DML statement. */
-  void recordInterruptingDdl(String sql, Catalog catalog) {
+  /** Whether the transaction's DDL can have added columns that the catalog lacks. */
+  private boolean isCatalogOutdated;
+
+  /**
+   * Records a step that replaces rows, and precedes DDL that may have run inside a DML statement.
+   */
+  void recordInterruptedTable(long tableOid, boolean hasTextImages) {
+    interruptedTables.merge(tableOid, hasTextImages, Boolean::logicalOr);
+  }
+
+  /** Must follow the steps before each command. */
+  void recordDdl(String sql, boolean mayInterruptDml, Catalog catalog) {
+    if (mayInterruptDml) {
+      recordInterruptingDdl(sql, catalog);
+    }
+    isCatalogOutdated = true;
+  }
+
+  private void recordInterruptingDdl(String sql, Catalog catalog) {
     List<Token> tokens = SqlLexer.tokenize(sql);
     Predicate<String> hasWord = word -> tokens.stream().anyMatch(token -> token.isWord(word));
     boolean changesValues =
@@ -45,16 +66,12 @@ final class TriggerOrderCheck {
                 || tokens.get(0).isWord("drop")
                 || hasWord.test("replace"));
     boolean changesNames = hasWord.test("rename") || hasWord.test("schema");
-    for (long oid : interruptedOids) {
-      Table table = catalog.findTable(oid);
-      boolean hasUserTypes =
-          table == null || table.hasTextImages() || !table.enumLabelHashes().isEmpty();
-      boolean hasNames =
-          table != null && table.columns().stream().anyMatch(Table.Column::hasObjectReferences);
-      boolean mayHaveFields = table != null && table.hasTextImages();
-      if ((changesValues && hasUserTypes)
-          || (changesFields && mayHaveFields)
-          || (changesNames && hasNames)) {
+    for (Map.Entry<Long, Boolean> interrupted : interruptedTables.entrySet()) {
+      long oid = interrupted.getKey();
+      Table table = isCatalogOutdated ? null : catalog.findTable(oid);
+      boolean mayHaveLabels = table == null || !table.enumLabelHashes().isEmpty();
+      if ((changesValues && mayHaveLabels)
+          || ((changesFields || changesNames) && interrupted.getValue())) {
         incomparableOids.add(oid);
       }
     }
@@ -72,7 +89,6 @@ final class TriggerOrderCheck {
       throw createRefusal(rows.table());
     }
     if (mayInterruptDml) {
-      interruptedOids.add(tableOid);
       rows.deleted()
           .forEach(image -> replacedImages.add(new Image(tableOid, new ByteString(image))));
     }
