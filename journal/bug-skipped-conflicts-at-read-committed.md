@@ -28,15 +28,18 @@ follows a read from there. Before `LOCK TABLE`, it asks the backend which tables
 dispatcher passes on the versions of the reads that ran as transactions of their own.
 
 A model that retested this found that a `LOCK TABLE` in a routine was missed. The backend is now also asked before each
-statement whose code has that command or dynamic SQL. A routine whose own text queries a table and then locks it counts too.
+statement whose code has that command or dynamic SQL.
 
-**Not fixed.** Within one statement, a read and a later lock in different routines are missed, as on one server at this
-level. PostgreSQL does not report the order of a statement's locks. Counting every lock in a routine as following a read
-was not built: a routine that locks first would get `40001` whenever it had waited. `isolation_lock_in_nested_routine_loses_row.py`
-shows the case.
+PostgreSQL does not report the order of one statement's locks. So `LockOrder` reads the routines, views and dynamic SQL
+of a statement in the order of their calls, and lists the tables that are queried before any lock. Counting every lock in a
+routine as following a read was not built: a routine that locks first would get `40001` whenever it had waited.
+
+**Limit (reasoned).** Within one statement, it misses a read whose table name is computed, code in other languages, and a
+routine that locks only in its second call. Such a job loses the row, as on one server at this level.
 
 ## Cost and tests
 
 Reasoned: more `40001` in a table that writers away from home use too, and for a transaction that uses a busy table
 before it locks it. `TransactionStart` has a new component. The tests are `commitInPlaceHidesNoAppliedConflict` and
 `jobThatReadsAndThenEmptiesATableLosesNoRow` in `ReadCommittedTest`; all 12 cases failed before the fix.
+`readAndLockInDifferentRoutinesLoseNoRow` and `isolation_lock_in_nested_routine_loses_row.py` test `LockOrder`.

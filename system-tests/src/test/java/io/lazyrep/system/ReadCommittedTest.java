@@ -330,6 +330,44 @@ class ReadCommittedTest {
     assertThat(Sql.queryColumn(remote, "TABLE scans UNION TABLE visits")).containsExactly("1");
   }
 
+  /** The block's lock waits for a transaction that inserts a scan. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          PERFORM copy_scans(); PERFORM lock_scans(0)                                | true
+          PERFORM lock_scans(copy_scans())                                           | true
+          INSERT INTO visits TABLE recent_scans; LOCK scans                          | true
+          INSERT INTO visits TABLE all_scans; LOCK scans                             | true
+          PERFORM copy_scans(); EXECUTE format('LOCK %I', 'scans')                   | true
+          IF false THEN LOCK scans; END IF; PERFORM lock_scans(copy_scans())         | true
+          LOCK scans IN ROW SHARE MODE; PERFORM copy_scans(); PERFORM lock_scans(0)  | true
+          PERFORM FROM visits; PERFORM lock_scans(0); PERFORM copy_scans(); LOCK scans | false
+          """)
+  void readAndLockInDifferentRoutinesLoseNoRow(String commands, boolean readsFirst)
+      throws Exception {
+    cluster.execute(
+        """
+        CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE all_scans PARTITION OF scans DEFAULT;
+        CREATE VIEW recent_scans AS TABLE scans;
+        CREATE FUNCTION copy_scans() RETURNS int LANGUAGE sql AS 'INSERT INTO visits TABLE scans; SELECT 0';
+        CREATE FUNCTION lock_scans(int) RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK scans; END'""");
+    Connection writer = connectTo("");
+    executeEach(writer, BEGIN, "INSERT INTO scans VALUES (1)");
+    CompletableFuture<String> result =
+        Sql.startStatement(
+            connectTo(""),
+            "%s; DO $$BEGIN %s; DELETE FROM scans; END$$; COMMIT".formatted(BEGIN, commands));
+    waitForLockWaiter(Sql.queryValue(writer, "SHOW lazyrep.last_replica"));
+    executeEach(writer, "COMMIT");
+
+    assertThat(result.get()).isIn("", readsFirst ? "40001" : "");
+    assertThat(Sql.queryColumn(remote, "TABLE scans UNION TABLE visits")).containsExactly("1");
+  }
+
   @Test
   void queryOfAnUnchangedTableWaitsForNoApply() throws Exception {
     cluster.execute("CREATE TABLE venues (id int PRIMARY KEY)");

@@ -102,6 +102,7 @@ class IndirectValuesTest {
               "SELECT address INTO target FROM bookmarks",
               "FOR chair IN TABLE bookmarks LOOP target := chair.address; END LOOP",
               "PERFORM ctid FROM chairs; SELECT address FROM bookmarks INTO target",
+              "SELECT ctid, address INTO chair FROM bookmarks; target := chair.address",
               "PERFORM ctid FROM chairs; target := (SELECT address FROM bookmarks)")) {
         assertRefused(run(session, block.formatted(assignment)));
       }
@@ -111,6 +112,35 @@ class IndirectValuesTest {
               "SELECT ctid AS address INTO chair FROM chairs WHERE id = 3; target := chair.address"),
           "DO 'BEGIN DELETE FROM chairs a USING chairs b WHERE a.id = b.id AND a.ctid < b.ctid; END'");
       assertThat(sessions.run("SELECT sum(id) FROM chairs")).contains("D 6");
+    }
+  }
+
+  @Test
+  void followsRowAddressesThroughParametersAndResults() throws Exception {
+    try (WireSessionPair sessions = openSessions("benches", "id int, label text");
+        WireSession session = openClusterSession()) {
+      String function =
+          "CREATE FUNCTION %s LANGUAGE plpgsql AS 'DECLARE result tid; BEGIN %s; END'";
+      sessions.run(
+          "INSERT INTO benches VALUES (1), (2), (3)",
+          function.formatted(
+              "find_bench() RETURNS tid", "RETURN (SELECT ctid FROM benches WHERE id = 1)"),
+          function.formatted(
+              "read_label() RETURNS tid",
+              "RETURN (SELECT label FROM benches ORDER BY ctid LIMIT 1)"),
+          function.formatted(
+              "load_label(OUT target tid)", "SELECT label INTO target FROM benches ORDER BY ctid"),
+          function.formatted(
+              "delete_bench(target tid) RETURNS void",
+              "result := target; IF result IS NULL THEN result := find_bench(); END IF;"
+                  + " DELETE FROM benches WHERE ctid = result"),
+          "SELECT delete_bench(NULL)",
+          "DO 'DECLARE batch tid[]; total int := 0; BEGIN LOOP total := 1;"
+              + " SELECT array_agg(ctid) INTO batch FROM benches WHERE id > 2; EXIT WHEN batch IS NULL;"
+              + " DELETE FROM benches WHERE ctid = ANY (batch); END LOOP; END'");
+      assertRefused(run(session, "SELECT delete_bench(read_label())"));
+      assertRefused(run(session, "SELECT delete_bench(load_label())"));
+      assertThat(sessions.run("SELECT sum(id) FROM benches")).contains("D 2");
     }
   }
 

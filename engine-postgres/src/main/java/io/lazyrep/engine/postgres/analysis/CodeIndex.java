@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +54,14 @@ public final class CodeIndex {
   /**
    * What the code that a statement can reach does with locks.
    *
-   * @param locksQueriedTable whether one routine queries a table and then locks it
+   * @param readsBeforeLock the result of {@link LockOrder#findReadsBeforeLock}
    * @param isIncomplete whether dynamic SQL or new definitions can reach any other routine
    */
   public record LockUse(
       boolean hasExceptionHandler,
       boolean opensCursor,
       boolean locksTable,
-      boolean locksQueriedTable,
+      Set<String> readsBeforeLock,
       boolean isIncomplete) {}
 
   /**
@@ -69,14 +70,26 @@ public final class CodeIndex {
    */
   private static final String DEFINITIONS =
       """
+      WITH address_functions AS MATERIALIZED (
+        SELECT oid, proname FROM pg_proc
+        WHERE oid >= 16384 AND prorettype IN ('tid'::regtype, 'tid[]'::regtype)
+          AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas))
       SELECT proname::text, concat(
+        (SELECT 'DECLARE ' || string_agg(name || ' tid;', ' ') || ' BEGIN; ' FROM (
+           SELECT unnest(ARRAY['$' || number, quote_ident(nullif(argument_name, ''))])
+           FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames)
+             WITH ORDINALITY arguments (type_id, argument_name, number)
+           WHERE type_id IN ('tid'::regtype, 'tid[]'::regtype)
+           UNION ALL SELECT CASE WHEN f.oid = p.oid THEN 'return' ELSE quote_ident(f.proname) END
+           FROM address_functions f WHERE f.oid = p.oid OR strpos(lower(prosrc), lower(f.proname)) > 0
+         ) addresses (name) WHERE lanname = 'plpgsql'),
         CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN; CURSOR; LOCK;' END,
         coalesce(pg_get_function_sqlbody(p.oid), prosrc))
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
         AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
       UNION ALL
-      SELECT v.relname::text, concat_ws(' ',
+      SELECT v.relname::text, concat_ws(' ', 'FROM',
         CASE WHEN strpos(ev_action::text, ':funcid ' || 'pg_sequence_last_value'::regproc::oid || ' ') > 0
           THEN 'pg_sequences' END,
         CASE WHEN ev_action::text ~ ':waitPolicy [12] ' THEN 'NOWAIT' END,
@@ -130,7 +143,11 @@ public final class CodeIndex {
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARS)
           .<String, Reach>weigher(
-              (text, reach) -> text.length() + reach.sequenceOids().size() + ENTRY_OVERHEAD_CHARS)
+              (text, reach) ->
+                  text.length()
+                      + reach.sequenceOids().size()
+                      + reach.lockUse().readsBeforeLock().stream().mapToInt(String::length).sum()
+                      + ENTRY_OVERHEAD_CHARS)
           .build();
 
   private CodeIndex(
@@ -256,8 +273,19 @@ public final class CodeIndex {
             search.traits.contains(CodeWords.Trait.HAS_EXCEPTION_HANDLER),
             search.traits.contains(CodeWords.Trait.OPENS_CURSOR),
             search.traits.contains(CodeWords.Trait.LOCKS_TABLE),
-            search.traits.contains(CodeWords.Trait.LOCKS_QUERIED_TABLE),
+            findReadsBeforeLock(profile, preparedText, search),
             search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE) || search.hasDynamicSql()));
+  }
+
+  private Set<String> findReadsBeforeLock(StatementProfile profile, String text, Search search) {
+    if (!search.traits.contains(CodeWords.Trait.LOCKS_TABLE)) {
+      return Set.of();
+    }
+    boolean hasBody = profile.kind() == StatementKind.PROCEDURAL;
+    return LockOrder.findReadsBeforeLock(text, hasBody, search.hasDynamicSql(), textsByName)
+        .stream()
+        .map(WireFormat::decodeUtf8)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static String readText(Row row, int index) {

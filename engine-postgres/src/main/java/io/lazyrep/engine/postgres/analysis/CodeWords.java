@@ -20,8 +20,8 @@ final class CodeWords {
     READS_ANY_SEQUENCE,
     NAMES_SEQUENCE_COLUMN,
     /**
-     * It has a literal that can be a {@code tid}, a cast to that type, a query without {@code ctid}
-     * that assigns a {@code tid} variable, or compares {@code ctid} as text.
+     * It has a literal that can be a {@code tid}, a cast to that type, assigns a {@code tid}
+     * variable a value that is no {@code ctid}, or compares {@code ctid} as text.
      */
     MAKES_ADDRESS,
     /** It looks a row up by its {@code ctid}. */
@@ -33,14 +33,12 @@ final class CodeWords {
     HAS_EXCEPTION_HANDLER,
     OPENS_CURSOR,
     LOCKS_TABLE,
-    /** A {@code LOCK TABLE} names a table that an earlier query of the same text names. */
-    LOCKS_QUERIED_TABLE,
     /** It can define code, or it has more than {@link CodeWords#MAX_TOKEN_COUNT} tokens. */
     HAS_UNINDEXED_CODE
   }
 
   /** Bounds the time and memory for a statement with bulk data. */
-  private static final int MAX_TOKEN_COUNT = 1 << 16;
+  static final int MAX_TOKEN_COUNT = 1 << 16;
 
   private static final int MAX_STRING_DEPTH = 3;
 
@@ -49,8 +47,6 @@ final class CodeWords {
 
   private static final Set<String> COMPARISONS = Set.of("=", "in");
   private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
-  private static final Set<String> TYPE_PREFIXES = Set.of("constant", "pg_catalog", ".");
-  private static final Set<String> TARGET_LIST_ENDS = Set.of("select", "from", "values", ";");
 
   private final Set<String> names = new HashSet<>();
   private final Set<String> settingNames = new HashSet<>(0);
@@ -69,8 +65,9 @@ final class CodeWords {
         for (int index = 0; index < tokens.size(); index++) {
           addToken(tokens, index);
         }
-        addTrait(Trait.MAKES_ADDRESS, names.contains("tid") && assignsStoredAddress(tokens));
-        addTrait(Trait.LOCKS_QUERIED_TABLE, names.contains("lock") && locksQueriedTable(tokens));
+        addTrait(
+            Trait.MAKES_ADDRESS,
+            names.contains("tid") && AddressAssignments.assignsStoredAddress(tokens));
       }
     }
     addTrait(Trait.HAS_UNINDEXED_CODE, remainingCount <= 0);
@@ -169,75 +166,6 @@ final class CodeWords {
         || (getValue(tokens, start - 1).equals("=")
             && !getValue(tokens, start - 2).equals("ctid")
             && CONDITION_WORDS.contains(getValue(tokens, start - 3)));
-  }
-
-  /** PL/pgSQL converts any value that it assigns to a {@code tid} variable, without a cast. */
-  private static boolean assignsStoredAddress(List<Token> tokens) {
-    Set<String> variables = new HashSet<>();
-    Set<String> statementWords = new HashSet<>();
-    boolean isInTargetList = false;
-    boolean assignsVariable = false;
-    int declarationStart = -1;
-    for (int index = 0; index < tokens.size(); index++) {
-      String value = getValue(tokens, index);
-      statementWords.add(value);
-      isInTargetList =
-          value.equals("into") || (isInTargetList && !TARGET_LIST_ENDS.contains(value));
-      if (value.equals("declare") || (declarationStart >= 0 && value.equals(";"))) {
-        declarationStart = index + 1;
-      } else if (tokens.get(index).isWord("begin")) {
-        declarationStart = -1;
-      }
-      if (value.equals("tid") && isDeclaredType(tokens, declarationStart, index)) {
-        variables.add(getValue(tokens, declarationStart));
-        assignsVariable = true;
-      } else if (variables.contains(value)) {
-        assignsVariable |= isInTargetList || getValue(tokens, index + 1).matches(":|:?=");
-      } else if (value.equals(";")) {
-        if (assignsVariable
-            && statementWords.containsAll(List.of("select", "from"))
-            && !statementWords.contains("ctid")) {
-          return true;
-        }
-        statementWords.clear();
-        assignsVariable = false;
-      }
-    }
-    return false;
-  }
-
-  /** {@code declarationStart} is the index of the variable's name, or -1 outside a declaration. */
-  private static boolean isDeclaredType(List<Token> tokens, int declarationStart, int index) {
-    return declarationStart >= 0
-        && declarationStart < index
-        && tokens.subList(declarationStart + 1, index).stream()
-            .allMatch(token -> TYPE_PREFIXES.contains(token.value()));
-  }
-
-  private static boolean locksQueriedTable(List<Token> tokens) {
-    Set<String> queriedNames = new HashSet<>();
-    boolean isInLock = false;
-    boolean isInLockMode = false;
-    boolean isInQuery = false;
-    for (int index = 0; index < tokens.size(); index++) {
-      Token token = tokens.get(index);
-      if (token.isSymbol(";") || token.isWord("lock")) {
-        isInLock = token.isWord("lock");
-        isInLockMode = false;
-        isInQuery = false;
-      } else if (token.isWord("from") || token.isWord("table") || token.isWord("only")) {
-        isInQuery = !isInLock;
-      } else if (token.isWord("in") || token.isWord("nowait")) {
-        isInLockMode = isInLock;
-      } else if (token.isIdentifier() && !getValue(tokens, index + 1).equals(".")) {
-        if (isInQuery) {
-          queriedNames.add(token.value());
-        } else if (isInLock && !isInLockMode && queriedNames.contains(token.value())) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private void addTrait(Trait trait, boolean isPresent) {

@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.catalog;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.DataType;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -93,6 +94,19 @@ public final class Catalog {
         .map(Map.Entry::getValue)
         .findAny()
         .orElse(name);
+  }
+
+  /** Returns the relations whose root has {@code rootName}, including that root. */
+  public List<TableName> listTreeMembers(String rootName) {
+    List<TableName> members = new ArrayList<>(1);
+    relations.forEach(
+        (oid, rows) -> {
+          TableName name = rows.relation().name();
+          if (treeRootNames.getOrDefault(oid, name.toString()).equals(rootName)) {
+            members.add(name);
+          }
+        });
+    return members;
   }
 
   /** Returns the own name of a table that is a partition, or null for other relations. */

@@ -53,8 +53,8 @@ final class StatementVersions {
   /** Whether its statements can run a {@code LOCK TABLE} in a routine. */
   private boolean reachesTableLock;
 
-  /** Whether such a lock can follow a read of its table in the same statement. */
-  private boolean locksQueriedTable;
+  /** The unqualified names that a statement can have queried before its own such lock. */
+  private final Set<String> namesReadBeforeLock = new HashSet<>(0);
 
   /**
    * {@code LOCK TABLE} reads no row, so its tables count from the next statement, which sees the
@@ -112,7 +112,7 @@ final class StatementVersions {
   /** Must precede {@link #addStatement} for a statement that can run code. */
   void addReachableCode(CodeIndex.LockUse lockUse) {
     reachesTableLock |= lockUse.locksTable() || lockUse.isIncomplete();
-    locksQueriedTable |= lockUse.locksQueriedTable();
+    namesReadBeforeLock.addAll(lockUse.readsBeforeLock());
     if (reachesTableLock) {
       enqueueReadTableQuery();
     }
@@ -163,7 +163,7 @@ final class StatementVersions {
       String rootName = executor.getDatabase().getCatalog().getRootName(access.table());
       // ConflictKeyBuilder gives DDL and TRUNCATE a later version unless their table was queried.
       boolean isRead =
-          locksQueriedTable
+          isNamedBeforeLock(rootName)
               || tablesReadBeforeLock.contains(rootName)
               || (access.stableSinceVersion() <= writeset.snapshotVersion()
                   && !changes.canCommitInPlace());
@@ -176,6 +176,12 @@ final class StatementVersions {
       }
     }
     return versions;
+  }
+
+  private boolean isNamedBeforeLock(String rootName) {
+    return !namesReadBeforeLock.isEmpty()
+        && executor.getDatabase().getCatalog().listTreeMembers(rootName).stream()
+            .anyMatch(member -> namesReadBeforeLock.contains(member.name()));
   }
 
   /** Lowers the snapshot version for {@code lockVersions}. Other accesses keep their versions. */
