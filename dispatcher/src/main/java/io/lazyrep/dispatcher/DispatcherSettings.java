@@ -65,7 +65,7 @@ public final class DispatcherSettings {
       Setting.ofMillis(
           "dispatcher.deadlock_timeout_ms",
           5_000,
-          "The least time that an open transaction waits for the fence of a table before it gets 40P01.");
+          "How long a transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing while it waits for an advisory lock, which one of them may hold.");
   public static final Setting<Duration> FENCE_IDLE_TIMEOUT =
       Setting.ofMillis(
           "dispatcher.fence_idle_timeout_ms",

@@ -332,6 +332,28 @@ class RowLocksTest {
     }
   }
 
+  @Test
+  void aRoutineCatchesTheLockTimeoutOfAnAdvisoryLock() throws SQLException {
+    cluster.execute(
+        """
+        CREATE FUNCTION acquire_with_timeout() RETURNS text LANGUAGE plpgsql SET lock_timeout = 100 AS $$
+        BEGIN
+          PERFORM pg_advisory_xact_lock(41);
+          RETURN 'granted';
+        EXCEPTION WHEN lock_not_available THEN
+          RETURN 'expired';
+        END $$
+        """);
+    executeEach(first, "SELECT pg_advisory_lock(41)");
+    executeEach(second, "SET statement_timeout = '30s'");
+    assertThat(Sql.queryValue(second, "SELECT acquire_with_timeout()")).isEqualTo("expired");
+    executeEach(second, BEGIN_READ_COMMITTED, SELL_FIRST);
+    assertThat(Sql.queryValue(second, "SELECT acquire_with_timeout()")).isEqualTo("expired");
+    executeEach(first, "SELECT pg_advisory_unlock(41)");
+    assertThat(Sql.queryValue(second, "SELECT acquire_with_timeout()")).isEqualTo("granted");
+    executeEach(second, "COMMIT");
+  }
+
   private static void assertWaits(Future<?> statement) {
     assertThatThrownBy(() -> statement.get(200, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);

@@ -8,7 +8,17 @@ import io.lazyrep.core.certification.message.LockName;
  * has changes.
  */
 public sealed interface LockCall {
-  record Acquire(LockName.Advisory name, boolean shared, boolean transactionLevel, boolean waits)
+  /**
+   * If the call {@code waits}, the result false means that its lock timeout has expired.
+   *
+   * @param timeouts the backend's values during the call
+   */
+  record Acquire(
+      LockName.Advisory name,
+      boolean shared,
+      boolean transactionLevel,
+      boolean waits,
+      TimeoutSettings timeouts)
       implements LockCall {}
 
   record Release(LockName.Advisory name, boolean shared) implements LockCall {}

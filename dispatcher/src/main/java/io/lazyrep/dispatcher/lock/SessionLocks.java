@@ -230,13 +230,15 @@ public final class SessionLocks {
 
   /** Releases the fences unless the session runs another statement soon. */
   public void startFenceTimer() {
-    if (!fences.isEmpty() && fenceTimer == null) {
+    startFenceTimer(cluster.timeouts().fenceIdle());
+  }
+
+  /** Releases the fences after {@code timeout}, unless {@link #stopFenceTimer} comes first. */
+  public void startFenceTimer(Duration timeout) {
+    stopFenceTimer();
+    if (!fences.isEmpty()) {
       fenceTimer =
-          cluster
-              .scheduler()
-              .schedule(
-                  cluster.timeouts().fenceIdle(),
-                  () -> guard.execute(() -> releaseFences(() -> {})));
+          cluster.scheduler().schedule(timeout, () -> guard.execute(() -> releaseFences(() -> {})));
     }
   }
 

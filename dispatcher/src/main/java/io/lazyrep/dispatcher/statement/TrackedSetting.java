@@ -11,6 +11,7 @@ public enum TrackedSetting {
   TABLES("lazyrep.tables"),
   LOCK_TIMEOUT("lock_timeout"),
   STATEMENT_TIMEOUT("statement_timeout"),
+  TRANSACTION_TIMEOUT("transaction_timeout"),
   IDLE_SESSION_TIMEOUT("idle_session_timeout"),
   IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout");
 

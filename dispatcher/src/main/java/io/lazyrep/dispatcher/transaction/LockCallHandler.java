@@ -10,6 +10,7 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ final class LockCallHandler implements Cancellable {
 
   /** The calls of {@link #callingAttempt} so far. */
   private final List<TransactionHistory.LockResult> results = new ArrayList<>();
+
+  /** The lock whose lock_timeout has expired while the batch was suspended. */
+  private @Nullable LockMode expiredLock;
 
   private @Nullable Attempt callingAttempt;
   private Cancellable pending = () -> {};
@@ -123,17 +127,39 @@ final class LockCallHandler implements Cancellable {
   }
 
   private void awaitLock(Attempt attempt, LockCall.Acquire call) {
-    // The certifier finds cycles of cluster-wide locks, and the engine those with its own locks.
-    // Neither sees a holder whose commit waits for a fence of this session.
-    WaitLimit limit =
-        LockLimits.create(cluster, session, attempt.getSentNanos(), locks.hasFences());
-    if (!caller.canRetry()) {
-      pending = acquire(attempt, call, limit, error -> cancelStatement(attempt, error));
+    LockMode lock = new LockMode(call.name(), call.shared());
+    if (lock.equals(expiredLock)) {
+      reportLockTimeout(attempt, call);
       return;
     }
-    LockMode lock = new LockMode(call.name(), call.shared());
-    if (!call.transactionLevel()) {
-      reservedSessionLocks.add(lock);
+    // No deadlock search sees a commit that waits for a fence of this session.
+    locks.startFenceTimer(cluster.timeouts().deadlock());
+    WaitLimit executionLimit =
+        LockLimits.findExecutionLimit(
+            session, session.getTimeoutSettings(), attempt.getSentNanos());
+    // After a change by a function, only the backend knows when its timers expire.
+    boolean isLimitKnown =
+        Objects.equals(
+            executionLimit,
+            LockLimits.findExecutionLimit(session, call.timeouts(), attempt.getSentNanos()));
+    WaitLimit limit =
+        WaitLimit.findEarlier(
+            LockLimits.findLockLimit(call.timeouts(), cluster.getNanoTime()),
+            isLimitKnown ? executionLimit : null);
+    if (!caller.canRetry() || !isLimitKnown) {
+      pending =
+          acquire(
+              attempt,
+              call,
+              limit,
+              error -> {
+                if (error.sqlState().equals(WaitLimit.LOCK_NOT_AVAILABLE)) {
+                  reportLockTimeout(attempt, call);
+                } else {
+                  cancelStatement(attempt, error);
+                }
+              });
+      return;
     }
     caller.suspend();
     pending =
@@ -142,10 +168,30 @@ final class LockCallHandler implements Cancellable {
             SessionLocks.Scope.TRANSACTION,
             limit,
             version -> {
+              locks.stopFenceTimer();
+              if (!call.transactionLevel()) {
+                reservedSessionLocks.add(lock);
+              }
               transaction.lockHolderVersion = Math.max(transaction.lockHolderVersion, version);
               caller.restart();
             },
-            caller::fail);
+            error -> {
+              locks.stopFenceTimer();
+              if (error.sqlState().equals(WaitLimit.LOCK_NOT_AVAILABLE) && expiredLock == null) {
+                expiredLock = lock;
+                caller.restart();
+              } else {
+                caller.fail(error);
+              }
+            });
+  }
+
+  /** The backend raises the error, so that a routine can catch it. */
+  private void reportLockTimeout(Attempt attempt, LockCall.Acquire call) {
+    expiredLock = null;
+    locks.stopFenceTimer();
+    caller.forbidRetry();
+    answerCall(attempt, call, false);
   }
 
   private Cancellable acquire(
@@ -162,6 +208,7 @@ final class LockCallHandler implements Cancellable {
           if (!call.transactionLevel() && reservedSessionLocks.remove(lock)) {
             locks.removeTransactionScope(lock);
           }
+          locks.stopFenceTimer();
           results.add(new TransactionHistory.LockResult(call, true));
           onGranted(attempt, call, version);
         },

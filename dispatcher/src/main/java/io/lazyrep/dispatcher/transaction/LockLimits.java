@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.Map;
@@ -22,34 +23,32 @@ public final class LockLimits {
       SqlError.of(WaitLimit.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
   private static final SqlError STATEMENT_TIMEOUT =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to statement timeout");
-  private static final SqlError DEADLOCK =
-      new SqlError(
-          "40P01",
-          "deadlock suspected",
-          "The session holds locks and waited for another one for longer than dispatcher.deadlock_timeout_ms.",
-          "Retry the transaction.");
+  private static final SqlError TRANSACTION_TIMEOUT =
+      SqlError.of("25P04", "terminating transaction due to transaction timeout");
 
   private LockLimits() {}
 
-  /**
-   * Returns the limit of a wait that began at {@code startNanos}, or null if there is none.
-   *
-   * @param mayDeadlock whether the session holds something that the lock's owner could wait for
-   */
+  /** Returns the limit of a statement that has waited since {@code startNanos}, or null. */
   static @Nullable WaitLimit create(
-      ClusterAccess cluster, SessionContext session, long startNanos, boolean mayDeadlock) {
-    WaitLimit limit =
-        WaitLimit.findEarlier(
-            parseLimit(session.getSetting(TrackedSetting.LOCK_TIMEOUT), startNanos, LOCK_TIMEOUT),
-            findStatementLimit(session, startNanos));
-    if (!mayDeadlock) {
-      return limit;
-    }
-    // The random share makes one member of a cycle give up well before the others.
-    long timeoutNanos =
-        (long) (cluster.timeouts().deadlock().toNanos() * (1 + cluster.random().nextDouble() / 2));
+      SessionContext session, TimeoutSettings timeouts, long startNanos) {
     return WaitLimit.findEarlier(
-        limit, new WaitLimit(cluster.getNanoTime() + timeoutNanos, DEADLOCK));
+        findLockLimit(timeouts, startNanos), findExecutionLimit(session, timeouts, startNanos));
+  }
+
+  /** Returns the lock_timeout of a wait that began at {@code startNanos}, or null. */
+  static @Nullable WaitLimit findLockLimit(TimeoutSettings timeouts, long startNanos) {
+    return parseLimit(timeouts.lock(), startNanos, LOCK_TIMEOUT);
+  }
+
+  /** Returns the earlier of the transaction_timeout and the statement_timeout, or null. */
+  static @Nullable WaitLimit findExecutionLimit(
+      SessionContext session, TimeoutSettings timeouts, long statementStartNanos) {
+    return WaitLimit.findEarlier(
+        parseLimit(timeouts.statement(), statementStartNanos, STATEMENT_TIMEOUT),
+        parseLimit(
+            timeouts.transaction(),
+            session.getTransactionTimerStartNanos().orElse(statementStartNanos),
+            TRANSACTION_TIMEOUT));
   }
 
   /** Returns the statement_timeout of a statement that began at {@code startNanos}, or null. */
@@ -60,15 +59,22 @@ public final class LockLimits {
 
   /** Returns null if {@code value}, a duration in the syntax of a setting, is 0 or empty. */
   public static @Nullable WaitLimit parseLimit(String value, long startNanos, SqlError error) {
+    long timeoutNanos = parseNanos(value);
+    return timeoutNanos == 0 ? null : new WaitLimit(startNanos + timeoutNanos, error);
+  }
+
+  /** Returns 0 if {@code value} is no duration. */
+  static long parseNanos(String value) {
+    if (value.isEmpty()) {
+      return 0;
+    }
     Matcher matcher = DURATION.matcher(value.replace("_", ""));
     if (!matcher.matches()) {
-      return null;
+      return 0;
     }
-    long timeoutNanos =
-        (long)
-            (parseNumber(matcher.group(1))
-                * Objects.requireNonNull(NANOS_PER_UNIT.get(matcher.group(2))));
-    return timeoutNanos == 0 ? null : new WaitLimit(startNanos + timeoutNanos, error);
+    return (long)
+        (parseNumber(matcher.group(1))
+            * Objects.requireNonNull(NANOS_PER_UNIT.get(matcher.group(2))));
   }
 
   private static double parseNumber(String text) {

@@ -74,6 +74,7 @@ final class Preconditions {
       fences = fences.merge(new FenceRequest(transaction.history.listFencedTables(), true));
     }
     this.arrivalNanos = arrivalNanos;
+    session.updateTransactionTimer(arrivalNanos);
     this.machine = machine;
     this.queueHook = queueHook;
     guard = session.getGuard();
@@ -277,10 +278,9 @@ final class Preconditions {
 
   private void acquireFence(String table) {
     machine.transitionTo(Phase.AWAITING_FENCE);
-    // Fences are taken in name order, so only an open transaction can be part of a cycle.
     WaitLimit limit =
         fences.waits()
-            ? LockLimits.create(cluster, session, arrivalNanos, transaction.hasStarted())
+            ? LockLimits.create(session, session.getTimeoutSettings(), arrivalNanos)
             : WaitLimit.ofNoWait(arrivalNanos);
     pending =
         session

@@ -68,7 +68,7 @@ final class RetryPolicy {
 
   /** Returns the error of the session's lock_timeout or statement_timeout, if one has expired. */
   @Nullable SqlError findExpiredTimeout(SessionContext session) {
-    WaitLimit limit = LockLimits.create(cluster, session, startNanos, false);
+    WaitLimit limit = LockLimits.create(session, session.getTimeoutSettings(), startNanos);
     return limit != null && limit.hasExpired(cluster.getNanoTime()) ? limit.error() : null;
   }
 

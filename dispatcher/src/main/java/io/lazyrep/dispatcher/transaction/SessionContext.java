@@ -7,6 +7,7 @@ import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.lock.SessionLocks;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a client session that outlives its transactions. */
@@ -53,6 +55,7 @@ public final class SessionContext {
   private boolean hasQueried;
   private long lastUpdateNanos;
   private long stateBytes;
+  private OptionalLong transactionTimerStartNanos = OptionalLong.empty();
 
   /** Its last transaction, if that got 40001 because of a row. */
   public ContentionControl.@Nullable Failure lastFailure;
@@ -114,6 +117,27 @@ public final class SessionContext {
     return value == null ? getDefault(setting) : value;
   }
 
+  /** Returns the timeouts without the open transaction's changes by functions and routines. */
+  TimeoutSettings getTimeoutSettings() {
+    return new TimeoutSettings(
+        getSetting(TrackedSetting.LOCK_TIMEOUT),
+        getSetting(TrackedSetting.STATEMENT_TIMEOUT),
+        getSetting(TrackedSetting.TRANSACTION_TIMEOUT));
+  }
+
+  /** Must precede each batch. The timer starts with the first that has a transaction_timeout. */
+  void updateTransactionTimer(long nowNanos) {
+    if (LockLimits.parseNanos(getSetting(TrackedSetting.TRANSACTION_TIMEOUT)) == 0) {
+      transactionTimerStartNanos = OptionalLong.empty();
+    } else if (transactionTimerStartNanos.isEmpty()) {
+      transactionTimerStartNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  OptionalLong getTransactionTimerStartNanos() {
+    return transactionTimerStartNanos;
+  }
+
   /** Throws 22023 if {@code value} is invalid. The engine checks the settings that it knows. */
   public void checkSetting(TrackedSetting setting, String value) {
     if (setting == TrackedSetting.TABLES) {
@@ -165,6 +189,7 @@ public final class SessionContext {
   public void endTransaction(boolean isCommitted) {
     localState = isCommitted ? localState.commit() : committedLocalState;
     committedLocalState = localState;
+    transactionTimerStartNanos = OptionalLong.empty();
     parameters.endTransaction(isCommitted);
   }
 

@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.writeset.Notification;
@@ -59,6 +60,8 @@ final class FakeAttempt {
   private int copiedByteCount;
   private boolean isCopying;
   private boolean isBlocked;
+  private boolean awaitsLock;
+  private String localLockTimeout = "";
   private boolean isCopyCancelled;
   private boolean createsTemporaryTable;
 
@@ -108,6 +111,10 @@ final class FakeAttempt {
   }
 
   void answerLockCall(boolean result) {
+    if (!result && awaitsLock) {
+      fail(SqlError.of("55P03", "lock timeout"));
+      return;
+    }
     writeRow(result ? "t" : "f");
     isBlocked = false;
     proceed();
@@ -241,7 +248,12 @@ final class FakeAttempt {
         isBlocked = text.endsWith(LOCKED_ROW_CONDITION);
       }
       case "NOTIFY" -> notifications.add(new Notification(words[1], words[2]));
-      case "SET" -> settings.put(words[1], words[3]);
+      case "SET" -> {
+        if (text.strip().startsWith("SET LOCAL lock_timeout")) {
+          localLockTimeout = words[4].replace("'", "");
+        }
+        settings.put(words[1], words[3]);
+      }
       case "CREATE" -> createsTemporaryTable = true;
       case "SAVEPOINT" -> savepoints.push(Set.copyOf(writtenTables));
       case "ROLLBACK" ->
@@ -257,6 +269,7 @@ final class FakeAttempt {
       case "sleep" -> isBlocked = true;
       case "large" -> remainingRowCount = LARGE_ROW_COUNT;
       case "lock", "try_lock", "transaction_lock", "unlock" -> {
+        awaitsLock = words[1].equals("lock") || words[1].equals("transaction_lock");
         LockName.Advisory name = new LockName.Advisory(Long.parseLong(words[2]), false);
         isBlocked = true;
         link.send(
@@ -268,7 +281,11 @@ final class FakeAttempt {
                         name,
                         false,
                         words[1].equals("transaction_lock"),
-                        !words[1].equals("try_lock"))));
+                        awaitsLock,
+                        new TimeoutSettings(
+                            localLockTimeout,
+                            start.state().settings().getOrDefault("statement_timeout", ""),
+                            start.state().settings().getOrDefault("transaction_timeout", "")))));
       }
       default -> writeRow(Long.toString(snapshotVersion));
     }

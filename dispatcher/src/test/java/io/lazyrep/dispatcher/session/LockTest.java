@@ -69,6 +69,38 @@ class LockTest {
   }
 
   @Test
+  void eachTransactionHasItsOwnTransactionTimeout() {
+    owner.query("SELECT lock 1");
+    other.query("SET transaction_timeout = 500");
+    for (int round = 0; round < 2; round++) {
+      other.startQuery("SELECT lock 1");
+      assertThat(other.receiveForMillis(450)).isEmpty();
+      assertThat(other.receiveForMillis(150)).isEqualTo("E:25P04 Z:I");
+    }
+  }
+
+  @Test
+  void aLongWaitForAFenceIsNoDeadlock() {
+    owner.query("BEGIN; TRUNCATE seats");
+    owner.startQuery("SELECT sleep");
+    other.query("BEGIN; SELECT events");
+    other.startQuery("TRUNCATE seats");
+    assertThat(other.receiveForMillis(20_000)).isEmpty();
+    owner.connection.onDisconnect();
+    assertThat(other.awaitReady()).isEqualTo("C:TRUNCATE Z:T");
+  }
+
+  @Test
+  void breaksACycleOfAnAdvisoryLockAndAFencedCommit() {
+    other.query("BEGIN; SELECT transaction_lock 1; UPDATE seats");
+    owner.query("BEGIN; TRUNCATE seats");
+    owner.startQuery("SELECT transaction_lock 1");
+    other.startQuery("COMMIT");
+    assertThat(other.receiveForMillis(4000)).isEmpty();
+    assertThat(other.receiveForMillis(4000)).isEqualTo("C:COMMIT Z:I");
+  }
+
+  @Test
   void breaksADeadlockOfAdvisoryLocks() {
     assertOneDeadlockVictim("SELECT transaction_lock 1", "SELECT transaction_lock 2");
   }

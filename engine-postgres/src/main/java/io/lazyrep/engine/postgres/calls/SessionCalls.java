@@ -6,7 +6,10 @@ import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.engine.postgres.pool.BackendSessions;
 import io.lazyrep.replica.activity.SessionDirectory;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,25 @@ final class SessionCalls {
       case "signal" -> signalSession(fields, reply);
       default -> throw new IllegalStateException("unknown session call " + fields[1]);
     }
+  }
+
+  /** Runs {@code cycleCallback} if the session waits for itself through the holders of locks. */
+  void searchCycle(Runnable cycleCallback) {
+    directory.listSessions(
+        processId,
+        result -> {
+          Map<Integer, Set<Integer>> blockersByWaiter = findBlockers(result.sessions());
+          Set<Integer> visited = new HashSet<>();
+          Deque<Integer> pending = new ArrayDeque<>(List.of(processId));
+          while (!pending.isEmpty()) {
+            blockersByWaiter.getOrDefault(pending.remove(), Set.of()).stream()
+                .filter(visited::add)
+                .forEach(pending::add);
+          }
+          if (visited.contains(processId)) {
+            cycleCallback.run();
+          }
+        });
   }
 
   /** Maps the process id of each session that waits for a lock to those of the holders. */

@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.pgwire.ErrorFields;
@@ -38,6 +39,9 @@ public final class TransactionCalls {
           Long.MAX_VALUE,
           false);
 
+  /** A listing of the sessions is not atomic, so a cycle must appear in consecutive ones. */
+  private static final int DEADLOCK_SEARCH_COUNT = 2;
+
   private static final SqlError INVALID_LEASE =
       SqlError.of(
           "55000", "a sequence value was drawn from a lease that the transaction does not hold");
@@ -63,6 +67,9 @@ public final class TransactionCalls {
 
   /** The token of the call that the backend waits for. A cancelled call must get no late reply. */
   private String token = "";
+
+  /** The token of the last lock call that has got its result. */
+  private String answeredLockToken = "";
 
   public TransactionCalls(
       AgentCalls shared,
@@ -129,10 +136,15 @@ public final class TransactionCalls {
       case "lock" ->
           callLock(
               new LockCall.Acquire(
-                  parseLockName(fields), isTrue(fields[3]), isTrue(fields[4]), isTrue(fields[5])),
+                  parseLockName(fields),
+                  isTrue(fields[3]),
+                  isTrue(fields[4]),
+                  isTrue(fields[5]),
+                  new TimeoutSettings(fields[6], fields[7], fields[8])),
               callToken);
       case "unlock" ->
           callLock(new LockCall.Release(parseLockName(fields), isTrue(fields[3])), callToken);
+      case "check_deadlock" -> checkDeadlock(token, DEADLOCK_SEARCH_COUNT);
       case "unlock_all" -> callLock(new LockCall.ReleaseAll(), callToken);
       default -> throw new IllegalStateException("unknown call " + fields[0]);
     }
@@ -212,8 +224,21 @@ public final class TransactionCalls {
           if (result && call instanceof LockCall.Acquire acquire) {
             effects.addAdvisoryLock(acquire.name(), acquire.shared());
           }
+          answeredLockToken = callToken;
           reply(callToken, result.toString());
         });
+  }
+
+  private void checkDeadlock(String callToken, int remainingSearchCount) {
+    if (callToken.equals(answeredLockToken)) {
+      return;
+    }
+    if (remainingSearchCount == 0) {
+      reply(callToken, "deadlock");
+    } else {
+      new SessionCalls(shared, session, listener)
+          .searchCycle(() -> checkDeadlock(callToken, remainingSearchCount - 1));
+    }
   }
 
   private void reply(String callToken, String reply) {

@@ -16,7 +16,7 @@ DECLARE
   path text := current_setting('unix_socket_directories') || '/reply.' || lazyrep_pg_backend_pid();
   reply text;
   poll_count int := 0;
-  deadlock_time timestamptz := clock_timestamp() + interval '3 seconds';
+  deadlock_time timestamptz := clock_timestamp() + interval '1 second';
 BEGIN
   IF current_setting('lazyrep_internal.is_agent', true) IS DISTINCT FROM 'on' THEN
     PERFORM lazyrep_internal.refuse('sequences and advisory locks need a session of the cluster',
@@ -35,8 +35,7 @@ BEGIN
     IF poll_count % 100 = 0 AND request ~ '^lock ' AND clock_timestamp() > deadlock_time THEN
       IF EXISTS (SELECT FROM pg_lock_status()
                  WHERE NOT granted AND lazyrep_pg_backend_pid() = ANY (lazyrep_pg_blocking_pids(pid))) THEN
-        RAISE deadlock_detected USING MESSAGE = 'deadlock suspected',
-          DETAIL = 'The transaction waits for an advisory lock while it blocks another one.';
+        PERFORM lazyrep_internal.send_to_agent('check_deadlock');
       END IF;
     END IF;
   END LOOP;
@@ -53,10 +52,21 @@ REVOKE ALL ON FUNCTION lazyrep_internal.send_to_agent, lazyrep_internal.call_age
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_lock(
   is_release boolean, is_shared boolean, is_transaction_level boolean, waits boolean,
   is_pair boolean, key bigint)
-RETURNS boolean LANGUAGE sql STRICT SECURITY DEFINER
-RETURN lazyrep_internal.call_agent(concat_ws(
-  ' ', CASE WHEN is_release THEN 'unlock' ELSE 'lock' END,
-  key, is_pair, is_shared, is_transaction_level, waits)) = 'true';
+RETURNS boolean LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  reply text := lazyrep_internal.call_agent(concat_ws(
+    ' ', CASE WHEN is_release THEN 'unlock' ELSE 'lock' END,
+    key, is_pair, is_shared, is_transaction_level, waits, current_setting('lock_timeout'),
+    current_setting('statement_timeout'), coalesce(current_setting('transaction_timeout', true), '0')));
+BEGIN
+  IF reply = 'deadlock' THEN
+    RAISE deadlock_detected USING MESSAGE = 'deadlock detected',
+      DETAIL = 'The session waits for an advisory lock whose holder waits for a lock of this session.';
+  ELSIF reply = 'false' AND waits AND NOT is_release THEN
+    RAISE lock_not_available USING MESSAGE = 'canceling statement due to lock timeout';
+  END IF;
+  RETURN reply = 'true';
+END $$;
 
 DO $$
 DECLARE
