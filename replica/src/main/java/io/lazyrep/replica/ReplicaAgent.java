@@ -23,6 +23,7 @@ import io.lazyrep.replica.apply.ApplyLag;
 import io.lazyrep.replica.apply.ApplyPacing;
 import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.contention.HomeAdmission;
+import io.lazyrep.replica.contention.HomeHandover;
 import io.lazyrep.replica.contention.SemaphoreTable;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineCorruptionException;
@@ -45,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +90,10 @@ public final class ReplicaAgent {
   private long schemaVersion;
   private boolean isHistoryVerified;
   private boolean isStopped;
-  private boolean isDraining;
+
+  /** Present once the replica drains. */
+  private @Nullable HomeHandover homeHandover;
+
   private volatile long committedVersion;
   private volatile boolean isServing;
   private volatile String lastFailure = "";
@@ -136,18 +141,28 @@ public final class ReplicaAgent {
 
   /** Asks the dispatchers for no new attempts, and completes once the open ones have ended. */
   public CompletableFuture<Void> drain() {
-    isDraining = true;
-    sendHeartbeats();
+    HomeHandover handover = new HomeHandover(homeAdmission);
+    homeHandover = handover;
+    updateHandover(handover);
     CompletableFuture<Void> drained = new CompletableFuture<>();
     Cancellable poll =
         reactor.scheduleRepeating(
             DRAIN_POLL_INTERVAL,
             () -> {
+              updateHandover(handover);
               if (dispatchers.stream().allMatch(DispatcherConnection::isIdle)) {
                 drained.complete(null);
               }
             });
     return drained.thenRun(poll::cancel);
+  }
+
+  private void updateHandover(HomeHandover handover) {
+    handover.update(
+        dispatchers.stream()
+            .flatMap(DispatcherConnection::streamOpenHomeAttempts)
+            .collect(Collectors.toSet()));
+    sendHeartbeats();
   }
 
   /** Stops serving and applying. The caller then closes the engine. */
@@ -327,6 +342,7 @@ public final class ReplicaAgent {
 
   private void onHeartbeatTimer() {
     dispatchers.forEach(DispatcherConnection::checkSilence);
+    dispatchers.forEach(DispatcherConnection::reportQueueWaits);
     if (!certifier.hasLeaderContact()) {
       dispatchers.forEach(DispatcherConnection::checkWithoutLeader);
     }
@@ -361,7 +377,7 @@ public final class ReplicaAgent {
           Math.min(oldestSnapshotVersion, dispatcher.findOldestSnapshotVersion());
     }
     return new ReplicaResponse.Heartbeat(
-        isServing && !isDraining && !disk.hasTimedOut(),
+        isServing && homeHandover == null && !disk.hasTimedOut(),
         certifier.getHistoryId(),
         appliedVersion.get(),
         queueLength,
@@ -370,7 +386,8 @@ public final class ReplicaAgent {
         oldestSnapshotVersion,
         isServing && engine.isDiskBound(),
         images.hasOpenImage(),
-        certifier.hasLeaderContact());
+        certifier.hasLeaderContact(),
+        isServing && homeHandover != null && !homeHandover.isComplete());
   }
 
   private void advanceApply() {

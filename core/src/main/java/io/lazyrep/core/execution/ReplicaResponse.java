@@ -27,6 +27,7 @@ public sealed interface ReplicaResponse {
    * @param isDiskBound whether the engine has recently read many pages from disk
    * @param hasOpenImage whether it is being copied or checksummed, for a backup or a rebuild
    * @param hasLeaderContact false if no certifier leader answers it, so that it cannot advance
+   * @param keepsHome whether it drains, and still accepts transactions at home for its lock holders
    */
   record Heartbeat(
       boolean isServing,
@@ -38,7 +39,8 @@ public sealed interface ReplicaResponse {
       long oldestSnapshotVersion,
       boolean isDiskBound,
       boolean hasOpenImage,
-      boolean hasLeaderContact)
+      boolean hasLeaderContact,
+      boolean keepsHome)
       implements ReplicaResponse {}
 
   /** The first parts of a large result, as whole backend messages. */
@@ -63,6 +65,12 @@ public sealed interface ReplicaResponse {
    * until an Accept, or dropped by an Abort.
    */
   record Offer(long attemptId, long byteCount) implements ReplicaResponse {}
+
+  /**
+   * Repeated while the attempt's first Run waits behind lock holders outside the engine. The
+   * dispatcher must enforce the session's timeouts.
+   */
+  record Queued(long attemptId) implements ReplicaResponse {}
 
   /** The running statement waits for a LockResult. */
   record LockCalled(long attemptId, LockCall call) implements ReplicaResponse {}

@@ -23,6 +23,9 @@ public final class Attempt {
 
     void onLockCall(Attempt attempt, LockCall call);
 
+    /** See {@code ReplicaResponse.Queued}. */
+    default void onQueued() {}
+
     /** Also reports the loss of the link, as an abort with 40001. */
     void onDone(Attempt attempt, byte[] messages, Completion completion);
   }
@@ -301,6 +304,12 @@ public final class Attempt {
       guard.execute(() -> receiver.onOutput(this, messages));
     }
     takeOfferedMemory().cancel();
+  }
+
+  void deliverQueued() {
+    if (listener != null) {
+      guard.execute(listener::onQueued);
+    }
   }
 
   void deliverLockCall(LockCall call) {

@@ -90,7 +90,7 @@ public final class HedgedExecution implements Attempt.Listener {
     updateRequiredVersion();
     home = transaction.home.findReplica(cluster, session);
     if (home != null) {
-      launch(home.isServing() ? home : null);
+      launch(home.isServing() || home.keepsHome() ? home : null);
       return;
     }
     ReplicaConnection preferred = session.getPreferredReplica();
@@ -125,7 +125,8 @@ public final class HedgedExecution implements Attempt.Listener {
     // A second attempt would evade the lock that the first one waits for.
     if (replica == home
         && (home.isHealthy(nowNanos)
-            || (transaction.home.needsHome() && cluster.homes().findHome() == home))) {
+            || ((transaction.home.needsHome() || home.keepsHome())
+                && cluster.homes().findHome() == home))) {
       return;
     }
     endLongRace(current, nowNanos);
@@ -223,6 +224,11 @@ public final class HedgedExecution implements Attempt.Listener {
   public void onOutput(Attempt attempt, byte[] messages) {
     declareWinner(attempt);
     listener.onOutput(attempt, messages);
+  }
+
+  @Override
+  public void onQueued() {
+    listener.onQueued();
   }
 
   @Override

@@ -204,7 +204,7 @@ public final class HomeTracker {
   /** A change of the home aborts lock holders, so a short silence or lag is no failure. */
   private boolean hasFailed(ReplicaConnection replica) {
     long nowNanos = scheduler.getNanoTime();
-    if (!replica.isServing()) {
+    if (!replica.isServing() && !replica.keepsHome()) {
       // The links of a new loop may not be open yet.
       return nowNanos - startNanos > replicaTimeoutNanos;
     }

@@ -61,6 +61,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private @Nullable Link<ReplicaRequest> link;
   private long nextId = 1;
   private boolean isServing;
+  private boolean keepsHome;
   private boolean isFull;
   private boolean isUnused;
   private boolean isReserved;
@@ -117,6 +118,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   public boolean isServing() {
     return isServing;
+  }
+
+  /** Whether it drains, and stays the home until its lock holders have ended. */
+  public boolean keepsHome() {
+    return keepsHome;
   }
 
   /** Whether it has served without interruption since {@code timeNanos}, and so was not rebuilt. */
@@ -269,6 +275,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   void disconnect() {
     link = null;
     isServing = false;
+    keepsHome = false;
   }
 
   public void send(ReplicaRequest request) {
@@ -330,6 +337,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       if (attempt != null) {
         attempt.deliverLockCall(lockCalled.call());
       }
+    } else if (message instanceof ReplicaResponse.Queued queued) {
+      Attempt attempt = attempts.get(queued.attemptId());
+      if (attempt != null) {
+        attempt.deliverQueued();
+      }
     } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
       completeLookup(analyzed.requestId(), message);
     } else if (message instanceof ReplicaResponse.IndexChangeProgress progress) {
@@ -356,6 +368,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     boolean wasServing = isServing;
     silentCheckCount = 0;
     isServing = heartbeat.isServing() && heartbeat.historyId() == historyId;
+    keepsHome = heartbeat.keepsHome() && heartbeat.historyId() == historyId;
     isUnused = heartbeat.idleDelayNanos() > 0;
     if (!wasServing) {
       servingSinceNanos = scheduler.getNanoTime();

@@ -584,6 +584,11 @@ public final class BatchExecution
   }
 
   @Override
+  public void onQueued() {
+    preconditions.limitQueueWait();
+  }
+
+  @Override
   public void onLockCall(Attempt source, LockCall call) {
     adoptAttempt(source);
     if (lockCalls == null) {

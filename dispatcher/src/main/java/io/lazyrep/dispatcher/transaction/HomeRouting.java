@@ -71,7 +71,9 @@ public final class HomeRouting {
   public @Nullable ReplicaConnection findReplica(ClusterAccess cluster, SessionContext session) {
     ReplicaConnection home =
         isAtHome() && session.canChangeReplica() ? cluster.homes().findHome() : null;
-    return home != null && (needsHome || home.isHealthy(cluster.getNanoTime())) ? home : null;
+    return home != null && (needsHome || home.keepsHome() || home.isHealthy(cluster.getNanoTime()))
+        ? home
+        : null;
   }
 
   /** Whether it needs the home, and {@code attempt} runs on another replica. */

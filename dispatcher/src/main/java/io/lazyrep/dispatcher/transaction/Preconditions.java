@@ -263,6 +263,22 @@ final class Preconditions {
             + APPLY_TIME_FACTOR * session.getLastUpdateNanos();
   }
 
+  /** Applies the session's timeouts to a wait on the replica that no backend sees. */
+  void limitQueueWait() {
+    WaitLimit limit = LockLimits.create(session, session.getTimeoutSettings(), arrivalNanos);
+    if (limit != null && limit.hasExpired(cluster.getNanoTime())) {
+      errorCallback.accept(limit.error());
+      return;
+    }
+    WaitLimit executionLimit =
+        LockLimits.findExecutionLimit(session, session.getTimeoutSettings(), arrivalNanos);
+    if (executionLimit != null && !transaction.hasStarted() && batch.findOnlyExecution() != null) {
+      // The timers of the backend will start late.
+      timeoutNanos = executionLimit.deadlineNanos();
+      timeoutError = executionLimit.error();
+    }
+  }
+
   /** Returns the error of a wait that has expired. */
   @Nullable SqlError findTimeout(long nowNanos) {
     return nowNanos - timeoutNanos >= 0 ? timeoutError : null;

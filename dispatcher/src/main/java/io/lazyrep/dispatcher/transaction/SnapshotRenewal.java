@@ -222,6 +222,11 @@ final class SnapshotRenewal implements Attempt.Listener {
   }
 
   @Override
+  public void onQueued() {
+    preconditions.limitQueueWait();
+  }
+
+  @Override
   public void onLockCall(Attempt source, LockCall call) {
     if (call instanceof LockCall.Claim claim && !claim.isIrreversible()) {
       source.answerLockCall(true);

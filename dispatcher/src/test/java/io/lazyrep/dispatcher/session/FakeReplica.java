@@ -161,7 +161,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   .orElse(Long.MAX_VALUE),
               isDiskBound,
               hasOpenImage,
-              true));
+              true,
+              false));
     }
   }
 }

@@ -36,6 +36,7 @@ public final class HomeAdmission {
   private int ticksSinceEnd;
   private boolean isTickScheduled;
   private boolean isAdmitting;
+  private boolean isPaused;
 
   public HomeAdmission(Scheduler scheduler, BooleanSupplier isEngineFull) {
     this.scheduler = scheduler;
@@ -58,6 +59,10 @@ public final class HomeAdmission {
       admitWaiters();
     }
 
+    public boolean isWaiting() {
+      return waiting.contains(this);
+    }
+
     @Override
     public void cancel() {
       waiting.remove(this);
@@ -76,8 +81,17 @@ public final class HomeAdmission {
     return new Ticket(isRunning, task);
   }
 
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  void setPaused(boolean paused) {
+    isPaused = paused;
+    admitWaiters();
+  }
+
   private void admitWaiters() {
-    if (isAdmitting) {
+    if (isAdmitting || isPaused) {
       return;
     }
     isAdmitting = true;

@@ -39,6 +39,11 @@ public interface EngineTransaction {
   /** Stops or resumes the production of output, for flow control. */
   void setOutputPaused(boolean paused);
 
+  /** Whether its first run waits for a lock without a connection, so that no timeout applies. */
+  default boolean isSuspended() {
+    return false;
+  }
+
   /** Whether it no longer holds a snapshot, as after the engine aborted it while it was idle. */
   default boolean hasEnded() {
     return false;

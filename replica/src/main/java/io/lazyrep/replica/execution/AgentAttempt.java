@@ -61,6 +61,7 @@ final class AgentAttempt implements TransactionListener {
   private boolean isResolving;
   private boolean isCopying;
   private boolean isCancelRequested;
+  private boolean wasQueued;
 
   AgentAttempt(
       long id, TransactionStart start, ReplicaAgent agent, DispatcherConnection connection) {
@@ -110,6 +111,27 @@ final class AgentAttempt implements TransactionListener {
     } else {
       transaction.run(run.operations(), run.finish());
     }
+  }
+
+  /** Reports a wait that the previous call has seen too. */
+  void reportQueueWait() {
+    boolean isQueued =
+        transaction == null
+            ? awaitsAdmission() && !agent.getHomeAdmission().isPaused()
+            : transaction.isSuspended();
+    if (isQueued && wasQueued) {
+      sendResponse(new ReplicaResponse.Queued(id));
+    }
+    wasQueued = isQueued;
+  }
+
+  /** Whether it can hold locks that a change of the home would void. */
+  boolean isOpenAtHome() {
+    return isAtHome && (transaction == null ? !awaitsAdmission() : !transaction.hasEnded());
+  }
+
+  private boolean awaitsAdmission() {
+    return ticket != null && ticket.isWaiting();
   }
 
   boolean canWrite() {

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one link from a dispatcher, and owns the attempts and pinned sessions that it created. */
@@ -29,6 +30,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   /** The limit of attempts, and separately of lookups and of permits. More are refused. */
   private static final int MAX_PENDING_COUNT = 65_536;
 
+  private static final int CHECKS_PER_QUEUE_REPORT = 5;
   private static final long MAX_SILENT_CHECK_COUNT =
       ReplicaRequest.SILENCE_TIMEOUT.dividedBy(ReplicaResponse.HEARTBEAT_INTERVAL);
 
@@ -47,6 +49,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   private @Nullable ResponseSender sender;
   private int queueLength;
   private long silentCheckCount;
+  private long queueCheckCount;
 
   public DispatcherConnection(ReplicaAgent agent) {
     this.agent = agent;
@@ -236,6 +239,17 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
           .toList()
           .forEach(attempt -> attempt.fail(ATTEMPT_LOST));
     }
+  }
+
+  /** Must be called once per heartbeat interval. */
+  public void reportQueueWaits() {
+    if (++queueCheckCount % CHECKS_PER_QUEUE_REPORT == 0) {
+      List.copyOf(attempts.values()).forEach(AgentAttempt::reportQueueWait);
+    }
+  }
+
+  public Stream<?> streamOpenHomeAttempts() {
+    return attempts.values().stream().filter(AgentAttempt::isOpenAtHome);
   }
 
   /** As {@link AgentAttempt#checkWithoutLeader}. */

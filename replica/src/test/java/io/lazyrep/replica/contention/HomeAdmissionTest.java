@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class HomeAdmissionTest {
@@ -54,6 +55,24 @@ class HomeAdmissionTest {
     assertThat(openIndexes).hasSize(HomeAdmission.MIN_LIMIT);
     network.runFor(Duration.ofSeconds(2));
     assertThat(openIndexes).hasSize(CLIENT_COUNT);
+  }
+
+  @Test
+  void aHandoverPausesAdmissionOnlyBrieflyUntilNoTransactionIsOpen() {
+    HomeHandover handover = new HomeHandover(admission);
+    handover.update(Set.of("holder"));
+    requestTickets(true);
+    assertThat(openIndexes).isEmpty();
+    for (int count = 0; count < 3 * HomeHandover.MAX_PAUSED_UPDATE_COUNT; count++) {
+      handover.update(Set.of("holder"));
+    }
+    assertThat(openIndexes).hasSize(HomeAdmission.MIN_LIMIT);
+    assertThat(admission.isPaused()).isFalse();
+    handover.update(Set.of("successor"));
+    assertThat(admission.isPaused()).isTrue();
+    assertThat(handover.isComplete()).isFalse();
+    handover.update(Set.of());
+    assertThat(handover.isComplete()).isTrue();
   }
 
   private void requestTickets(boolean isRunning) {

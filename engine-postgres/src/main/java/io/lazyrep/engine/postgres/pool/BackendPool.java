@@ -59,6 +59,7 @@ public final class BackendPool {
   private final Duration waitTimeout;
   private final Duration maxTransactionAge;
   private final IdleTransactionEvictor evictor;
+  private final LockWaiterQueue lockWaiters;
   private final Cancellable sweepTimer;
   private final Map<Integer, PooledBackend> backends = new LinkedHashMap<>();
 
@@ -99,6 +100,7 @@ public final class BackendPool {
     waitTimeout = cluster.get(PostgresSettings.CONNECTION_WAIT_TIMEOUT);
     maxTransactionAge = cluster.get(PostgresSettings.MAX_TRANSACTION_AGE);
     evictor = new IdleTransactionEvictor(waitTimeout);
+    lockWaiters = new LockWaiterQueue(this, monitor, scheduler, maxInteractiveCount);
     sweepTimer = scheduler.scheduleRepeating(SWEEP_INTERVAL, this::sweep);
   }
 
@@ -198,6 +200,7 @@ public final class BackendPool {
 
   public void close() {
     sweepTimer.cancel();
+    lockWaiters.close();
     abortWaiters(waiter -> true, ExecutionErrors.ENGINE_FAILED);
   }
 
@@ -207,6 +210,10 @@ public final class BackendPool {
 
   ReplicatedDatabase getDatabase() {
     return database;
+  }
+
+  public LockWaiterQueue getLockWaiters() {
+    return lockWaiters;
   }
 
   public LockReleases getLockReleases() {
@@ -304,11 +311,14 @@ public final class BackendPool {
 
   public boolean hasInteractiveCapacity() {
     return backends.size() - idleBackends.size() < maxInteractiveCount
-        || countBackends(
-                backend ->
-                    backend.pinnedSession != null
-                        || (backend.borrower != null && backend.borrower.isInteractive()))
-            < maxInteractiveCount;
+        || countInteractiveBackends() < maxInteractiveCount;
+  }
+
+  int countInteractiveBackends() {
+    return countBackends(
+        backend ->
+            backend.pinnedSession != null
+                || (backend.borrower != null && backend.borrower.isInteractive()));
   }
 
   /** Prefers a backend that already has the borrower's settings, and no other session's plans. */

@@ -27,6 +27,11 @@ public interface Borrower {
     return false;
   }
 
+  /** Releases its backend and joins the {@link LockWaiterQueue}, if it can start again. */
+  default boolean trySuspend() {
+    return false;
+  }
+
   /** Whether its session would not notice that the custom parameter {@code name} is defined. */
   boolean acceptsCustomSetting(String name);
 

@@ -82,6 +82,24 @@ public final class ServerMonitor {
     return result.rows().stream().map(row -> row.getInt(0)).toList();
   }
 
+  /**
+   * Returns the backends that have waited for the lock of a query or DML for most of their
+   * transaction, the newest first.
+   */
+  CompletableFuture<List<Integer>> findLockWaiters() {
+    return connection
+        .query(
+            """
+            SELECT pid FROM pg_lock_status() JOIN pg_stat_get_activity(NULL) USING (pid)
+            WHERE NOT granted
+              AND (locktype IN ('tuple', 'transactionid')
+                   OR mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))
+              AND clock_timestamp() - waitstart > greatest(interval '50 ms', waitstart - xact_start)
+            ORDER BY xact_start DESC
+            """)
+        .thenApply(result -> result.rows().stream().map(row -> row.getInt(0)).toList());
+  }
+
   /** Returns the process id, the wait event's type and name, and the blockers of each backend. */
   CompletableFuture<QueryResult> readWaits() {
     return connection.query(

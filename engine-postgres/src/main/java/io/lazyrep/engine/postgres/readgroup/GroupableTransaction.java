@@ -137,7 +137,12 @@ public final class GroupableTransaction implements EngineTransaction {
     return soloTransaction != null && soloTransaction.hasEnded();
   }
 
-  /** Repeats the first run of a transaction whose snapshot contained a part of an epoch. */
+  @Override
+  public boolean isSuspended() {
+    return soloTransaction != null && soloTransaction.isSuspended();
+  }
+
+  /** Repeats the first run after a suspension, or if its snapshot had a part of an epoch. */
   private void restartTransaction(List<Operation> firstOperations, boolean finish) {
     boolean isAtHome = getSoloTransaction().isAtHome();
     soloTransaction = null;

@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
@@ -79,6 +80,12 @@ public final class PostgresTransaction
   private boolean isInteractive;
   private boolean isMaintenance;
   private boolean hasStreamedOutput;
+
+  /** False once a run has ended, or has made a call that must not be repeated. */
+  private boolean isRestartable = true;
+
+  /** Present once it has ended by {@link #trySuspend}. */
+  private @Nullable Cancellable suspension;
 
   /** Whether the agent waits for a completion. */
   private boolean owesCompletion;
@@ -548,6 +555,7 @@ public final class PostgresTransaction
         Objects.requireNonNull(parameterChanges)
             .takeChanges(parameters, getWriter().reportsAllParameters());
     byte[] output = replies.takeOutput();
+    isRestartable = false;
     replies.clearError();
     Objects.requireNonNull(notices).endRun(operations.size());
     operations = List.of();
@@ -567,6 +575,7 @@ public final class PostgresTransaction
   }
 
   void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+    isRestartable &= call instanceof LockCall.Claim claim && !claim.isIrreversible();
     if (listener != null) {
       listener.onLockCall(call, resultCallback);
     }
@@ -599,6 +608,11 @@ public final class PostgresTransaction
   @Override
   public void cancel() {
     isCancelRequested = true;
+    if (suspension != null) {
+      suspension.cancel();
+      reportAbort(new Outcome.Aborted(ExecutionErrors.CANCELED));
+      return;
+    }
     TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
     if (state == State.ACQUIRING
         || (state == State.FINISHING && capture != null && capture.isLarge())) {
@@ -613,6 +627,9 @@ public final class PostgresTransaction
   @Override
   public void abort() {
     listener = null;
+    if (suspension != null) {
+      suspension.cancel();
+    }
     if (state == State.COMMITTING) {
       // The backend may wait for the result of a lock call, and the applier for the backend.
       getFinisher().cancelCommit();
@@ -650,6 +667,28 @@ public final class PostgresTransaction
   @Override
   public boolean hasEnded() {
     return state == State.ENDED;
+  }
+
+  @Override
+  public boolean trySuspend() {
+    if (state != State.RUNNING
+        || !isRestartable
+        || hasStreamedOutput
+        || isCancelRequested
+        || start.isPinned()
+        || isMaintenance
+        || getWriter().isCopying()) {
+      return false;
+    }
+    end();
+    suspension =
+        executor.getPool().getLockWaiters().add(() -> restarter.accept(operations, finishes));
+    return true;
+  }
+
+  @Override
+  public boolean isSuspended() {
+    return suspension != null;
   }
 
   private void reportAbort(Outcome outcome) {

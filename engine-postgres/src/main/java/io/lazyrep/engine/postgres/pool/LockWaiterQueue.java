@@ -1,0 +1,94 @@
+package io.lazyrep.engine.postgres.pool;
+
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps the waiters for locks from using all backends. Beyond half of the interactive capacity, the
+ * newest ones that can start again are rolled back and wait here. They take turns in a further
+ * quarter, which shows whether their locks are free, and the last quarter stays for new
+ * transactions.
+ */
+public final class LockWaiterQueue {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+  /** The least time here while half of the capacity is in use. */
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final BackendPool pool;
+  private final ServerMonitor monitor;
+  private final Scheduler scheduler;
+  private final int suspensionThreshold;
+  private final int retryThreshold;
+  private final Cancellable timer;
+
+  /** The time of the suspension by the task that ends it, the oldest first. */
+  private final Map<Runnable, Long> suspensionNanos = new LinkedHashMap<>();
+
+  private boolean isQueryRunning;
+
+  LockWaiterQueue(
+      BackendPool pool, ServerMonitor monitor, Scheduler scheduler, int maxInteractiveCount) {
+    this.pool = pool;
+    this.monitor = monitor;
+    this.scheduler = scheduler;
+    suspensionThreshold = maxInteractiveCount / 2;
+    retryThreshold = maxInteractiveCount * 3 / 4;
+    timer = scheduler.scheduleRepeating(CHECK_INTERVAL, this::checkCapacity);
+  }
+
+  /** Runs {@code restart} later, unless the result is cancelled. */
+  public Cancellable add(Runnable restart) {
+    suspensionNanos.put(restart, scheduler.getNanoTime());
+    return () -> suspensionNanos.remove(restart);
+  }
+
+  void close() {
+    timer.cancel();
+  }
+
+  private void checkCapacity() {
+    long nowNanos = scheduler.getNanoTime();
+    resumeWaiters(nowNanos);
+    if (!isQueryRunning && pool.countInteractiveBackends() > suspensionThreshold) {
+      isQueryRunning = true;
+      monitor
+          .findLockWaiters()
+          .thenAccept(processIds -> suspendWaiters(processIds, nowNanos))
+          .whenComplete((result, failure) -> isQueryRunning = false);
+    }
+  }
+
+  /** One that is due resumes in any case, so that other transactions cannot starve the queue. */
+  private void resumeWaiters(long nowNanos) {
+    for (boolean isFirst = true; !suspensionNanos.isEmpty(); isFirst = false) {
+      Map.Entry<Runnable, Long> oldest = suspensionNanos.entrySet().iterator().next();
+      boolean isDue = nowNanos - oldest.getValue() >= RETRY_DELAY_NANOS;
+      int usedCount = pool.countInteractiveBackends() + pool.getWaiterCount();
+      if (isDue ? !isFirst && usedCount >= retryThreshold : usedCount >= suspensionThreshold) {
+        return;
+      }
+      Runnable restart = oldest.getKey();
+      suspensionNanos.remove(restart);
+      restart.run();
+    }
+  }
+
+  private void suspendWaiters(List<Integer> processIds, long queryNanos) {
+    int excessCount = pool.countInteractiveBackends() - suspensionThreshold;
+    for (int processId : processIds) {
+      PooledBackend backend = pool.findBackend(processId);
+      if (excessCount > 0
+          && backend != null
+          && backend.ownerChangeNanos - queryNanos < 0
+          && backend.borrower != null
+          && backend.borrower.trySuspend()) {
+        excessCount--;
+      }
+    }
+  }
+}
