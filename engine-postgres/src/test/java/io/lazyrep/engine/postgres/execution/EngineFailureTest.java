@@ -1,13 +1,18 @@
 package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.server.PostmasterFile;
+import io.lazyrep.replica.engine.EngineCorruptionException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -77,6 +82,103 @@ class EngineFailureTest {
                   .query(
                       "SELECT count(*) FROM pg_depend JOIN pg_namespace n ON n.oid = refobjid WHERE nspname ~ '^pg_temp'"))
           .containsExactly("0");
+    }
+  }
+
+  @Test
+  void reportsAServerThatAcceptsNoNewConnections(@TempDir Path directory) throws Exception {
+    try (TestReplica replica = new TestReplica(directory, Map.of())) {
+      sendSignal("TERM", listServerProcesses(replica).subList(0, 1));
+      assertThat(replica.failures.poll(30, TimeUnit.SECONDS)).isNotNull();
+
+      replica.start();
+      Files.delete(PostmasterFile.read(directory.resolve("data")).orElseThrow().getSocket());
+      assertThat(replica.failures.poll(30, TimeUnit.SECONDS)).hasMessageContaining("was deleted");
+
+      replica.start();
+      assertThat(replica.openSession().query("SELECT 1")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void reportsAZeroedIndexPageButNoRaisedError(@TempDir Path directory) throws Exception {
+    try (TestReplica replica = new TestReplica(directory, Map.of())) {
+      TestSession session = replica.openSession();
+      assertThat(session.run("DO 'BEGIN RAISE index_corrupted; END'").getSqlState())
+          .isEqualTo("XX002");
+      assertThat(replica.failures).isEmpty();
+
+      List<String> methods = List.of("btree", "hash", "gist");
+      List<Path> files = new ArrayList<>();
+      for (String method : methods) {
+        session.query(
+            "CREATE TABLE %s_spans (span int4range)".formatted(method),
+            "CREATE INDEX %1$s_index ON %1$s_spans USING %1$s (span)".formatted(method));
+        files.add(
+            directory
+                .resolve("data")
+                .resolve(
+                    session
+                        .query("SELECT pg_relation_filepath('%s_index')".formatted(method))
+                        .get(0)));
+      }
+      BackendConnection superuser = replica.connectSuperuser();
+      replica.await(() -> superuser.executeScript("CHECKPOINT"));
+      replica.await(replica.engine::stop);
+      for (Path file : files) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+      replica.start();
+
+      for (String method : methods) {
+        replica.failures.clear();
+        String insert = "INSERT INTO %s_spans VALUES ('[1,2)')".formatted(method);
+        assertThat(replica.openSession().run(insert).getSqlState()).as(method).isEqualTo("40001");
+        assertThat(replica.failures.poll(30, TimeUnit.SECONDS))
+            .isInstanceOf(EngineCorruptionException.class);
+      }
+    }
+  }
+
+  @Test
+  void applyAbortsOnlyTheTransactionThatFillsTheLockTable(@TempDir Path directory)
+      throws Exception {
+    try (TestReplica replica =
+        new TestReplica(directory, Map.of(PostgresSettings.MAX_CONNECTIONS.key(), "16"))) {
+      TestSession session = replica.openSession();
+      session.query("CREATE TABLE imported (id int)", "CREATE TABLE shows (id int)");
+      String[] savepoints =
+          Collections.nCopies(200, List.of("SAVEPOINT autosave", "INSERT INTO imported VALUES (1)"))
+              .stream()
+              .flatMap(List::stream)
+              .toArray(String[]::new);
+      TestSession.Transaction writer = session.begin();
+      writer.query("INSERT INTO shows VALUES (1)");
+      Writeset writeset = writer.finishWithoutCommit();
+      TestSession.Transaction bystander = replica.openSession().begin();
+      bystander.query("INSERT INTO shows VALUES (2)");
+      TestSession.Transaction loader = replica.openSession().begin();
+      loader.query(savepoints);
+
+      // Session locks survive the error, so that exactly no entry remains free.
+      BackendConnection filler = replica.connectSuperuser();
+      replica.await(
+          () ->
+              filler.executeScript(
+                  "CREATE FUNCTION pg_temp.take_lock(int8) RETURNS void LANGUAGE internal AS 'pg_advisory_lock_int8'"));
+      assertThatThrownBy(
+              () ->
+                  replica.await(
+                      () ->
+                          filler.executeScript(
+                              "SELECT count(pg_temp.take_lock(key)) FROM generate_series(1, 100000) key")))
+          .hasMessageContaining("53200");
+      replica.commit(writeset, version -> {});
+
+      assertThat(loader.run("SELECT 1").getSqlState()).isEqualTo("53200");
+      assertThat(bystander.commit().getSqlState()).isEqualTo("ok");
+      assertThat(session.query("SELECT count(*) FROM shows")).containsExactly("2");
+      assertThat(replica.failures).isEmpty();
     }
   }
 
