@@ -20,6 +20,7 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.core.writeset.LogPosition;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -338,10 +340,9 @@ public final class BackupManager {
             .thenCompose(
                 manifest -> {
                   LOG.info("stored backup {} at {}", manifest.id(), manifest.position());
-                  CompletableFuture<CommandResult> logged = new CompletableFuture<>();
-                  client.submit(
-                      new Command.ReportBackup(nodeId, describeBackup(manifest)), logged::complete);
-                  return logged;
+                  Command report = new Command.ReportBackup(nodeId, describeBackup(manifest));
+                  return this.<CommandResult>callLeader(
+                      callback -> client.submit(report, callback));
                 });
     return ownBackup;
   }
@@ -356,11 +357,28 @@ public final class BackupManager {
 
   /** A follower's own state may trail the replicas'. */
   private CompletableFuture<Long> readCommittedVersion() {
-    CompletableFuture<Long> version = new CompletableFuture<>();
-    client.requestBarrier(
-        CertifierRequest.ReadBarrier.NO_VERSIONS,
-        barrier -> version.complete(barrier.committedVersion()));
-    return version;
+    return callLeader(
+        callback ->
+            client.requestBarrier(
+                CertifierRequest.ReadBarrier.NO_VERSIONS,
+                barrier -> callback.accept(barrier.committedVersion())));
+  }
+
+  /** Fails without contact to a leader, which may still reach this node and wait for its backup. */
+  private <T> CompletableFuture<T> callLeader(Function<Consumer<T>, Cancellable> sender) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Cancellable request = sender.apply(result::complete);
+    Cancellable contactCheck =
+        reactor.scheduleRepeating(
+            TICK_INTERVAL,
+            () -> {
+              if (!client.hasLeaderContact()) {
+                request.cancel();
+                result.completeExceptionally(
+                    new ImageTransferException("no certifier leader answers"));
+              }
+            });
+    return result.whenComplete((value, failure) -> contactCheck.cancel());
   }
 
   /** Copies the first of {@code backups} that is offered, from the leader only as a last resort. */
