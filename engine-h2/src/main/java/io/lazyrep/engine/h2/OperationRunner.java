@@ -179,7 +179,7 @@ final class OperationRunner {
   }
 
   private Portal createPortal(Statement statement, BindArguments arguments) {
-    return new Portal(statement, transaction.findPlan(statement), arguments, transaction::getZone);
+    return new Portal(statement, transaction.findPlan(statement), arguments, transaction);
   }
 
   private Portal getPortal(String name) {

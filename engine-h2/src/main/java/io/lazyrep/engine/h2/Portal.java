@@ -1,5 +1,8 @@
 package io.lazyrep.engine.h2;
 
+import io.lazyrep.engine.h2.types.Refusals;
+import io.lazyrep.engine.h2.storage.Workspace;
+import io.lazyrep.engine.h2.dialect.QueryPlan;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
@@ -42,11 +45,20 @@ final class Portal {
 
   private final @Nullable CopyPlan copy;
 
-  Portal(Statement statement, Plan plan, BindArguments arguments, Supplier<ZoneId> zone) {
+  /** The state that a query reads. Null for other statements, which read the state at Execute. */
+  private final Workspace.@Nullable Mark bindMark;
+
+  private final boolean hasSideEffects;
+  private final @Nullable String searchPath;
+
+  Portal(Statement statement, Plan plan, BindArguments arguments, TransactionState transaction) {
     Plan.Signature signature = plan.getSignature();
     copy = plan instanceof CopyPlan copyPlan ? copyPlan : null;
     this.statement = statement;
-    this.zone = zone;
+    zone = transaction::getZone;
+    bindMark = plan instanceof QueryPlan ? transaction.getWorkspace().createMark() : null;
+    hasSideEffects = plan instanceof QueryPlan query && query.hasSideEffects();
+    searchPath = transaction.getSettings().findRawValue("search_path");
     List<PgType> types = signature.parameterTypes();
     if (arguments.values().size() != types.size()) {
       throw new SqlErrorException(
@@ -73,13 +85,32 @@ final class Portal {
 
   /** Runs the statement unless it has already run. */
   void executeOnce(TransactionState transaction) {
-    if (result == null) {
-      Plan plan = transaction.findPlan(statement);
-      if (!Objects.equals(plan.getSignature().columns(), columns)) {
-        throw new SqlErrorException(SqlError.RESULT_TYPE_CHANGED);
-      }
-      result = transaction.executePlan(statement, plan, parameters);
+    if (result != null) {
+      return;
     }
+    Workspace workspace = transaction.getWorkspace();
+    if (!Objects.equals(searchPath, transaction.getSettings().findRawValue("search_path"))) {
+      throw Refusals.create(
+          "a change of search_path between the Bind and the first Execute of a portal",
+          "Fetch a row before the change.");
+    } else if (bindMark == null || !workspace.hasWritesSince(bindMark)) {
+      result = executeStatement(transaction);
+    } else if (hasSideEffects) {
+      // Its row locks and sequence draws would refer to rows and counters that were replaced.
+      throw Refusals.create(
+          "a write between the Bind and the first Execute of a query with locks or side effects",
+          "Fetch a row before the write.");
+    } else {
+      result = workspace.readAtMark(bindMark, () -> executeStatement(transaction));
+    }
+  }
+
+  private Plan.Result executeStatement(TransactionState transaction) {
+    Plan plan = transaction.findPlan(statement);
+    if (!Objects.equals(plan.getSignature().columns(), columns)) {
+      throw new SqlErrorException(SqlError.RESULT_TYPE_CHANGED);
+    }
+    return transaction.executePlan(statement, plan, parameters);
   }
 
   void markFailed() {

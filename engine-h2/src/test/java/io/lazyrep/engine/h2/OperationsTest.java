@@ -68,6 +68,39 @@ class OperationsTest extends EngineTest {
   }
 
   @Test
+  void portalReadsTheStateAtItsBind() {
+    for (String write :
+        List.of(
+            "DELETE FROM t",
+            "UPDATE t SET n = 9",
+            "INSERT INTO t VALUES (3, 0)",
+            "CREATE TABLE a (id int); DELETE FROM t")) {
+      TestEngine.Client client = database.begin(false);
+      client.query("UPDATE t SET n = id");
+      assertThat(executePortalAfter(client, "SELECT n, (SELECT count(*) FROM t) FROM t", write))
+          .as(write)
+          .isEqualTo("1,2 | 2,2 | SELECT 2");
+      assertThat(getRows(client.query("SELECT n FROM t"))).isNotEqualTo(List.of("1", "2"));
+    }
+  }
+
+  @Test
+  void refusesAPortalWhoseLocksOrNamesChangedAfterItsBind() {
+    assertThat(executePortalAfter(database.begin(false), "SELECT n FROM t FOR UPDATE", "DELETE FROM t"))
+        .isEqualTo("refused");
+    database.executeSuccessfully("CREATE SCHEMA s; CREATE TABLE s.t (n int)");
+    assertThat(executePortalAfter(database.begin(false), "SELECT n FROM t", "SET search_path = s"))
+        .isEqualTo("refused");
+  }
+
+  /** Runs {@code interveningSql} between the Bind and the Execute of {@code query}. */
+  private static String executePortalAfter(TestEngine.Client client, String query, String interveningSql) {
+    client.run(List.of(bind(Statement.of(query), false, false)), false);
+    client.query(interveningSql);
+    return client.run(List.of(new Operation.Execute("", 0)), false).formatLastResult();
+  }
+
+  @Test
   void producesNoOutputWhilePaused() {
     TestEngine.Client client = database.begin(false);
     CompletableFuture<Void> paused = new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.storage;
 
+import java.util.function.Supplier;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.writeset.Notification;
@@ -110,11 +111,31 @@ public final class Workspace {
   }
 
   public void rollbackTo(Mark mark) {
+    restoreTables(mark);
+    localLocks.releaseLocks(mark.lockCount);
+    changes.subList(mark.changeCount, changes.size()).clear();
+  }
+
+  /** Runs {@code query}, which must write no rows, on the schema and the rows of {@code mark}. */
+  public <T> T readAtMark(Mark mark, Supplier<T> query) {
+    Mark current = createMark();
+    restoreTables(mark);
+    try {
+      return query.get();
+    } finally {
+      restoreTables(current);
+    }
+  }
+
+  /** Whether a row or the schema has changed since {@code mark}. */
+  public boolean hasWritesSince(Mark mark) {
+    return latestTables != mark.tables || catalog != mark.catalog;
+  }
+
+  private void restoreTables(Mark mark) {
     catalog = mark.catalog;
     visibleTables = mark.tables;
     latestTables = mark.tables;
-    localLocks.releaseLocks(mark.lockCount);
-    changes.subList(mark.changeCount, changes.size()).clear();
   }
 
   public Catalog getCatalog() {
