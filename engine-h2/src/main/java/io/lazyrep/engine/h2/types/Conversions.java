@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.types;
 
+import org.h2.value.ValueBigint;
 import io.lazyrep.core.SqlErrorException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -140,7 +141,19 @@ public final class Conversions {
       // Stored in UTC, so that calendar arithmetic does not depend on the writer's zone.
       return JSR310Utils.instantToValue(JSR310Utils.valueToInstant(result, session));
     }
-    return isFloat(from) && isInteger(to) ? ValueDouble.get(Math.rint(value.getDouble())) : result;
+    return isFloat(from) && isInteger(to) ? roundToInteger(value.getDouble(), target) : result;
+  }
+
+  /** H2 converts NaN to 0 and 2^63 to the largest bigint. It does check the narrower types. */
+  private static Value roundToInteger(double number, TypeInfo target) {
+    if (Double.isNaN(number) || number < -0x1p63 || number >= 0x1p63) {
+      throw createRangeError(target);
+    }
+    return ValueBigint.get((long) Math.rint(number));
+  }
+
+  private static SqlErrorException createRangeError(TypeInfo target) {
+    return new SqlErrorException("22003", "value out of range for type " + TypeCategory.formatType(target));
   }
 
   /**
@@ -158,8 +171,7 @@ public final class Conversions {
       double number = target.getValueType() == Value.REAL ? value.getFloat() : value.getDouble();
       boolean isFinite = !isFloat(value.getValueType()) || Double.isFinite(value.getDouble());
       if ((Double.isInfinite(number) && isFinite) || (number == 0 && value.getSignum() != 0)) {
-        throw new SqlErrorException(
-            "22003", "value out of range for type " + TypeCategory.formatType(target));
+        throw createRangeError(target);
       }
     } else if (value.getValueType() != Value.DATE) {
       long[] dateAndTime =
