@@ -101,6 +101,31 @@ class OperationsTest extends EngineTest {
   }
 
   @Test
+  void comparesABpcharParameterAsPostgresDoes() {
+    database.executeSuccessfully(
+        "CREATE TABLE u (v varchar(5) PRIMARY KEY, x text UNIQUE, c char(3) UNIQUE);"
+            + "INSERT INTO u VALUES ('a  ', 'a ', 'a')");
+    for (String condition :
+        List.of("v = $1", "NOT (v <> $1)", "v <= $1", "v IN ($1, 'b')", "x <> $1", "c = $1", "$1 = 'a  '",
+            "length($1) = 1", "$1 || 'b' = 'ab'", "v = c")) {
+      assertThat(runWithBpchar("SELECT count(*) FROM u WHERE " + condition))
+          .as(condition)
+          .isEqualTo("<2> | 1 | SELECT 1");
+    }
+    assertThat(runWithBpchar("UPDATE u SET v = $1, x = $1, c = $1 RETURNING *"))
+        .isEqualTo("<2> | a,a,a   | UPDATE 1");
+    for (String query : List.of("SELECT $1", "SELECT concat($1, 'b')", "SELECT $1 LIKE 'a'")) {
+      assertThat(runWithBpchar(query)).as(query).isEqualTo("refused");
+    }
+  }
+
+  private String runWithBpchar(String sql) {
+    return run(
+        bind(new Statement(sql, List.of(1042)), false, false, "a ".getBytes(StandardCharsets.UTF_8)),
+        new Operation.Execute("", 0));
+  }
+
+  @Test
   void producesNoOutputWhilePaused() {
     TestEngine.Client client = database.begin(false);
     CompletableFuture<Void> paused = new CompletableFuture<>();

@@ -91,7 +91,10 @@ final class PreparedSql {
             && column.getColumn() != null
             && column.getColumn().getTable() instanceof StoredTable;
     int modifier = -1;
-    if (type == PgType.BPCHAR
+    if (TypeResolver.isUnlimitedChar(h2Type)) {
+      // The value has lost its trailing spaces.
+      throw Refusals.create("a bpchar parameter as a result column", "Cast it to text.");
+    } else if (type == PgType.BPCHAR
         || (isTableColumn
             && type == PgType.TEXT
             && h2Type.getPrecision() < PgType.UNLIMITED_LENGTH)) {

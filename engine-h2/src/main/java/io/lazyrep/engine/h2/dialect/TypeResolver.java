@@ -140,6 +140,21 @@ final class TypeResolver {
         throw createPaddingRefusal();
       }
     }
+    // H2 would look up the value, without its trailing spaces, in an index of a varchar column.
+    operands.stream()
+        .map(Operand::getType)
+        .filter(TypeResolver::isUnlimitedChar)
+        .findFirst()
+        .ifPresent(
+            type ->
+                operands.stream()
+                    .filter(each -> each.getValueType() == Value.VARCHAR && !isUntypedLiteral(each))
+                    .forEach(varchar -> castOperand(varchar, type)));
+  }
+
+  /** Whether {@code type} is that of a parameter that the client has declared as {@code bpchar}. */
+  static boolean isUnlimitedChar(TypeInfo type) {
+    return type.getValueType() == Value.CHAR && type.getPrecision() == PgType.UNLIMITED_LENGTH;
   }
 
   private static boolean isText(Operand operand) {

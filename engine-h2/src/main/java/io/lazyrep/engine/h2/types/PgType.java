@@ -15,7 +15,7 @@ public enum PgType {
   TEXT(25, -1, "text", "VARCHAR"),
   FLOAT4(700, 4, "real", "REAL"),
   FLOAT8(701, 8, "double precision", "DOUBLE PRECISION"),
-  BPCHAR(1042, -1, "character", "VARCHAR"),
+  BPCHAR(1042, -1, "character", "CHAR(" + PgType.UNLIMITED_LENGTH + ")"),
   VARCHAR(1043, -1, "character varying", "VARCHAR(" + PgType.UNLIMITED_LENGTH + ")"),
   DATE(1082, 4, "date", "DATE"),
   TIME(1083, 8, "time", "TIME(6)"),
@@ -24,7 +24,7 @@ public enum PgType {
   NUMERIC(1700, -1, "numeric", "NUMERIC(100000, " + PgType.UNLIMITED_SCALE + ")"),
   UUID(2950, 16, "uuid", "UUID");
 
-  /** Marks a {@code varchar} without a length. H2's own maximum, which is larger, marks text. */
+  /** Marks a {@code varchar} or {@code bpchar} without a length. H2's larger maximum marks text. */
   public static final int UNLIMITED_LENGTH = 999_999_999;
 
   /** Marks a {@code numeric} without a scale. It is PostgreSQL's maximum. */
