@@ -101,6 +101,7 @@ final class OperatorRules {
       query.prepare();
       Operand.listColumns(query).forEach(types::resolveAsText);
       types.resolveComparison(List.of(operands.get(0).expandRow(), Operand.listColumns(query)));
+      preventInexactLookup(operands.get(0), Operand.listColumns(query).get(0).getValueType());
     } else if (node instanceof ConditionAndOr
         || node instanceof ConditionAndOrN
         || node instanceof ConditionNot
@@ -185,6 +186,26 @@ final class OperatorRules {
 
   private void resolveComparison(List<Operand> operands) {
     types.resolveComparison(operands.stream().map(Operand::expandRow).toList());
+  }
+
+  /**
+   * H2 converts each value of a subquery to the type of {@code column}, and looks it up in an index.
+   * It would return a row repeatedly if distinct values of {@code queryType} became equal.
+   */
+  private void preventInexactLookup(Operand column, int queryType) {
+    int columnType = column.getValueType();
+    boolean isExact =
+        columnType == queryType
+            || (Conversions.isInteger(queryType)
+                && (Conversions.isInteger(columnType) || columnType == Value.NUMERIC))
+            || (queryType == Value.DATE && columnType == Value.TIMESTAMP);
+    if (isExact || !(column.getExpression() instanceof ExpressionColumn)) {
+      return;
+    } else if (!isReplaceable) {
+      throw TypeResolver.createNestedRefusal("comparing a column with a subquery of another type");
+    }
+    // H2 derives no index condition from a wrapped column.
+    column.setExpression(new CheckedValue(column.getExpression(), (value, session) -> {}));
   }
 
   /** The result has the type to which the comparison converts {@code first}. */
