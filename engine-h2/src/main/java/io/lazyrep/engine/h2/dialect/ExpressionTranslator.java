@@ -32,6 +32,8 @@ public final class ExpressionTranslator {
 
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final Pattern OPERATOR = Pattern.compile("(?:[*/<>=]|<=|>=|<>)?[+-]*|!=|%|\\|\\|");
+  private static final Set<String> PREDICATE_OPERATORS =
+      Set.of("= < > is isnull notnull in between like ilike not and or".split(" ", -1));
   private static final Set<String> PUNCTUATION = Set.of("(", ")", ",", ".");
 
   /**
@@ -262,6 +264,8 @@ public final class ExpressionTranslator {
     String now = SqlFunctions.getH2Name("now") + "()";
     if (!cursor.peek(-1).isWord("as") && (cursor.accept("isnull") || cursor.accept("notnull"))) {
       return word.equals("isnull") ? "IS NULL" : "IS NOT NULL";
+    } else if (!cursor.peek(-1).isWord("as") && cursor.accept("case")) {
+      return translateCase(cursor);
     } else if (cursor.accept("for", "update")) {
       return addLockingClause(Workspace.RowLockMode.UPDATE);
     } else if (cursor.accept("for", "no", "key", "update")) {
@@ -316,6 +320,47 @@ public final class ExpressionTranslator {
       return formatLiteral(cursor.next().value(), type);
     }
     return null;
+  }
+
+  /**
+   * H2 prints a predicate after the {@code WHEN} of a simple {@code CASE} without its left operand.
+   * It parses and compares that text, so such a predicate is enclosed in a call.
+   */
+  private String translateCase(DialectCursor cursor) {
+    boolean isSimple = !cursor.isAt("when");
+    StringBuilder sql = new StringBuilder("CASE ");
+    while (true) {
+      boolean isWhenValue = isSimple && cursor.peek(-1).isWord("when");
+      List<Token> part = cursor.capture(ExpressionTranslator::skipCasePart);
+      sql.append(
+          isWhenValue && part.stream().anyMatch(ExpressionTranslator::isPredicateOperator)
+              ? "COALESCE(" + translate(part) + ", NULL) "
+              : translate(part));
+      if (cursor.accept("end")) {
+        return sql + "END";
+      }
+      sql.append(cursor.next().value()).append(' ');
+    }
+  }
+
+  /** Advances {@code cursor} to the next keyword of the enclosing {@code CASE}. */
+  private static void skipCasePart(DialectCursor cursor) {
+    int caseDepth = 0;
+    while (caseDepth > 0 || Stream.of("when", "then", "else", "end").noneMatch(cursor::isAt)) {
+      caseDepth += cursor.isAt("case") ? 1 : cursor.isAt("end") ? -1 : 0;
+      if (cursor.isAt("(")) {
+        cursor.readGroup();
+      } else {
+        // A keyword after a dot is a column name.
+        cursor.accept(".");
+        cursor.next();
+      }
+    }
+  }
+
+  private static boolean isPredicateOperator(Token token) {
+    return (token.type() == Token.Type.WORD || token.type() == Token.Type.SYMBOL)
+        && PREDICATE_OPERATORS.contains(token.value());
   }
 
   private String translateCast(DialectCursor content) {
