@@ -174,6 +174,7 @@ final class ClauseRules {
   }
 
   private void checkQuery(Query query) {
+    SideEffectRule.checkQuery(query);
     for (Expression count : new Expression[] {query.getFetch(), query.getOffset()}) {
       if (count != null) {
         types.requireCategory(
