@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2;
 
+import java.util.function.Function;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
@@ -131,13 +132,14 @@ public final class H2Engine implements Engine {
   @Override
   public CompletableFuture<Analysis> analyze(SessionState sessionState, Statement statement) {
     DatabaseState snapshot = getState();
-    Callable<Analysis> task =
-        () -> TransactionState.analyzeStatement(services, snapshot, sessionState, statement);
-    return runOn(
-        statement.text().length() <= TransactionState.MAX_INLINE_TEXT_LENGTH
-            ? Runnable::run
-            : workers,
-        task);
+    Function<Boolean, Optional<Analysis>> analyzer =
+        isInline -> TransactionState.analyzeStatement(services, snapshot, sessionState, statement, isInline);
+    return runOn(Runnable::run, () -> analyzer.apply(true))
+        .thenCompose(
+            analysis ->
+                analysis.isPresent()
+                    ? CompletableFuture.completedFuture(analysis.get())
+                    : runOn(workers, () -> analyzer.apply(false).orElseThrow()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2;
 
+import java.util.Optional;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Analysis;
@@ -56,6 +57,12 @@ final class TransactionState implements FunctionContext {
   /** After this time on the event loop, a run repeats its current statement on a worker. */
   private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Longer than {@link #INLINE_TIMEOUT_NANOS}, because only a finished plan is cached. */
+  private static final long INLINE_PLANNING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** No client can cancel an analysis. A statement without one is routed conservatively. */
+  private static final String ANALYSIS_TIMEOUT = "1s";
+
   private static final long SLEEP_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_NOTIFICATION_BYTES = 8000;
   private static final String LAST_VALUE_KEY = "lastval";
@@ -96,7 +103,11 @@ final class TransactionState implements FunctionContext {
   private boolean hasSnapshot;
   private @Nullable NameScope scope;
   private boolean isInline;
+  private long inlineDeadlineNanos;
+
+  /** The deadline of the planning or execution in progress, or 0. */
   private long deadlineNanos;
+
   private @Nullable SqlError interruption;
   private @Nullable SessionLocal runningSession;
 
@@ -111,17 +122,22 @@ final class TransactionState implements FunctionContext {
     settings = SessionSettings.of(state, isReadOnly);
   }
 
-  static Analysis analyzeStatement(
-      ExecutionServices services, DatabaseState snapshot, SessionState state, Statement statement) {
+  /** With {@code isInline}, it returns nothing if the analysis must be repeated on a worker. */
+  static Optional<Analysis> analyzeStatement(
+      ExecutionServices services, DatabaseState snapshot, SessionState state, Statement statement, boolean isInline) {
     TransactionState transaction = new TransactionState(services, state, false, null);
     transaction.workspace = new Workspace(snapshot, transaction, transaction.rowLocks);
     transaction.hasSnapshot = true;
+    transaction.setInline(isInline);
     try {
-      Plan plan = transaction.findPlan(statement);
-      return TableSetAnalyzer.analyzeStatement(
-          transaction.getScope(), DialectCursor.tokenizeBytes(statement.text()), plan);
+      transaction.changeSetting("statement_timeout", ANALYSIS_TIMEOUT, true);
+      Plan plan = services.heapGuard().runGuarded(transaction, () -> transaction.findPlan(statement));
+      return Optional.of(TableSetAnalyzer.analyzeStatement(
+          transaction.getScope(), DialectCursor.tokenizeBytes(statement.text()), plan));
+    } catch (WorkerRequiredException exception) {
+      return Optional.empty();
     } catch (SqlErrorException | DbException | StackOverflowError exception) {
-      return Analysis.UNKNOWN;
+      return Optional.of(Analysis.UNKNOWN);
     } finally {
       transaction.leaveThread();
     }
@@ -129,7 +145,7 @@ final class TransactionState implements FunctionContext {
 
   void setInline(boolean newIsInline) {
     isInline = newIsInline;
-    deadlineNanos = System.nanoTime() + INLINE_TIMEOUT_NANOS;
+    inlineDeadlineNanos = System.nanoTime() + INLINE_TIMEOUT_NANOS;
   }
 
   /** Must follow any use of plans, before the thread does other work. */
@@ -149,11 +165,32 @@ final class TransactionState implements FunctionContext {
       if (statement.text().length() > MAX_INLINE_TEXT_LENGTH) {
         requireWorker();
       }
-      plan = planner.createPlan(statement);
+      plan = createPlan(planner, statement);
     }
     hasSnapshot |=
         plan.getWriteCommand() != null || !(plan instanceof UtilityStatements.UtilityPlan);
     return plan;
+  }
+
+  private Plan createPlan(Planner planner, Statement statement) {
+    deadlineNanos =
+        isInline ? System.nanoTime() + INLINE_PLANNING_TIMEOUT_NANOS : computeStatementDeadline();
+    try {
+      return planner.createPlan(statement);
+    } catch (RuntimeException failure) {
+      // H2 can report an interruption of its parser as another error.
+      checkInterruption();
+      throw failure;
+    } finally {
+      deadlineNanos = 0;
+    }
+  }
+
+  /** Returns 0 if {@code statement_timeout} is disabled. */
+  private long computeStatementDeadline() {
+    String timeout = settings.findRawValue("statement_timeout");
+    long timeoutMillis = timeout == null ? 0 : Parameters.parseMillis(timeout);
+    return timeoutMillis == 0 ? 0 : System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
   }
 
   /** Runs the plan that {@link #findPlan} has just returned. A failure leaves no effect. */
@@ -167,15 +204,11 @@ final class TransactionState implements FunctionContext {
         services.heapGuard().checkRowsCanBeAdded();
       }
     }
-    String timeout = settings.findRawValue("statement_timeout");
-    long timeoutNanos =
-        timeout == null ? 0 : TimeUnit.MILLISECONDS.toNanos(Parameters.parseMillis(timeout));
     long startNanos = System.nanoTime();
-    if (!isInline) {
-      deadlineNanos = timeoutNanos == 0 ? 0 : startNanos + timeoutNanos;
-    } else if (startNanos - deadlineNanos > 0) {
+    if (startNanos - inlineDeadlineNanos > 0) {
       requireWorker();
     }
+    deadlineNanos = isInline ? inlineDeadlineNanos : computeStatementDeadline();
     Workspace.Mark mark = getWorkspace().createMark();
     SessionSettings oldSettings = settings;
     Map<String, String> oldVariables = changedVariables;
@@ -193,6 +226,7 @@ final class TransactionState implements FunctionContext {
       throw failure;
     } finally {
       setRunningSession(null);
+      deadlineNanos = 0;
       if (!isInline
           && plan.retainsResults()
           && System.nanoTime() - startNanos > INLINE_TIMEOUT_NANOS) {
@@ -208,7 +242,12 @@ final class TransactionState implements FunctionContext {
           scope = newScope;
           setRunningSession(newScope.session());
         };
-    return new DdlRunner(ddlScope, getWorkspace(), scopeListener).runStatement(tokens);
+    try {
+      return new DdlRunner(ddlScope, getWorkspace(), scopeListener).runStatement(tokens);
+    } finally {
+      // H2 marks a view as invalid, and continues, if its compilation is interrupted.
+      checkInterruption();
+    }
   }
 
   void requestCancel() {
@@ -230,6 +269,15 @@ final class TransactionState implements FunctionContext {
   synchronized void checkCancel() {
     if (interruption != null) {
       throw new SqlErrorException(interruption);
+    }
+  }
+
+  @Override
+  public void checkInterruption() {
+    checkCancel();
+    if (Thread.currentThread().isInterrupted()
+        || (deadlineNanos != 0 && System.nanoTime() - deadlineNanos > 0)) {
+      throw createInterruption();
     }
   }
 
@@ -437,11 +485,7 @@ final class TransactionState implements FunctionContext {
         left > 0;
         left = duration.toNanos() - (System.nanoTime() - start)) {
       LockSupport.parkNanos(Math.min(left, SLEEP_STEP_NANOS));
-      checkCancel();
-      if (Thread.currentThread().isInterrupted()
-          || (deadlineNanos != 0 && System.nanoTime() - deadlineNanos > 0)) {
-        throw createInterruption();
-      }
+      checkInterruption();
     }
   }
 

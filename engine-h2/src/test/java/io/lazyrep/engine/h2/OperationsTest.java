@@ -1,5 +1,7 @@
 package io.lazyrep.engine.h2;
 
+import io.lazyrep.core.execution.Analysis;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Operation;
@@ -123,6 +125,31 @@ class OperationsTest extends EngineTest {
     return run(
         bind(new Statement(sql, List.of(1042)), false, false, "a ".getBytes(StandardCharsets.UTF_8)),
         new Operation.Execute("", 0));
+  }
+
+  @Test
+  void servesOthersDuringExponentialPlanningAndInterruptsIt() {
+    String nested = "SELECT * FROM " + "(SELECT * FROM ".repeat(40) + "t" + ") s".repeat(40);
+    String chained =
+        IntStream.range(0, 40)
+            .mapToObj(index -> ", w%d AS (SELECT * FROM (SELECT * FROM w%d) s)".formatted(index + 1, index))
+            .collect(Collectors.joining("", "WITH w0 AS (" + nested + ")", " SELECT * FROM w40"));
+    for (String sql : List.of(nested, chained, "INSERT INTO t " + nested, "CREATE VIEW v AS " + nested)) {
+      TestEngine.Client client = database.begin(false);
+      CompletableFuture<Reply> reply = client.startRun(TestEngine.toQueries(sql), true);
+      database.executeSuccessfully("UPDATE t SET n = 1");
+      database.runOnLoop(client.transaction::cancel);
+      assertThat(TestEngine.waitFor(reply).formatLastResult()).isEqualTo("ERROR 57014");
+      assertThat(database.execute("SET statement_timeout = 50; " + sql)).isEqualTo("ERROR 57014");
+    }
+    assertThat(TestEngine.waitFor(database.callOnLoop(() -> database.engine.analyze(database.sessionState, Statement.of(nested)))))
+        .isEqualTo(Analysis.UNKNOWN);
+  }
+
+  @Test
+  void refusesAnExponentialTranslation() {
+    assertThat(database.execute("SELECT " + "avg((SELECT ".repeat(40) + "1" + "))".repeat(40)))
+        .isEqualTo("refused");
   }
 
   @Test

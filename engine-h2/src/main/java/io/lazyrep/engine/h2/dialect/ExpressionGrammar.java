@@ -16,6 +16,11 @@ import java.util.stream.Stream;
 final class ExpressionGrammar {
   private static final int MAX_NESTING_DEPTH = 200;
 
+  /** The translation of these functions has each argument twice, so nesting them doubles it. */
+  private static final Set<String> EXPANDED_FUNCTIONS = Set.of("avg", "generate_series");
+
+  private static final int MAX_EXPANSION_DEPTH = 4;
+
   /** PostgreSQL's reserved words and system columns, which are no names. */
   private static final Set<String> RESERVED_WORDS =
       toSet(
@@ -50,6 +55,7 @@ final class ExpressionGrammar {
 
   private final Consumer<List<Token>> subqueryChecker;
   private int depth;
+  private int expansionDepth;
 
   ExpressionGrammar(Consumer<List<Token>> subqueryChecker) {
     this.subqueryChecker = subqueryChecker;
@@ -419,7 +425,13 @@ final class ExpressionGrammar {
     if (!ExpressionTranslator.isKnownFunction(name)) {
       throw Refusals.create("the function " + name + "()");
     }
+    int outerDepth = expansionDepth;
+    if (EXPANDED_FUNCTIONS.contains(name) && ++expansionDepth > MAX_EXPANSION_DEPTH) {
+      throw Refusals.create(
+          "more than " + MAX_EXPANSION_DEPTH + " nested calls of avg() or generate_series()");
+    }
     readGroup(cursor, name.equals("trim") ? this::readTrimArguments : this::readArguments);
+    expansionDepth = outerDepth;
     if (cursor.accept("filter")) {
       readGroup(
           cursor,

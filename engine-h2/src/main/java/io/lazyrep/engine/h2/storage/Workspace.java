@@ -83,6 +83,14 @@ public final class Workspace {
     return Objects.requireNonNull(CURRENT.get(), "no statement runs on this thread");
   }
 
+  /** As {@link FunctionContext#checkInterruption}, if a statement runs on this thread. */
+  static void checkInterruption() {
+    Workspace workspace = CURRENT.get();
+    if (workspace != null) {
+      workspace.functionContext.checkInterruption();
+    }
+  }
+
   /** Makes H2's tables use this workspace on the calling thread, until {@link #detachThread}. */
   public void attachThread() {
     CURRENT.set(this);

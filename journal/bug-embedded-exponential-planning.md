@@ -1,0 +1,19 @@
+# One nested query stopped all embedded replicas
+
+Found by a model that tested the limits and guards.
+
+**Symptom.** After a query with 18 nested subqueries in `FROM`, every login got `57P03`, despite `statement_timeout`.
+
+**Cause.** H2 plans nested queries in exponential time, without a check for cancellation. Planning and analysis ran on the
+event loop, and the dispatcher sent the statement to the next replica when one was silent.
+
+**Fix.** H2's tokenizer calls the transaction's interruption check, through `InterruptibleKeywordSet`. Planning leaves the
+event loop after 100 ms. On a worker, a cancel request, `statement_timeout` and the heap guard end it. An analysis gives up
+after 1 s, which only makes routing conservative. A limit on the depth was not chosen: views and `WITH` queries nest too.
+
+The translation of `avg` and `generate_series` doubles their arguments, so more than four nested calls get `0A000`.
+
+**Cost (reasoned).** One check for each keyword that H2 parses. Planning is still exponential.
+
+**Tests.** `guards_nested_subqueries_stop_embedded.py`, `OperationsTest.servesOthersDuringExponentialPlanningAndInterruptsIt`
+and the test after it.
