@@ -1,5 +1,7 @@
 package io.lazyrep.engine.h2;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SequenceDefinition;
@@ -22,13 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** Draws the sequence values of one transaction, on the event loop or on a worker. */
 final class SequenceDrawer {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(5);
+  private static final long INTERRUPTION_CHECK_MILLIS = 10;
 
   private final Executor eventLoop;
   private final TransactionSequences sequences;
   private final Map<String, SequenceLease> leasesByCounter = new HashMap<>();
-
-  /** Frees a worker that waits for a lease. Cancelling it would record a stack trace each time. */
-  private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
   SequenceDrawer(Executor eventLoop, TransactionSequences sequences) {
     this.eventLoop = eventLoop;
@@ -48,13 +48,13 @@ final class SequenceDrawer {
     return lease == null ? OptionalLong.empty() : lease.takeValue();
   }
 
-  /** For a worker, which it blocks. */
-  long drawValue(SchemaDefinition.Sequence sequence, @Nullable Long sessionValue) {
+  /** For a worker, which it blocks. {@code interruptionCheck} throws to end the wait. */
+  long drawValue(SchemaDefinition.Sequence sequence, @Nullable Long sessionValue, Runnable interruptionCheck) {
     SequenceLease lease = leasesByCounter.get(sequence.counter());
     OptionalLong value = lease == null ? OptionalLong.empty() : lease.takeValue();
     while (value.isEmpty()) {
       lease =
-          waitForLease(createDefinition(sequence), sessionValue)
+          waitForLease(createDefinition(sequence), sessionValue, interruptionCheck)
               .orElseThrow(
                   () ->
                       new SqlErrorException(
@@ -73,27 +73,29 @@ final class SequenceDrawer {
   /** For the event loop. */
   void close() {
     sequences.close();
-    closed.complete(null);
   }
 
   private Optional<SequenceLease> waitForLease(
-      SequenceDefinition sequence, @Nullable Long sessionValue) {
-    CompletableFuture<Optional<SequenceLease>> result = new CompletableFuture<>();
+      SequenceDefinition sequence, @Nullable Long sessionValue, Runnable interruptionCheck) {
+    BlockingQueue<Optional<SequenceLease>> results = new ArrayBlockingQueue<>(1);
     eventLoop.execute(
-        () ->
-            sequences.lease(
-                sequence, sessionValue, lease -> result.complete(Optional.ofNullable(lease))));
-    closed.thenRun(() -> result.cancel(false));
+        () -> sequences.lease(sequence, sessionValue, lease -> results.add(Optional.ofNullable(lease))));
+    long deadlineNanos = System.nanoTime() + LEASE_TIMEOUT.toNanos();
     try {
-      return result.get(LEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      do {
+        Optional<SequenceLease> result = results.poll(INTERRUPTION_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        if (result != null) {
+          return result;
+        }
+        interruptionCheck.run();
+      } while (System.nanoTime() - deadlineNanos < 0);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       throw new SqlErrorException(SqlError.CANNOT_CONNECT_NOW, "the replica is shutting down");
-    } catch (CancellationException | ExecutionException | TimeoutException exception) {
-      throw new SqlErrorException(
-          SqlError.CANNOT_CONNECT_NOW,
-          "the certifiers granted no sequence values within " + LEASE_TIMEOUT.toMillis() + " ms");
     }
+    throw new SqlErrorException(
+        SqlError.CANNOT_CONNECT_NOW,
+        "the certifiers granted no sequence values within " + LEASE_TIMEOUT.toMillis() + " ms");
   }
 
   private static SequenceDefinition createDefinition(SchemaDefinition.Sequence sequence) {

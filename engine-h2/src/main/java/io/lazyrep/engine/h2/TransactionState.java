@@ -444,7 +444,7 @@ final class TransactionState implements FunctionContext {
     long value =
         isInline
             ? drawer.tryDrawValue(sequence, sessionValue).orElseThrow(WorkerRequiredException::new)
-            : drawer.drawValue(sequence, sessionValue);
+            : drawer.drawValue(sequence, sessionValue, this::checkInterruption);
     changedVariables = new HashMap<>(getVariables());
     changedVariables.put(sequence.counter(), Long.toString(value));
     changedVariables.put(LAST_VALUE_KEY, Long.toString(value));

@@ -153,6 +153,18 @@ class OperationsTest extends EngineTest {
   }
 
   @Test
+  void interruptsTheWaitForASequenceValue() {
+    database.executeSuccessfully("CREATE SEQUENCE s");
+    TestEngine.Client cancelled = database.begin(false);
+    cancelled.claimListener = callback -> cancelled.transaction.cancel();
+    assertThat(cancelled.query("SELECT nextval('s')")).isEqualTo("ERROR 57014");
+    TestEngine.Client timedOut = database.begin(false);
+    timedOut.claimListener = callback -> {};
+    assertThat(timedOut.query("SET statement_timeout = 50; SELECT nextval('s')"))
+        .isEqualTo("ERROR 57014");
+  }
+
+  @Test
   void producesNoOutputWhilePaused() {
     TestEngine.Client client = database.begin(false);
     CompletableFuture<Void> paused = new CompletableFuture<>();

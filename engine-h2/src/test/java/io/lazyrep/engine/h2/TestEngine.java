@@ -203,6 +203,7 @@ final class TestEngine implements AutoCloseable {
     final ByteArrayOutputStream output = new ByteArrayOutputStream();
     EngineTransaction transaction;
     Runnable outputListener = () -> {};
+    Consumer<Consumer<Boolean>> claimListener = callback -> callback.accept(true);
     private CompletableFuture<Reply> reply;
 
     CompletableFuture<Reply> startRun(List<Operation> operations, boolean finish) {
@@ -239,7 +240,7 @@ final class TestEngine implements AutoCloseable {
     @Override
     public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
       assertThat(call).isInstanceOf(LockCall.Claim.class);
-      resultCallback.accept(true);
+      claimListener.accept(resultCallback);
     }
   }
 }
