@@ -12,6 +12,7 @@ event loop after 100 ms. On a worker, a cancel request, `statement_timeout` and 
 after 1 s, which only makes routing conservative. A limit on the depth was not chosen: views and `WITH` queries nest too.
 
 The translation of `avg` and `generate_series` doubles their arguments, so more than four nested calls get `0A000`.
+So do more than four remainders in the `numeric` divisor of another, which is evaluated three times.
 
 **Cost (reasoned).** One check for each keyword that H2 parses. Planning is still exponential.
 

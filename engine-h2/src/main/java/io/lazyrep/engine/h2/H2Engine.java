@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2;
 
-import java.util.function.Function;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
@@ -37,6 +36,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +133,9 @@ public final class H2Engine implements Engine {
   public CompletableFuture<Analysis> analyze(SessionState sessionState, Statement statement) {
     DatabaseState snapshot = getState();
     Function<Boolean, Optional<Analysis>> analyzer =
-        isInline -> TransactionState.analyzeStatement(services, snapshot, sessionState, statement, isInline);
+        isInline ->
+            TransactionState.analyzeStatement(
+                services, snapshot, sessionState, statement, isInline);
     return runOn(Runnable::run, () -> analyzer.apply(true))
         .thenCompose(
             analysis ->

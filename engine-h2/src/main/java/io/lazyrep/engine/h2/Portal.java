@@ -1,15 +1,15 @@
 package io.lazyrep.engine.h2;
 
-import io.lazyrep.engine.h2.types.Refusals;
-import io.lazyrep.engine.h2.storage.Workspace;
-import io.lazyrep.engine.h2.dialect.QueryPlan;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.h2.dialect.CopyPlan;
 import io.lazyrep.engine.h2.dialect.Plan;
+import io.lazyrep.engine.h2.dialect.QueryPlan;
+import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.BinaryFormat;
 import io.lazyrep.engine.h2.types.PgType;
+import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.engine.h2.types.TextInput;
 import io.lazyrep.engine.h2.types.TextOutput;
 import io.lazyrep.pgwire.BackendMessages;

@@ -1,7 +1,5 @@
 package io.lazyrep.engine.h2;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SequenceDefinition;
@@ -13,12 +11,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Draws the sequence values of one transaction, on the event loop or on a worker. */
@@ -49,7 +46,8 @@ final class SequenceDrawer {
   }
 
   /** For a worker, which it blocks. {@code interruptionCheck} throws to end the wait. */
-  long drawValue(SchemaDefinition.Sequence sequence, @Nullable Long sessionValue, Runnable interruptionCheck) {
+  long drawValue(
+      SchemaDefinition.Sequence sequence, @Nullable Long sessionValue, Runnable interruptionCheck) {
     SequenceLease lease = leasesByCounter.get(sequence.counter());
     OptionalLong value = lease == null ? OptionalLong.empty() : lease.takeValue();
     while (value.isEmpty()) {
@@ -79,11 +77,14 @@ final class SequenceDrawer {
       SequenceDefinition sequence, @Nullable Long sessionValue, Runnable interruptionCheck) {
     BlockingQueue<Optional<SequenceLease>> results = new ArrayBlockingQueue<>(1);
     eventLoop.execute(
-        () -> sequences.lease(sequence, sessionValue, lease -> results.add(Optional.ofNullable(lease))));
+        () ->
+            sequences.lease(
+                sequence, sessionValue, lease -> results.add(Optional.ofNullable(lease))));
     long deadlineNanos = System.nanoTime() + LEASE_TIMEOUT.toNanos();
     try {
       do {
-        Optional<SequenceLease> result = results.poll(INTERRUPTION_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        Optional<SequenceLease> result =
+            results.poll(INTERRUPTION_CHECK_MILLIS, TimeUnit.MILLISECONDS);
         if (result != null) {
           return result;
         }

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2;
 
-import java.util.Optional;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Analysis;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -124,16 +124,22 @@ final class TransactionState implements FunctionContext {
 
   /** With {@code isInline}, it returns nothing if the analysis must be repeated on a worker. */
   static Optional<Analysis> analyzeStatement(
-      ExecutionServices services, DatabaseState snapshot, SessionState state, Statement statement, boolean isInline) {
+      ExecutionServices services,
+      DatabaseState snapshot,
+      SessionState state,
+      Statement statement,
+      boolean isInline) {
     TransactionState transaction = new TransactionState(services, state, false, null);
     transaction.workspace = new Workspace(snapshot, transaction, transaction.rowLocks);
     transaction.hasSnapshot = true;
     transaction.setInline(isInline);
     try {
       transaction.changeSetting("statement_timeout", ANALYSIS_TIMEOUT, true);
-      Plan plan = services.heapGuard().runGuarded(transaction, () -> transaction.findPlan(statement));
-      return Optional.of(TableSetAnalyzer.analyzeStatement(
-          transaction.getScope(), DialectCursor.tokenizeBytes(statement.text()), plan));
+      Plan plan =
+          services.heapGuard().runGuarded(transaction, () -> transaction.findPlan(statement));
+      return Optional.of(
+          TableSetAnalyzer.analyzeStatement(
+              transaction.getScope(), DialectCursor.tokenizeBytes(statement.text()), plan));
     } catch (WorkerRequiredException exception) {
       return Optional.empty();
     } catch (SqlErrorException | DbException | StackOverflowError exception) {
@@ -190,7 +196,9 @@ final class TransactionState implements FunctionContext {
   private long computeStatementDeadline() {
     String timeout = settings.findRawValue("statement_timeout");
     long timeoutMillis = timeout == null ? 0 : Parameters.parseMillis(timeout);
-    return timeoutMillis == 0 ? 0 : System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    return timeoutMillis == 0
+        ? 0
+        : System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
   }
 
   /** Runs the plan that {@link #findPlan} has just returned. A failure leaves no effect. */

@@ -1,9 +1,8 @@
 package io.lazyrep.engine.h2;
 
-import io.lazyrep.core.execution.Analysis;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.Statement;
@@ -13,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +88,9 @@ class OperationsTest extends EngineTest {
 
   @Test
   void refusesAPortalWhoseLocksOrNamesChangedAfterItsBind() {
-    assertThat(executePortalAfter(database.begin(false), "SELECT n FROM t FOR UPDATE", "DELETE FROM t"))
+    assertThat(
+            executePortalAfter(
+                database.begin(false), "SELECT n FROM t FOR UPDATE", "DELETE FROM t"))
         .isEqualTo("refused");
     database.executeSuccessfully("CREATE SCHEMA s; CREATE TABLE s.t (n int)");
     assertThat(executePortalAfter(database.begin(false), "SELECT n FROM t", "SET search_path = s"))
@@ -96,7 +98,8 @@ class OperationsTest extends EngineTest {
   }
 
   /** Runs {@code interveningSql} between the Bind and the Execute of {@code query}. */
-  private static String executePortalAfter(TestEngine.Client client, String query, String interveningSql) {
+  private static String executePortalAfter(
+      TestEngine.Client client, String query, String interveningSql) {
     client.run(List.of(bind(Statement.of(query), false, false)), false);
     client.query(interveningSql);
     return client.run(List.of(new Operation.Execute("", 0)), false).formatLastResult();
@@ -108,22 +111,38 @@ class OperationsTest extends EngineTest {
         "CREATE TABLE u (v varchar(5) PRIMARY KEY, x text UNIQUE, c char(3) UNIQUE);"
             + "INSERT INTO u VALUES ('a  ', 'a ', 'a')");
     for (String condition :
-        List.of("v = $1", "NOT (v <> $1)", "v <= $1", "v IN ($1, 'b')", "x <> $1", "c = $1", "$1 = 'a  '",
-            "length($1) = 1", "$1 || 'b' = 'ab'", "v = c")) {
+        List.of(
+            "v = $1",
+            "NOT (v <> $1)",
+            "v <= $1",
+            "c IN ($1, 'b')",
+            "x <> $1",
+            "c = $1",
+            "$1 = 'a  '",
+            "length($1) = 1",
+            "$1 || 'b' = 'ab'",
+            "v = c")) {
       assertThat(runWithBpchar("SELECT count(*) FROM u WHERE " + condition))
           .as(condition)
           .isEqualTo("<2> | 1 | SELECT 1");
     }
     assertThat(runWithBpchar("UPDATE u SET v = $1, x = $1, c = $1 RETURNING *"))
         .isEqualTo("<2> | a,a,a   | UPDATE 1");
-    for (String query : List.of("SELECT $1", "SELECT concat($1, 'b')", "SELECT $1 LIKE 'a'")) {
+    for (String query :
+        List.of(
+            "SELECT $1",
+            "SELECT concat($1, 'b')",
+            "SELECT $1 LIKE 'a'",
+            "SELECT v IN ($1, 'b') FROM u",
+            "SELECT c IN (v, x) FROM u")) {
       assertThat(runWithBpchar(query)).as(query).isEqualTo("refused");
     }
   }
 
   private String runWithBpchar(String sql) {
     return run(
-        bind(new Statement(sql, List.of(1042)), false, false, "a ".getBytes(StandardCharsets.UTF_8)),
+        bind(
+            new Statement(sql, List.of(1042)), false, false, "a ".getBytes(StandardCharsets.UTF_8)),
         new Operation.Execute("", 0));
   }
 
@@ -132,9 +151,12 @@ class OperationsTest extends EngineTest {
     String nested = "SELECT * FROM " + "(SELECT * FROM ".repeat(40) + "t" + ") s".repeat(40);
     String chained =
         IntStream.range(0, 40)
-            .mapToObj(index -> ", w%d AS (SELECT * FROM (SELECT * FROM w%d) s)".formatted(index + 1, index))
+            .mapToObj(
+                index ->
+                    ", w%d AS (SELECT * FROM (SELECT * FROM w%d) s)".formatted(index + 1, index))
             .collect(Collectors.joining("", "WITH w0 AS (" + nested + ")", " SELECT * FROM w40"));
-    for (String sql : List.of(nested, chained, "INSERT INTO t " + nested, "CREATE VIEW v AS " + nested)) {
+    for (String sql :
+        List.of(nested, chained, "INSERT INTO t " + nested, "CREATE VIEW v AS " + nested)) {
       TestEngine.Client client = database.begin(false);
       CompletableFuture<Reply> reply = client.startRun(TestEngine.toQueries(sql), true);
       database.executeSuccessfully("UPDATE t SET n = 1");
@@ -142,12 +164,18 @@ class OperationsTest extends EngineTest {
       assertThat(TestEngine.waitFor(reply).formatLastResult()).isEqualTo("ERROR 57014");
       assertThat(database.execute("SET statement_timeout = 50; " + sql)).isEqualTo("ERROR 57014");
     }
-    assertThat(TestEngine.waitFor(database.callOnLoop(() -> database.engine.analyze(database.sessionState, Statement.of(nested)))))
+    assertThat(
+            TestEngine.waitFor(
+                database.callOnLoop(
+                    () -> database.engine.analyze(database.sessionState, Statement.of(nested)))))
         .isEqualTo(Analysis.UNKNOWN);
   }
 
   @Test
   void refusesAnExponentialTranslation() {
+    assertThat(
+            database.execute("SELECT " + "mod(n, ".repeat(12) + "1.5" + ")".repeat(12) + " FROM t"))
+        .isEqualTo("refused");
     assertThat(database.execute("SELECT " + "avg((SELECT ".repeat(40) + "1" + "))".repeat(40)))
         .isEqualTo("refused");
   }

@@ -61,8 +61,7 @@ public final class ExpressionTranslator {
           "pg_sleep");
   private static final Set<String> CLOCK_WORDS =
       Set.of("current_timestamp", "current_date", "localtimestamp", "transaction_timestamp");
-  static final Set<String> STATEFUL_FUNCTIONS =
-      Set.of("nextval", "set_config", "pg_notify");
+  static final Set<String> STATEFUL_FUNCTIONS = Set.of("nextval", "set_config", "pg_notify");
   private final NameScope scope;
   private final List<Integer> declaredParameterTypes;
   private Workspace.RowLockMode rowLockMode = Workspace.RowLockMode.NONE;

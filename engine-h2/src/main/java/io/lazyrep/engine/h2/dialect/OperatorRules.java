@@ -59,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 /** The operand types that each operator and function accepts. One without a rule is refused. */
 final class OperatorRules {
   private static final String UNDEFINED = TypeResolver.UNDEFINED_FUNCTION;
+  private static final int MAX_REMAINDERS_IN_DIVISOR = 4;
 
   private final TypeResolver types;
   private final boolean isReplaceable;
@@ -189,8 +190,8 @@ final class OperatorRules {
   }
 
   /**
-   * H2 converts each value of a subquery to the type of {@code column}, and looks it up in an index.
-   * It would return a row repeatedly if distinct values of {@code queryType} became equal.
+   * H2 converts each value of a subquery to the type of {@code column}, and looks it up in an
+   * index. It would return a row repeatedly if distinct values of {@code queryType} became equal.
    */
   private void preventInexactLookup(Operand column, int queryType) {
     int columnType = column.getValueType();
@@ -504,6 +505,7 @@ final class OperatorRules {
       }
     }
     if (divisor.getValueType() == Value.NUMERIC) {
+      checkRemainderCount(divisor);
       Expression scaledZero =
           new BinaryOperation(
               BinaryOperation.OpType.MINUS, divisor.getExpression(), divisor.getExpression());
@@ -514,6 +516,21 @@ final class OperatorRules {
       types.castOperand(divisor, Arithmetic.NUMERIC_TYPE);
     } else if (divisor.getValueType() < dividend.getValueType()) {
       types.castOperand(divisor, dividend.getType());
+    }
+  }
+
+  /** A numeric {@code divisor} is evaluated three times, so nested remainders are exponential. */
+  private static void checkRemainderCount(Operand divisor) {
+    List<Object> nodes = new ArrayList<>();
+    SyntaxTreeWalker.visitAll(divisor.getExpression(), nodes::add);
+    if (nodes.stream()
+            .filter(node -> node instanceof MathFunction call && getName(call).equals("mod()"))
+            .count()
+        > MAX_REMAINDERS_IN_DIVISOR) {
+      throw Refusals.create(
+          "more than "
+              + MAX_REMAINDERS_IN_DIVISOR
+              + " remainders in a numeric divisor of mod() or %");
     }
   }
 

@@ -14,7 +14,7 @@ import org.h2.result.SortOrder;
 
 /**
  * Allows a function with side effects only where H2 calls it for the same rows as PostgreSQL, in
- * the same order. H2 evaluates a select list before {@code HAVING}, the sort and the limit.
+ * the same order. H2 evaluates a select list before {@code HAVING}, any sort and the limit.
  */
 final class SideEffectRule {
   private static final Set<String> H2_FUNCTION_NAMES =
@@ -39,15 +39,16 @@ final class SideEffectRule {
         sort == null
             && select.getOffset() == null
             && !select.isGroupQuery()
-            && !select.isWindowQuery()
             && !select.isAnyDistinct();
     if ((isLimited && !stopsAtLimit)
+        || select.isWindowQuery()
         || (Integer) H2Internals.getFieldValue(select, "havingIndex") >= 0) {
       select.getExpressions().forEach(SideEffectRule::refuseCalls);
     } else if (sort != null) {
       // PostgreSQL too evaluates the sort keys before the sort.
       IntStream.range(0, select.getColumnCount())
-          .filter(index -> Arrays.stream(sort.getQueryColumnIndexes()).noneMatch(key -> key == index))
+          .filter(
+              index -> Arrays.stream(sort.getQueryColumnIndexes()).noneMatch(key -> key == index))
           .forEach(index -> refuseCalls(select.getExpressions().get(index)));
     }
   }
@@ -57,9 +58,10 @@ final class SideEffectRule {
         root,
         node -> {
           if (node instanceof JavaFunction function
-              && H2_FUNCTION_NAMES.contains(ScratchDatabase.FUNCTION_SCHEMA + "." + function.getName())) {
+              && H2_FUNCTION_NAMES.contains(
+                  ScratchDatabase.FUNCTION_SCHEMA + "." + function.getName())) {
             throw Refusals.create(
-                "nextval(), set_config() or pg_notify() with this ORDER BY, HAVING, LIMIT or OFFSET",
+                "nextval(), set_config() or pg_notify() with this ORDER BY, HAVING, OVER, LIMIT or OFFSET",
                 "Move that clause to a subquery in FROM.");
           }
         });

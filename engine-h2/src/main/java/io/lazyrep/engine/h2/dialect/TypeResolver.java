@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,6 +118,19 @@ final class TypeResolver {
 
   /** Trailing spaces count in a comparison of {@code char} with {@code text}, and only there. */
   private void resolvePaddedComparison(List<Operand> operands) {
+    Optional<TypeInfo> parameterType =
+        operands.stream().map(Operand::getType).filter(TypeResolver::isUnlimitedChar).findFirst();
+    List<Operand> varchars =
+        operands.stream()
+            .filter(each -> each.getValueType() == Value.VARCHAR && !isText(each))
+            .toList();
+    if (operands.size() > 2
+        && !varchars.isEmpty()
+        && (parameterType.isPresent()
+            || operands.stream().anyMatch(each -> isText(each) && !isUntypedLiteral(each)))) {
+      // PostgreSQL selects one type for the parameters of a list, and one for each column in it.
+      throw createPaddingRefusal();
+    }
     for (Operand operand : operands) {
       if (isUntypedLiteral(operand)) {
         String text = operand.getExpression().getValue(session).getString();
@@ -130,26 +144,12 @@ final class TypeResolver {
             .filter(TypeResolver::isPadded)
             .forEach(padded -> castOperand(padded, TypeInfo.TYPE_VARCHAR));
         return;
-      } else if (isPadded(operand)
-          && operand.getExpression().isConstant()
-          && operands.stream()
-              .anyMatch(
-                  each ->
-                      each.getValueType() == Value.VARCHAR
-                          && StringTypes.isVarchar(each.getExpression()))) {
+      } else if (isPadded(operand) && operand.getExpression().isConstant() && !varchars.isEmpty()) {
         throw createPaddingRefusal();
       }
     }
     // H2 would look up the value, without its trailing spaces, in an index of a varchar column.
-    operands.stream()
-        .map(Operand::getType)
-        .filter(TypeResolver::isUnlimitedChar)
-        .findFirst()
-        .ifPresent(
-            type ->
-                operands.stream()
-                    .filter(each -> each.getValueType() == Value.VARCHAR && !isUntypedLiteral(each))
-                    .forEach(varchar -> castOperand(varchar, type)));
+    parameterType.ifPresent(type -> varchars.forEach(varchar -> castOperand(varchar, type)));
   }
 
   /** Whether {@code type} is that of a parameter that the client has declared as {@code bpchar}. */

@@ -22,7 +22,9 @@ public interface FunctionContext {
   /** Returns the text of {@code to_regclass(name)}. */
   @Nullable String findRelationName(String name);
 
-  /** Throws if the statement was cancelled or is past its deadline, and again at each later call. */
+  /**
+   * Throws if the statement was cancelled or is past its deadline, and again at each later call.
+   */
   void checkInterruption();
 
   void sleep(Duration duration);

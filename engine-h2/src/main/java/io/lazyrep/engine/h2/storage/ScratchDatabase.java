@@ -31,8 +31,9 @@ public final class ScratchDatabase {
 
   /** H2's keywords that PostgreSQL accepts as column names. */
   private static final BitSet NON_KEYWORDS =
-      new InterruptibleKeywordSet(ParserBase.parseNonKeywords(
-          "KEY,VALUE,YEAR,MONTH,DAY,HOUR,MINUTE,SECOND,MINUS,ROWNUM,_ROWID_".split(",", -1)));
+      new InterruptibleKeywordSet(
+          ParserBase.parseNonKeywords(
+              "KEY,VALUE,YEAR,MONTH,DAY,HOUR,MINUTE,SECOND,MINUS,ROWNUM,_ROWID_".split(",", -1)));
 
   private static final AtomicInteger LAST_SESSION_ID = new AtomicInteger(100);
 

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2.storage;
 
-import java.util.function.Supplier;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.writeset.Notification;
@@ -10,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.h2.engine.SessionLocal;
 import org.h2.result.Row;

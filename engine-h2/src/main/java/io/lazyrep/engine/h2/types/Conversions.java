@@ -1,6 +1,5 @@
 package io.lazyrep.engine.h2.types;
 
-import org.h2.value.ValueBigint;
 import io.lazyrep.core.SqlErrorException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -13,8 +12,8 @@ import org.h2.util.JSR310Utils;
 import org.h2.value.DataType;
 import org.h2.value.TypeInfo;
 import org.h2.value.Value;
+import org.h2.value.ValueBigint;
 import org.h2.value.ValueChar;
-import org.h2.value.ValueDouble;
 import org.h2.value.ValueNull;
 import org.h2.value.ValueNumeric;
 import org.h2.value.ValueTime;
@@ -153,7 +152,8 @@ public final class Conversions {
   }
 
   private static SqlErrorException createRangeError(TypeInfo target) {
-    return new SqlErrorException("22003", "value out of range for type " + TypeCategory.formatType(target));
+    return new SqlErrorException(
+        "22003", "value out of range for type " + TypeCategory.formatType(target));
   }
 
   /**
