@@ -47,7 +47,10 @@ public final class ServerMonitor {
     connection.query("SELECT lazyrep_pg_terminate_backend($1::int4, 0)", processId);
   }
 
-  /** Returns the backends that block {@code processIds}, and cancels an autovacuum among them. */
+  /**
+   * Returns the backends that block {@code processIds}, and cancels an autovacuum among them. It
+   * omits the holder of a relation extension lock, which releases that as soon as the page exists.
+   */
   CompletableFuture<List<Integer>> findBlockers(List<Integer> processIds) {
     return connection
         .query(
@@ -56,7 +59,8 @@ public final class ServerMonitor {
                    (SELECT lazyrep_pg_cancel_backend(pid) FROM pg_stat_get_activity(blocker)
                     WHERE backend_type = 'autovacuum worker')
             FROM (SELECT DISTINCT unnest(lazyrep_pg_blocking_pids(waiter)) AS blocker
-                  FROM unnest($1::int4[]) AS waiter) AS blockers
+                  FROM unnest($1::int4[]) AS waiter, pg_stat_get_activity(waiter)
+                  WHERE wait_event_type = 'Lock' AND wait_event <> 'extend') AS blockers
             """,
             processIds.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}")))
         .thenApply(ServerMonitor::readProcessIds)

@@ -323,6 +323,27 @@ class ExecutionTest extends SharedReplica {
     assertThat(transaction.awaitResult().getSqlState()).isEqualTo("57014");
   }
 
+  /** No statement can hold the relation extension lock, so many writers contend for it. */
+  @Test
+  void keepsTransactionsThatExtendATableBesideTheApplier() {
+    session.query("CREATE TABLE extended (payload char(500)) WITH (fillfactor = 10)");
+    String insert = "INSERT INTO extended SELECT 'x' FROM generate_series(1, 1000)";
+    TestSession.Transaction remote = session.begin();
+    remote.query(insert);
+    Writeset writeset = remote.finishWithoutCommit();
+    List<TestSession.Transaction> writers =
+        IntStream.range(0, 3).mapToObj(index -> replica.openSession().begin()).toList();
+
+    for (int round = 0; round < 8; round++) {
+      writers.forEach(writer -> writer.send(TestSession.toQueries(insert), false));
+      replica.commit(writeset, version -> {});
+      writers.forEach(writer -> assertThat(writer.awaitResult().getSqlState()).isEqualTo("ok"));
+    }
+
+    writers.forEach(writer -> writer.call(EngineTransaction::abort));
+    session.query("DROP TABLE extended");
+  }
+
   @Test
   void abortsIdleAndUncancellableBlockersOfTheApplier() {
     session.query(
