@@ -66,8 +66,13 @@ public record ChecksumComparison(
     List<String> lines = describeDifferences();
     failuresByReplica.forEach((id, reason) -> lines.add(id + " was not verified: " + reason));
     uncomparedTables.forEach(
-        table -> lines.add("table " + table + " was not verified: DDL interrupted every attempt"));
+        table ->
+            lines.add(describeObject(table) + " was not verified: DDL interrupted every attempt"));
     return lines;
+  }
+
+  private static String describeObject(String name) {
+    return name.endsWith(TableChecksums.DEFINITION_SUFFIX) ? name : "table " + name;
   }
 
   private Set<String> getTables() {
@@ -87,7 +92,7 @@ public record ChecksumComparison(
                       checksums.getOrDefault(table, "missing"), key -> new ArrayList<>())
                   .add(id));
       if (replicasByChecksum.size() > 1) {
-        lines.add("table " + table + " differs at version " + version + ":");
+        lines.add(describeObject(table) + " differs at version " + version + ":");
         replicasByChecksum.forEach(
             (checksum, ids) -> lines.add("  " + checksum + " on " + String.join(", ", ids)));
       }

@@ -7,6 +7,7 @@ import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,82 @@ class ChecksumSnapshotTest {
 
     changeSecondReplica(script);
     assertThat(PAIR.second.computeChecksums()).isNotEqualTo(PAIR.first.computeChecksums());
+  }
+
+  @Test
+  void everyKindOfObjectChangesTheChecksums() {
+    PAIR.commit(
+        "CREATE TABLE fans (id serial, email text) PARTITION BY LIST (id)",
+        "CREATE TABLE first_fans PARTITION OF fans FOR VALUES IN (1)",
+        "CREATE VIEW emails AS SELECT email FROM fans",
+        "CREATE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE FUNCTION get_fee(int) RETURNS int RETURN (SELECT max(id) FROM fans)",
+        "CREATE AGGREGATE total (int) (sfunc = int4pl, stype = int)",
+        "CREATE TRIGGER skip BEFORE UPDATE ON fans FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+        "CREATE TYPE label AS ENUM ('old')",
+        "CREATE TYPE pair AS (id int)",
+        "CREATE DOMAIN price AS int",
+        "CREATE TEXT SEARCH CONFIGURATION words (COPY = english)");
+    PAIR.commit("CREATE ROLE checksum_clerk");
+    Map<String, String> previous = PAIR.second.computeChecksums();
+    assertThat(previous).isEqualTo(PAIR.first.computeChecksums());
+
+    for (String script :
+        List.of(
+            "CREATE OR REPLACE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+            "CREATE OR REPLACE FUNCTION get_fee(int) RETURNS int RETURN (SELECT min(id) FROM fans)",
+            "ALTER FUNCTION get_fee() SECURITY DEFINER",
+            "REVOKE ALL ON FUNCTION get_fee() FROM PUBLIC",
+            "CREATE OR REPLACE AGGREGATE total (int) (sfunc = int4mi, stype = int)",
+            "CREATE OR REPLACE VIEW emails AS SELECT email FROM fans WHERE id > 0",
+            "ALTER VIEW emails SET (security_invoker)",
+            "CREATE RULE ignored AS ON DELETE TO emails DO INSTEAD NOTHING",
+            "ALTER TABLE first_fans DISABLE TRIGGER skip",
+            "ALTER TABLE fans DETACH PARTITION first_fans",
+            "ALTER SEQUENCE fans_id_seq INCREMENT 2",
+            "ALTER TYPE label ADD VALUE 'new'",
+            "ALTER TYPE pair ADD ATTRIBUTE added int",
+            "ALTER DOMAIN price ADD CHECK (VALUE > 0)",
+            "ALTER DOMAIN price SET DEFAULT 1",
+            "CREATE OPERATOR ### (rightarg = int, function = get_fee)",
+            "CREATE CAST (label AS int) WITH INOUT",
+            "CREATE COLLATION bytes FROM \"C\"",
+            "ALTER TEXT SEARCH CONFIGURATION words DROP MAPPING FOR email",
+            "GRANT CREATE ON SCHEMA public TO checksum_clerk",
+            "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO PUBLIC",
+            "ALTER ROLE checksum_clerk LOGIN",
+            "ALTER ROLE checksum_clerk PASSWORD 'changed'",
+            "ALTER ROLE checksum_clerk SET TimeZone = 'Asia/Tokyo'",
+            "GRANT pg_monitor TO checksum_clerk")) {
+      BackendConnection session = changeSecondReplica(script);
+      PAIR.second.server.getEventLoop().execute(session::close);
+      Map<String, String> current = PAIR.second.computeChecksums();
+      assertThat(current).as(script).isNotEqualTo(previous);
+      previous = current;
+    }
+    PAIR.commit("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
+    PAIR.commit("DROP ROLE checksum_clerk");
+  }
+
+  @Test
+  void rowWhoseTextExceedsOneGigabyteHasAChecksum() {
+    PAIR.commit(
+        "CREATE TYPE note AS (body text, tags name[])",
+        "CREATE TABLE offers (note note, prices numeric[])");
+    // The text of a bit string has eight times its size, and fails before it is built.
+    changeSecondReplica(
+        """
+        ALTER TABLE offers ADD bits varbit;
+        DO $$ DECLARE bits varbit := '0'; BEGIN
+          FOR step IN 1..30 LOOP bits := bits || bits; END LOOP;
+          INSERT INTO offers VALUES (ROW('', '{a,b}'), '{1.0,NULL}', bits);
+        END $$""");
+    String checksum = PAIR.second.computeChecksums().get("public.offers");
+    changeSecondReplica("UPDATE offers SET note.tags = '{b,a}'");
+
+    assertThat(PAIR.second.computeChecksums().get("public.offers"))
+        .startsWith("1:")
+        .isNotEqualTo(checksum);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the checksum of one table in ranges of pages. By default it releases the table's lock
@@ -24,15 +25,21 @@ final class ChecksumScan {
   private static final String LOCK_TABLE =
       "ROLLBACK TO %s; PREPARE lock_table AS SELECT FROM ONLY %s; DEALLOCATE lock_table; SAVEPOINT %s";
 
-  private static final int RANGE_TIMEOUT_MS = 200;
+  static final int RANGE_TIMEOUT_MS = 200;
   private static final int MAX_RANGE_PAGES = 1024;
   private static final BigInteger MODULUS = BigInteger.valueOf(9223372036854775783L);
 
-  /** The sum is independent of row order. The text of a row has names where it stores OIDs. */
+  /** The text of a row has names where it stores OIDs. */
+  private static final String TEXT_HASH = "hashtextextended(textin(record_out(%s)), '0')";
+
+  private static final String BUILD_VALUE_HASH =
+      "SELECT lazyrep_internal.build_fields_hash($1::oid, 't')";
+
+  /** The sum is independent of row order. */
   private static final String RANGE_QUERY =
       """
       SELECT NULL::tid, NULL::xid, textsend(
-        concat(count(*), ' ', coalesce(sum(hashtextextended(textin(record_out(%s)), '0')), '0')))
+        concat(count(*), ' ', coalesce(sum(%s), '0')))
       FROM ONLY %s t WHERE t.ctid >= '(%d,0)'::tid AND t.ctid < '(%d,0)'::tid
       """;
 
@@ -49,12 +56,13 @@ final class ChecksumScan {
       FROM lazyrep_internal.scan_table($1::oid, $3::text)
       """;
 
+  private static final String PROGRAM_LIMIT_EXCEEDED = "54000";
   private static final String UNPOPULATED_VIEW = "55000";
 
   private static final String LOCK_TIMEOUT = "55P03";
 
   /** A statement timeout and a lock timeout. */
-  private static final Set<String> TIMEOUT_STATES = Set.of("57014", LOCK_TIMEOUT);
+  static final Set<String> TIMEOUT_STATES = Set.of("57014", LOCK_TIMEOUT);
 
   private final BackendConnection connection;
   private final Table table;
@@ -64,6 +72,9 @@ final class ChecksumScan {
   private int rangePages = 64;
   private long rowCount;
   private BigInteger hashSum = BigInteger.ZERO;
+
+  /** Replaces {@link #TEXT_HASH} for all rows of a table in which the text of one exceeds 1 GB. */
+  private @Nullable String valueHash;
 
   private ChecksumScan(BackendConnection connection, Table table, boolean holdsLock) {
     this.connection = connection;
@@ -101,7 +112,7 @@ final class ChecksumScan {
             table.oid(),
             table.name().toSql(),
             RANGE_QUERY.formatted(
-                table.selectStoredRow("t"),
+                valueHash != null ? valueHash : TEXT_HASH.formatted(table.selectStoredRow("t")),
                 table.name().toSql(),
                 firstPage,
                 firstPage + rangePages));
@@ -143,8 +154,33 @@ final class ChecksumScan {
       readRange();
     } else if (sqlState.equals(UNPOPULATED_VIEW)) {
       result.complete(Optional.of("unpopulated"));
+    } else if (valueHash == null && exceedsAllocationLimit(sqlState, cause)) {
+      restartWithValueHash();
     } else {
       result.completeExceptionally(cause);
     }
+  }
+
+  private static boolean exceedsAllocationLimit(String sqlState, Throwable cause) {
+    return sqlState.equals(PROGRAM_LIMIT_EXCEEDED)
+        || String.valueOf(cause.getMessage()).contains("invalid memory alloc request size");
+  }
+
+  private void restartWithValueHash() {
+    connection
+        .query(BUILD_VALUE_HASH, table.oid())
+        .thenAccept(
+            expression -> {
+              valueHash = expression.getOnlyRow().getString(0);
+              firstPage = 0;
+              rowCount = 0;
+              hashSum = BigInteger.ZERO;
+              readRange();
+            })
+        .exceptionally(
+            failure -> {
+              result.completeExceptionally(Futures.unwrap(failure));
+              return null;
+            });
   }
 }

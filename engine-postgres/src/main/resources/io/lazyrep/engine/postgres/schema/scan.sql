@@ -147,6 +147,40 @@ LANGUAGE sql AS $$
         'SELECT t.ctid, t.xmax, NULL::bytea FROM ONLY %s t WHERE %s LIMIT 1', table_id::regclass, condition)))
 $$;
 
+-- Returns an SQL expression for a hash of the expression "value". It hashes each element and field
+-- separately, because the text of the whole value can exceed 1 GB. The hash depends on no OID.
+CREATE OR REPLACE FUNCTION lazyrep_internal.build_value_hash(type_id oid, value text) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    type_row pg_type := (SELECT t FROM pg_type t WHERE oid = type_id);
+    element_id oid := coalesce((SELECT rngtypid FROM pg_range WHERE rngmultitypid = type_id),
+        (SELECT oid FROM pg_type WHERE oid = type_row.typelem AND typarray = type_id));
+    content text := value;
+BEGIN
+    IF type_row.typtype = 'd' THEN
+        RETURN lazyrep_internal.build_value_hash(type_row.typbasetype, value);
+    ELSIF type_row.typtype = 'c' THEN
+        content := lazyrep_internal.build_fields_hash(type_row.typrelid, format('(%s)', value));
+    ELSIF element_id IS NOT NULL THEN
+        content := format($sql$%s, (SELECT sum(hashint8extended(%s, ordinal)) FROM (
+            SELECT value, row_number() OVER () AS ordinal FROM (SELECT unnest(%s) AS value) unnested) elements)$sql$,
+            CASE type_row.typtype WHEN 'm' THEN 'NULL' ELSE format('array_dims(%s)', value) END,
+            lazyrep_internal.build_value_hash(element_id, 'elements.value'), value);
+    ELSIF type_id = ANY ('{bit,varbit,bytea,numeric,path,polygon,tsvector}'::regtype[]::oid[]) THEN
+        -- The text of these types can have several times their size.
+        content := format('sha256(%s(%s))', type_row.typsend, value);
+    END IF;
+    RETURN format($sql$hashtextextended(concat(num_nulls(%s), %s) COLLATE "C", '0')$sql$, value, content);
+END $$;
+
+-- Like build_value_hash, for the stored columns of relation_id in the row row_name.
+CREATE OR REPLACE FUNCTION lazyrep_internal.build_fields_hash(relation_id oid, row_name text) RETURNS text
+LANGUAGE sql STABLE AS $$
+    SELECT format($sql$hash_array_extended(ARRAY[%s]::int8[], '0')$sql$, string_agg(
+        lazyrep_internal.build_value_hash(atttypid, format('%s.%I', row_name, attname)), ', ' ORDER BY attnum))
+    FROM pg_attribute WHERE attrelid = relation_id AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'
+$$;
+
 -- Returns a page as the server's buffers hold it, for PageVerifier.java. This is the function of the
 -- contrib module pageinspect, which only a superuser can call. CREATE EXTENSION would show in pg_dump.
 CREATE OR REPLACE FUNCTION lazyrep_internal.read_page(relation_name text, page_number int8)
