@@ -80,20 +80,25 @@ public record BackupDirectory(Path path) {
     LogPosition position = manifest.base();
     for (Iterator<String> names = manifest.logFiles().iterator();
         position.version() < lastVersion; ) {
-      Path file = getLogDirectory().resolve(names.next());
+      String name = names.next();
       List<CommittedWriteset> writesets =
-          RecordFiles.readRecord(file, WritesetList.class).writesets().stream()
-              .filter(writeset -> writeset.version() <= lastVersion)
-              .toList();
+          readLogFile(name).stream().filter(writeset -> writeset.version() <= lastVersion).toList();
       for (CommittedWriteset writeset : writesets) {
         if (!writeset.follows(position)) {
           throw new CommandException(
-              file + " does not continue version " + position.version() + " of this backup");
+              getLogDirectory().resolve(name)
+                  + " does not continue version "
+                  + position.version()
+                  + " of this backup");
         }
         position = writeset.getPosition();
       }
       consumer.accept(writesets);
     }
+  }
+
+  List<CommittedWriteset> readLogFile(String name) throws IOException {
+    return RecordFiles.readRecord(getLogDirectory().resolve(name), WritesetList.class).writesets();
   }
 
   /** Copies the image, if there is one, to {@code engineDirectory}, and checks every block. */

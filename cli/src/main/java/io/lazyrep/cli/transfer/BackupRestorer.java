@@ -5,9 +5,13 @@ import io.lazyrep.cli.node.Roles;
 import io.lazyrep.cli.transfer.BackupDirectory.Manifest;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.schema.DatabaseLocale;
+import io.lazyrep.engine.postgres.schema.LocaleFinder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * Replays a backup up to a version in a staging engine, and seeds a new cluster with the result.
@@ -41,7 +45,8 @@ public final class BackupRestorer {
               "Checking and copying the base image to " + work.path(), work.path())) {
         backup.extractImage(manifest, engineDirectory, cluster);
       }
-      try (StagingEngine engine = new StagingEngine(loop, engineDirectory)) {
+      try (StagingEngine engine =
+          new StagingEngine(loop, applySourceLocale(backup, manifest, cluster), engineDirectory)) {
         engine.start();
         if (!engine.getPosition().equals(manifest.base())) {
           throw new CommandException(
@@ -66,6 +71,25 @@ public final class BackupRestorer {
             version < manifest.end().version());
       }
     }
+  }
+
+  /** Without an image, the staging engine creates the database, which needs the source's locale. */
+  private static ClusterConfig applySourceLocale(
+      BackupDirectory backup, Manifest manifest, ClusterConfig cluster) throws IOException {
+    if (manifest.base().version() > 0
+        || cluster.engine() != EngineKind.POSTGRES
+        || DatabaseLocale.findConfigured(cluster).isPresent()) {
+      return cluster;
+    }
+    LocaleFinder finder = new LocaleFinder();
+    for (String name : manifest.logFiles()) {
+      backup.readLogFile(name).forEach(writeset -> finder.addChanges(writeset.changes()));
+      Optional<DatabaseLocale> locale = finder.getLocale();
+      if (locale.isPresent()) {
+        return locale.get().applyTo(cluster);
+      }
+    }
+    return cluster;
   }
 
   private static void requireEqual(String name, String backupValue, String clusterValue) {
