@@ -1,6 +1,39 @@
 -- Indexes, constraints and partition bounds depend on the order of text, so every replica must have
 -- the same version of each collation that the schema uses.
 
+-- pg_depend has no rows for pinned objects, whose OIDs are below 12000. This searches the definitions
+-- for those pinned collations whose order depends on a library, such as "unicode".
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_used_pinned_collations() RETURNS SETOF oid
+LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    collation_id oid;
+BEGIN
+    FOR collation_id IN SELECT oid FROM pg_collation WHERE oid < '12000' AND collprovider = 'i' LOOP
+        IF EXISTS (SELECT FROM pg_attribute WHERE attrelid >= '16384' AND attcollation = collation_id AND NOT attisdropped)
+            OR EXISTS (SELECT FROM pg_type WHERE oid >= '16384' AND typcollation = collation_id)
+            OR EXISTS (SELECT FROM pg_range WHERE rngcollation = collation_id)
+            OR EXISTS (SELECT FROM pg_partitioned_table WHERE collation_id = ANY (partcollation))
+            OR EXISTS (
+                SELECT FROM (
+                    SELECT oid, conbin FROM pg_constraint
+                    UNION ALL SELECT oid, adbin FROM pg_attrdef
+                    UNION ALL SELECT oid, typdefaultbin FROM pg_type
+                    UNION ALL SELECT indexrelid, indexprs FROM pg_index
+                    UNION ALL SELECT indexrelid, indpred FROM pg_index
+                    UNION ALL SELECT partrelid, partexprs FROM pg_partitioned_table
+                    UNION ALL SELECT oid, ev_action FROM pg_rewrite
+                    UNION ALL SELECT oid, ev_qual FROM pg_rewrite
+                    UNION ALL SELECT oid, polqual FROM pg_policy
+                    UNION ALL SELECT oid, polwithcheck FROM pg_policy
+                    UNION ALL SELECT oid, tgqual FROM pg_trigger WHERE NOT tgisinternal
+                    UNION ALL SELECT oid, prosqlbody FROM pg_proc) trees (object_id, tree)
+                WHERE object_id >= '16384' AND strpos(tree::text, concat(' :collOid ', collation_id, ' ')) > 0)
+        THEN
+            RETURN NEXT collation_id;
+        END IF;
+    END LOOP;
+END $$;
+
 CREATE OR REPLACE VIEW lazyrep_internal.used_collations AS
     SELECT 'the default collation' AS name,
         format('ALTER DATABASE %I REFRESH COLLATION VERSION', datname) AS refresh_statement,
@@ -12,7 +45,8 @@ CREATE OR REPLACE VIEW lazyrep_internal.used_collations AS
         format('ALTER COLLATION %s REFRESH VERSION', qualified_name),
         collversion, pg_collation_actual_version(oid)
     FROM pg_collation, format('%s.%I', collnamespace::regnamespace, collname) qualified_name
-    WHERE oid IN (SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass)
+    WHERE oid IN (SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass
+            UNION ALL SELECT lazyrep_internal.list_used_pinned_collations())
         AND NOT pg_is_other_temp_schema(collnamespace) AND collprovider <> 'd';
 
 -- The value of postgres.collation that describes this database. The column's name varies by release.
