@@ -73,6 +73,31 @@ class PostgresCornerCasesTest {
   }
 
   @Test
+  void logsTheIndexThatClusterNames() throws SQLException {
+    execute(
+        first,
+        """
+        CREATE TABLE ordered (id int PRIMARY KEY); CREATE INDEX "by $$" ON ordered (id DESC);
+        CREATE TABLE ordered_root (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE ordered_leaf PARTITION OF ordered_root DEFAULT""");
+    String query =
+        "SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisclustered AND indrelid = 'ordered'::regclass";
+    execute(first, "CLUSTER (VERBOSE false) public.ordered USING \"by $$\"");
+    assertOnBothReplicas(query, "by $$");
+    execute(
+        first,
+        "BEGIN; INSERT INTO ordered VALUES (1); CLUSTER ordered_pkey ON ordered; INSERT INTO ordered VALUES (2); COMMIT");
+    assertOnBothReplicas(query, "ordered_pkey");
+    execute(first, "BEGIN; SAVEPOINT s; CLUSTER ordered USING \"by $$\"; ROLLBACK");
+    assertOnBothReplicas(query, "ordered_pkey");
+    assertOnBothReplicas("SELECT id FROM ordered ORDER BY id", "1", "2");
+    execute(first, "CLUSTER ordered_root USING ordered_root_pkey");
+    execute(first, "CREATE TEMP TABLE ordered_copy (id int PRIMARY KEY)");
+    execute(first, "CLUSTER ordered_copy USING ordered_copy_pkey");
+    execute(first, "CLUSTER ordered_copy");
+  }
+
+  @Test
   void refusesWritesWhileAUniqueIndexIsInvalid() throws SQLException {
     execute(
         first,

@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.dispatcher.statement.ClusteredIndex;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
@@ -147,11 +148,25 @@ final class StatementRunner {
     if (statement.readsClientData()) {
       pipeline.runBatch();
     } else if (statement.kind() == StatementKind.MAINTENANCE) {
-      pipeline.addMaintenance(statement.statement());
-      if (pipeline.hasSingleStatement()) {
-        // VACUUM commits at once, so that the rest of a pipeline is a transaction of its own.
-        pipeline.commit(() -> {});
-      }
+      finishMaintenance(statement);
+    }
+  }
+
+  private void finishMaintenance(ParsedStatement statement) {
+    pipeline.addMaintenance(statement.statement());
+    // The embedded engine, which has no homes, ignores CLUSTER.
+    ParsedStatement ddl =
+        cluster.homes().isEnabled() ? ClusteredIndex.createDdl(statement.statement()) : null;
+    if (pipeline.hasSingleStatement()) {
+      // VACUUM commits at once, so that the rest of a pipeline is a transaction of its own.
+      pipeline.commit(
+          () -> {
+            if (ddl != null) {
+              pipeline.runHidden(ddl, () -> pipeline.commit(() -> {}));
+            }
+          });
+    } else if (ddl != null) {
+      pipeline.runBatch(() -> pipeline.runHidden(ddl, () -> {}));
     }
   }
 

@@ -1,0 +1,15 @@
+# The index that CLUSTER chose was not in the log
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** After a restore, `CLUSTER seats` got 42704.
+
+**Cause.** `CLUSTER ... USING` changes `pg_index`, and bypasses the log.
+
+**Fix.** The dispatcher follows it with a hidden `ALTER TABLE ... CLUSTER ON` (`ClusteredIndex`).
+
+**Not covered.** A read-only transaction, or a role with only `MAINTAIN`, cannot run that DDL.
+
+**Cost.** The statement is now also a schema change.
+
+**Tests.** `operator_restore_loses_clustered_index.py`. `PostgresCornerCasesTest` checks that the other forms still work.
