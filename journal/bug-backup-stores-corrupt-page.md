@@ -23,8 +23,10 @@ rows. It missed indexes, and planned a client's index expressions as the superus
 A model that retested this fix found two more losses: a lost write that leaves an older valid page on disk while the
 newer one is cached, and a zeroed index page that is not cached. The LSN comparison and `amcheck` cover them.
 
-**Not covered.** Files without a checksum, such as `pg_xact`, and two faults of an uncached index page: a lost write,
-and zeros in an index that is no B-tree (`durability_backup_stores_zeroed_gist_page.py`). They
+For GiST, GIN, SP-GiST, BRIN and hash indexes, `IndexLinks` reads the links in the index's pages, and none may lead to a page
+of zeros (`durability_backup_stores_zeroed_gist_page.py`). It runs only for an index that has such a page.
+
+**Not covered.** Files without a checksum, such as `pg_xact`, and a lost write of an uncached index page. They
 need a server that starts on the copy, and certifiers have none. The only replica of
 a cluster has no witness, so a zeroed page that is not cached passes there.
 

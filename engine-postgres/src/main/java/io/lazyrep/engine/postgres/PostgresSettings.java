@@ -32,6 +32,14 @@ public final class PostgresSettings {
           "The write-ahead log size that starts a checkpoint. It bounds crash recovery. Each replica"
               + " uses a random 70 to 100% of it, so that they checkpoint at different times.");
 
+  public static final Setting<Integer> MAX_BACKUP_WAL_MB =
+      Setting.ofInt(
+          "postgres.max_backup_wal_mb",
+          1 << 20,
+          64,
+          "The write-ahead log that a replica retains for a base backup or a peer's rebuild. The copy"
+              + " fails above this size, or once that log is larger than the remaining free disk space.");
+
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt(
           "postgres.max_connections",
@@ -153,6 +161,7 @@ public final class PostgresSettings {
           BIN_DIRECTORY,
           SHARED_BUFFERS_MB,
           MAX_WAL_SIZE_MB,
+          MAX_BACKUP_WAL_MB,
           MAX_CONNECTIONS,
           ACTIVE_CONNECTIONS,
           MAX_APPLY_LANES,

@@ -17,7 +17,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -60,11 +59,13 @@ final class PageVerifier {
       FROM lazyrep_internal.list_buffers() WHERE fork_number = '0'
       GROUP BY database_id, file_node, page_number / $1::int8""";
 
-  private static final String CHECK_BTREE =
+  /** Checks a B-tree. Returns the access method and the page count of any valid index. */
+  private static final String CHECK_INDEX =
       """
-      SELECT lazyrep_internal.check_btree(c.oid::regclass)
+      SELECT concat(amname), coalesce(pg_relation_size(c.oid::regclass), '0') / $3::int8,
+        CASE WHEN amname = 'btree' THEN lazyrep_internal.check_btree(c.oid::regclass) END
       FROM pg_class c JOIN pg_index ON indexrelid = c.oid JOIN pg_am a ON a.oid = relam
-      WHERE c.oid = pg_filenode_relation('0', $1::oid)::oid AND amname = 'btree' AND indisvalid
+      WHERE c.oid = pg_filenode_relation('0', $1::oid)::oid AND indisvalid
         AND pg_relation_filepath(c.oid::regclass) = $2::text""";
 
   private static final String INDEX_CORRUPTED = "XX002";
@@ -153,16 +154,28 @@ final class PageVerifier {
   /**
    * A page of zeros has no checksum, and is valid if it is new. Fails with {@link
    * EngineCorruptionException} if the server has content in such a page that the WAL does not
-   * restore, or if a B-tree refers to it.
+   * restore, or if an index refers to it.
    */
-  synchronized CompletableFuture<Void> checkZeroPages() {
+  synchronized CompletableFuture<Void> checkZeroPages(DiskQueue disk) {
     Map<RelationFile, BitSet> pageNumbers = Map.copyOf(zeroPageNumbers);
     zeroPageNumbers.clear();
     return Futures.forEachInOrder(
-        pageNumbers.entrySet(), entry -> checkRelation(entry.getKey(), entry.getValue()));
+        pageNumbers.entrySet(), entry -> checkRelation(entry.getKey(), entry.getValue(), disk));
   }
 
-  private CompletableFuture<Void> checkRelation(RelationFile file, BitSet pageNumbers) {
+  /** A crash can leave an unused page of zeros in an intact index. */
+  private CompletableFuture<Void> checkRelation(
+      RelationFile file, BitSet pageNumbers, DiskQueue disk) {
+    return findUninitializedPages(file, pageNumbers)
+        .thenCompose(
+            uninitialized ->
+                uninitialized.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : checkIndex(file, uninitialized, disk));
+  }
+
+  /** Returns those of {@code pageNumbers} that have only zeros for the server too. */
+  private CompletableFuture<BitSet> findUninitializedPages(RelationFile file, BitSet pageNumbers) {
     Map<Integer, String> arrays =
         pageNumbers.stream()
             .boxed()
@@ -170,7 +183,7 @@ final class PageVerifier {
                 Collectors.groupingBy(
                     number -> number / MAX_QUERY_PAGES,
                     Collectors.mapping(String::valueOf, Collectors.joining(",", "{", "}"))));
-    AtomicBoolean hasUninitializedPage = new AtomicBoolean();
+    BitSet uninitialized = new BitSet();
     return Futures.forEachInOrder(
             arrays.values(),
             array ->
@@ -180,21 +193,59 @@ final class PageVerifier {
                           for (Row page : pages.rows()) {
                             requireNewPage(file, page);
                             if (parseLsn(page.getBytes(1)) == 0) {
-                              hasUninitializedPage.set(true);
+                              uninitialized.set(Math.toIntExact(page.getLong(0)));
                             }
                           }
                         }))
-        .thenCompose(
-            checked ->
-                hasUninitializedPage.get()
-                    ? checkBtree(file)
-                    : CompletableFuture.completedFuture(null));
+        .thenApply(checked -> uninitialized);
   }
 
-  /** A crash can leave an unused page of zeros in an intact index. Ignores other relations. */
-  private CompletableFuture<Void> checkBtree(RelationFile file) {
-    return queryRelation(() -> connection.query(CHECK_BTREE, file.fileNode(), file.path()), 1)
-        .thenRun(() -> {});
+  /** Ignores other relations than indexes. */
+  private CompletableFuture<Void> checkIndex(
+      RelationFile file, BitSet uninitialized, DiskQueue disk) {
+    return queryRelation(
+            () -> connection.query(CHECK_INDEX, file.fileNode(), file.path(), pageBytes), 1)
+        .thenCompose(index -> disk.supply(() -> findLinkedPages(file, index, uninitialized)))
+        // The server can have started to use a page during the search.
+        .thenCompose(linked -> findUninitializedPages(file, linked))
+        .thenAccept(
+            corrupt -> {
+              if (!corrupt.isEmpty()) {
+                throw new EngineCorruptionException(
+                    "index %s refers to block %d, which has only zeros"
+                        .formatted(file.path(), corrupt.nextSetBit(0)));
+              }
+            });
+  }
+
+  /**
+   * Returns those of {@code pageNumbers} that are in use. {@code index} is from {@link
+   * #CHECK_INDEX}.
+   */
+  private BitSet findLinkedPages(RelationFile file, QueryResult index, BitSet pageNumbers)
+      throws IOException {
+    BitSet linked = new BitSet();
+    if (index.rows().isEmpty() || index.getOnlyRow().getString(0).equals("btree")) {
+      return linked;
+    }
+    String accessMethod = index.getOnlyRow().getString(0);
+    // The metapage of a hash index describes all other pages.
+    long pageCount = accessMethod.equals("hash") ? 1 : index.getOnlyRow().getLong(1);
+    linked.set(0);
+    for (long pageNumber = 0; pageNumber < pageCount; pageNumber++) {
+      IndexLinks.readLinks(accessMethod, readPage(file, pageNumber), linked::set);
+    }
+    linked.and(pageNumbers);
+    return linked;
+  }
+
+  /** Returns zeros if the file has been truncated. */
+  private byte[] readPage(RelationFile file, long pageNumber) throws IOException {
+    long segmentIndex = pageNumber / segmentPages;
+    String path =
+        PostgresServer.DATA + "/" + file.path() + (segmentIndex == 0 ? "" : "." + segmentIndex);
+    return Arrays.copyOf(
+        readRange(path, pageNumber % segmentPages * pageBytes, pageBytes), pageBytes);
   }
 
   /**
@@ -228,11 +279,7 @@ final class PageVerifier {
     if (cachedLsn > startLsn) {
       return;
     }
-    long segmentIndex = pageNumber / segmentPages;
-    String path =
-        PostgresServer.DATA + "/" + file.path() + (segmentIndex == 0 ? "" : "." + segmentIndex);
-    long offset = pageNumber % segmentPages * pageBytes;
-    long storedLsn = parseLsn(Arrays.copyOf(readRange(path, offset, pageBytes), Long.BYTES));
+    long storedLsn = parseLsn(readPage(file, pageNumber));
     // The LSN is 0 after a concurrent truncation, and for a page that checkZeroPages covers.
     if (storedLsn != 0 && storedLsn < cachedLsn) {
       throw new EngineCorruptionException(

@@ -31,17 +31,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The data files are read while they change, and the WAL from the start of the backup repairs
  * them during the first start. That WAL is cut off at the captured position, so recovery ends at
- * exactly the captured version, and apply waits only for one query. A temporary replication slot
- * retains the WAL until the connection closes. The checksums of the pages, the control file and the
- * WAL are verified.
+ * exactly the captured version, and apply waits only for one query. A {@link WalReservation}
+ * retains the WAL. The checksums of the pages, the control file and the WAL are verified.
  */
 public final class PostgresImage implements EngineImage {
   private static final String DATA = PostgresServer.DATA + "/";
   private static final String WAL = DATA + "pg_wal/";
   private static final String CONTROL_FILE = DATA + "global/pg_control";
-
-  private static final String RESERVE_WAL =
-      "SELECT pg_create_physical_replication_slot('lazyrep_image_' || pg_backend_pid(), true, true)";
 
   /** The file name of a position at a segment boundary depends on the release, so add one byte. */
   private static final String LIST_SEGMENTS =
@@ -56,6 +52,7 @@ public final class PostgresImage implements EngineImage {
   private final Path directory;
   private final DiskQueue disk;
   private final BackendConnection connection;
+  private final WalReservation reservation;
   private final Map<String, byte[]> memoryFiles = new ConcurrentHashMap<>();
 
   /** How much of each WAL segment precedes the captured position. */
@@ -66,24 +63,37 @@ public final class PostgresImage implements EngineImage {
   private long startLsn;
   private long capturedLsn;
 
-  private PostgresImage(Path directory, DiskQueue disk, BackendConnection connection) {
+  private PostgresImage(
+      Path directory, DiskQueue disk, BackendConnection connection, WalReservation reservation) {
     this.directory = directory;
     this.disk = disk;
     this.connection = connection;
+    this.reservation = reservation;
   }
 
-  /** {@code directory} is the engine's. */
+  /**
+   * {@code directory} is the engine's. The image fails once its WAL exceeds {@code maxWalBytes}.
+   */
   public static CompletableFuture<EngineImage> open(
-      Connector connector, Path directory, DiskQueue disk) {
-    return connector
-        .connectAsSuperuser(Map.of("jit", "off"))
-        .thenCompose(connection -> new PostgresImage(directory, disk, connection).startBackup());
+      Connector connector, Path directory, DiskQueue disk, long maxWalBytes) {
+    return WalReservation.reserveWal(connector, directory.resolve(WAL), maxWalBytes)
+        .thenCompose(
+            reservation ->
+                connector
+                    .connectAsSuperuser(Map.of("jit", "off"))
+                    .whenComplete(
+                        (connection, failure) -> {
+                          if (failure != null) {
+                            reservation.close();
+                          }
+                        })
+                    .thenApply(
+                        connection -> new PostgresImage(directory, disk, connection, reservation)))
+        .thenCompose(PostgresImage::startBackup);
   }
 
   private CompletableFuture<EngineImage> startBackup() {
-    return connection
-        .query(RESERVE_WAL)
-        .thenCompose(ignored -> queryLsn("pg_backup_start('lazyrep', fast => true)"))
+    return queryLsn("pg_backup_start('lazyrep', fast => true)")
         .thenCompose(
             lsn -> {
               startLsn = lsn;
@@ -117,7 +127,7 @@ public final class PostgresImage implements EngineImage {
     PageVerifier verifier = Objects.requireNonNull(pages);
     return verifier
         .checkCachedPages(disk)
-        .thenCompose(checked -> verifier.checkZeroPages())
+        .thenCompose(checked -> verifier.checkZeroPages(disk))
         .thenCompose(
             checked -> disk.perform(() -> memoryFiles.put(CONTROL_FILE, readControlFile())))
         .thenCompose(
@@ -228,6 +238,7 @@ public final class PostgresImage implements EngineImage {
 
   @Override
   public byte[] readRange(String path, long offset, int length) throws IOException {
+    reservation.requireRetained();
     byte[] content = memoryFiles.get(path);
     if (content != null) {
       return Arrays.copyOfRange(content, (int) offset, (int) offset + length);
@@ -267,6 +278,7 @@ public final class PostgresImage implements EngineImage {
 
   @Override
   public void close() {
+    reservation.close();
     connection.close();
   }
 }

@@ -18,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -82,7 +83,10 @@ class PostgresImageTest {
         server.await(
             () ->
                 PostgresImage.open(
-                    connector, directory, new DiskQueue(Runnable::run, server.getEventLoop())));
+                    connector,
+                    directory,
+                    new DiskQueue(Runnable::run, server.getEventLoop()),
+                    Long.MAX_VALUE));
   }
 
   @AfterEach
@@ -154,6 +158,52 @@ class PostgresImageTest {
     reopenImage();
 
     assertThat(copyImage()).extracting(ImageFile::path).contains("data/backup_label");
+  }
+
+  /** The index gets a copy of its file, of which the server has cached no page. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "gist (int4range(id, id + 1))",
+        "gin ((ARRAY[id % 2000, -1]))",
+        "spgist (int4range(id, id + 1))",
+        "brin (id, (id + 1), (md5(id::text))) WITH (pages_per_range = 1)",
+        "hash ((id % 2000))"
+      })
+  void refusesOnlyUsedPagesOfZerosInOtherIndexes(String definition) throws IOException {
+    executeScript("CREATE INDEX other ON seats USING " + definition);
+    executeScript("INSERT INTO seats SELECT generate_series(1001, 30000)");
+    if (!definition.startsWith("hash")) {
+      // Only a new index has no free pages, and only a grown hash index has unused buckets.
+      executeScript("REINDEX INDEX other");
+    }
+    executeScript("CHECKPOINT");
+    byte[] content =
+        Files.readAllBytes(directory.resolve("data").resolve(getRelationPath("other")));
+    int pageCount = content.length / PAGE_BYTES;
+    replaceIndexFile("other", Arrays.copyOf(content, content.length + PAGE_BYTES));
+    assertThat(copyImage()).extracting(ImageFile::path).contains("data/backup_label");
+
+    for (int pageNumber : new int[] {0, 1, pageCount / 2}) {
+      byte[] corrupt = content.clone();
+      Arrays.fill(corrupt, pageNumber * PAGE_BYTES, (pageNumber + 1) * PAGE_BYTES, (byte) 0);
+      replaceIndexFile("other", corrupt);
+
+      assertThatThrownBy(this::copyImage)
+          .isInstanceOf(EngineCorruptionException.class)
+          .hasMessageContaining("refers to block " + pageNumber + ",");
+    }
+  }
+
+  private void replaceIndexFile(String index, byte[] content) throws IOException {
+    Path oldFile = directory.resolve("data").resolve(getRelationPath(index));
+    long fileNode = Long.parseLong(oldFile.getFileName().toString()) + 1_000_000;
+    Files.setOwner(
+        Files.write(oldFile.resolveSibling(Long.toString(fileNode)), content),
+        Files.getOwner(oldFile));
+    executeScript(
+        "UPDATE pg_class SET relfilenode = %d WHERE relname = '%s'".formatted(fileNode, index));
+    reopenImage();
   }
 
   @Test
