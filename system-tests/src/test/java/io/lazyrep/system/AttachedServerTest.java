@@ -53,13 +53,24 @@ class AttachedServerTest {
           .contains(REPLICA_ID + " was not verified: it is recovering")
           .doesNotContain("replica-1 was not verified");
       try {
-        startServer(cluster, "-c fsync=off -c max_connections=20");
+        startServer(
+            cluster,
+            "-c fsync=off -c max_connections=20 -c zero_damaged_pages=on"
+                + " -c restart_after_crash=on -c pg_trgm.similarity_threshold=0.9");
+        waitForDetail(cluster, "zero_damaged_pages is \"on\", expected its default");
+        waitForDetail(cluster, "restart_after_crash is \"on\", expected \"off\"");
+        waitForDetail(cluster, "pg_trgm.similarity_threshold is \"0.9\", expected its default");
         waitForDetail(cluster, "fsync is \"off\", expected \"on\"");
         waitForDetail(cluster, "max_connections is 20, expected at least 240");
 
         controlServer(cluster, "stop").requireSuccess();
-        startServer(cluster, "");
+        startServer(cluster, "-c work_mem=8MB -c shared_preload_libraries=pg_stat_statements");
         assertReplicaServes(cluster, "2");
+
+        reloadServer(cluster, "plpgsql.variable_conflict = use_column\n");
+        waitForDetail(cluster, "plpgsql.variable_conflict is \"use_column\", expected its default");
+        reloadServer(cluster, "log_lock_waits = on\n");
+        cluster.waitUntilUp();
         Long serverId = getReplica(cluster).status().enginePid();
         cluster.getProcess(REPLICA_ID).destroyForcibly();
         cluster.waitUntil("the agent has exited", () -> getReplica(cluster).pid() == null);
@@ -112,6 +123,12 @@ class AttachedServerTest {
             "--options=-c config_file=%s -c unix_socket_directories=%s %s"
                 .formatted(node.resolve("postgresql.conf.sample"), engine, options))
         .requireSuccess();
+  }
+
+  private static void reloadServer(TestCluster cluster, String settings) throws IOException {
+    Files.writeString(
+        cluster.getDataDirectory(REPLICA_ID).resolve("engine/data/postgresql.auto.conf"), settings);
+    controlServer(cluster, "reload").requireSuccess();
   }
 
   private static ProgramResult controlServer(TestCluster cluster, String... arguments)

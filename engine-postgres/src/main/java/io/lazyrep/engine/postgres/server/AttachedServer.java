@@ -9,10 +9,10 @@ import io.lazyrep.sql.SqlText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +22,20 @@ import org.jspecify.annotations.Nullable;
 public final class AttachedServer implements DatabaseServer {
   private static final String VERSION_FILE = "PG_VERSION";
   private static final int TERMINATION_TIMEOUT_MS = 5000;
+
+  /** pg_settings omits the parameters of libraries that are not loaded, and custom ones. */
+  private static final String LIST_PARAMETERS =
+      """
+      SELECT concat_ws('|', lower(name), is_changed, category, translate(setting, E'\\r\\n', '  ')) FROM (
+        SELECT name, setting, category, setting IS DISTINCT FROM coalesce(boot_val, '')
+          AND source IN ('configuration file', 'command line', 'environment variable') AS is_changed
+        FROM pg_settings
+        UNION ALL
+        SELECT name, current_setting(name, true), '', true FROM (
+          SELECT name FROM pg_file_settings
+          UNION SELECT (regexp_matches(pg_read_file('postmaster.opts'), '"(?:--|-c ?)?([\\w.]+)=', 'g'))[1]) names
+        WHERE name LIKE '%.%' AND current_setting(name, true) <> ''
+          AND lower(name) NOT IN (SELECT lower(name) FROM pg_settings)) parameters""";
 
   private final ClusterConfig cluster;
   private final Path directory;
@@ -57,6 +71,21 @@ public final class AttachedServer implements DatabaseServer {
               + server.socketDirectory()
               + "\"");
     }
+    checkSettings(server);
+    endEarlierSessions(server);
+    processId = server.processId();
+    return server.getSocket();
+  }
+
+  /** Repeats the check of {@link #start}, unless the server has stopped. Blocks. */
+  void checkSettings() throws IOException {
+    Optional<PostmasterFile> server = PostmasterFile.read(data);
+    if (server.isPresent()) {
+      checkSettings(server.get());
+    }
+  }
+
+  private void checkSettings(PostmasterFile server) throws IOException {
     List<String> problems =
         ServerConfiguration.listProblems(cluster, fetchSettings(server), server.socketDirectory());
     if (!Files.isWritable(Path.of(server.socketDirectory()))) {
@@ -67,9 +96,6 @@ public final class AttachedServer implements DatabaseServer {
       throw new EngineUnavailableException(
           "correct the settings of PostgreSQL: " + String.join("; ", problems));
     }
-    endEarlierSessions(server);
-    processId = server.processId();
-    return server.getSocket();
   }
 
   /** Throws while the server runs. Without its version file, it cannot start on the old data. */
@@ -99,12 +125,17 @@ public final class AttachedServer implements DatabaseServer {
     }
   }
 
-  private Map<String, String> fetchSettings(PostmasterFile server) throws IOException {
-    Map<String, String> settings = new HashMap<>();
-    for (String line :
-        runQuery(server, "SELECT name || '=' || setting FROM pg_settings").lines().toList()) {
-      String[] parts = line.split("=", 2);
-      settings.put(parts[0].toLowerCase(Locale.ROOT), parts[parts.length - 1]);
+  private Map<String, ServerConfiguration.Parameter> fetchSettings(PostmasterFile server)
+      throws IOException {
+    Map<String, ServerConfiguration.Parameter> settings = new TreeMap<>();
+    for (String line : runQuery(server, LIST_PARAMETERS).lines().toList()) {
+      String[] fields = line.split("\\|", 4);
+      // The output includes the server's notices.
+      if (fields.length == 4) {
+        settings.put(
+            fields[0],
+            new ServerConfiguration.Parameter(fields[3], fields[2], fields[1].equals("t")));
+      }
     }
     return settings;
   }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -114,13 +115,27 @@ public final class PostgresServer implements DatabaseServer {
   ServerAccount prepareData() throws IOException, InterruptedException {
     Files.createDirectories(directory);
     ServerAccount account = ServerAccount.select(directory);
-    account.grantOwnership(directory);
     Path data = directory.resolve(DATA);
+    if (Files.exists(data.resolve("backup_label"))) {
+      resetConfiguration(data);
+    }
+    account.grantOwnership(directory);
     if (!Files.exists(data.resolve("PG_VERSION"))) {
       initialize(PostgresInstallation.locate(cluster), account);
     }
     Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
     return account;
+  }
+
+  /** An image has the files of its source, whose settings apply only to that server and machine. */
+  private static void resetConfiguration(Path data) throws IOException {
+    for (Map.Entry<String, String> entry : ServerConfiguration.createDefaultFiles().entrySet()) {
+      Path file = data.resolve(entry.getKey());
+      byte[] content = entry.getValue().getBytes(StandardCharsets.UTF_8);
+      if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {
+        RecordFiles.syncPath(Files.write(file, content));
+      }
+    }
   }
 
   @Override

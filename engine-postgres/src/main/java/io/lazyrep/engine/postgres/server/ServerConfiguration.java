@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * The server parameters, which are passed on the command line so that no file can override them.
@@ -22,6 +24,7 @@ final class ServerConfiguration {
           "listen_addresses",
           "unix_socket_permissions",
           "fsync",
+          "restart_after_crash",
           "max_prepared_transactions",
           "default_transaction_isolation",
           "default_transaction_read_only",
@@ -52,23 +55,77 @@ final class ServerConfiguration {
   /** Each open image holds one slot, and a closed one may take a moment to release it. */
   private static final int MIN_REPLICATION_SLOTS = 8;
 
+  /** The categories of pg_settings in which the operator of an attached server chooses values. */
+  private static final Pattern OPERATOR_CATEGORY =
+      Pattern.compile(
+          "(Autovacuum|Vacuuming|Connections and Authentication|File Locations|Lock Management"
+              + "|Query Tuning|Replication|Reporting and Logging|Resource Usage|Statistics"
+              + "|Write-Ahead Log).*");
+
+  /** The parameters in an {@link #OPERATOR_CATEGORY} that decide what a transaction stores. */
+  private static final Set<String> STORAGE_PARAMETERS =
+      Set.of("password_encryption", "scram_iterations");
+
+  /** The parameters of other categories that change no result. */
+  private static final Pattern OPERATOR_PARAMETER =
+      Pattern.compile(
+          "(pg_stat_statements|auto_explain|pg_prewarm)\\..*|allow_alter_system"
+              + "|recovery_init_sync_method|synchronize_seqscans|gin_pending_list_limit"
+              + "|vacuum_\\w+_age|lazyrep_internal\\.accepts_collation_versions");
+
+  /** A list of libraries that change no result. */
+  private static final Pattern OPERATOR_LIBRARIES =
+      Pattern.compile("(pg_stat_statements|auto_explain|pg_prewarm|\\$libdir/|[\\s,\"])*");
+
+  /** The defaults that the server assigns at its start, which differ from {@code boot_val}. */
+  private static final Map<String, String> STARTUP_DEFAULTS =
+      Map.of("timezone_abbreviations", "Default", "client_encoding", "UTF8");
+
+  /** The applier must be able to read every value that the origin of a writeset has read. */
+  private static final int MIN_STACK_DEPTH_KB = 2048;
+
+  /**
+   * A parameter of a running server.
+   *
+   * @param category empty if the parameter's library is not loaded
+   * @param isChanged whether the configuration gives it another value than its {@code boot_val}
+   */
+  record Parameter(String value, String category, boolean isChanged) {}
+
   private ServerConfiguration() {}
 
   /** Returns a configuration file with which an attached server behaves like the agent's own. */
   static String formatSample(ClusterConfig cluster) {
     Map<String, String> parameters = createParameters(cluster);
     parameters.putAll(ASSUMED_DEFAULTS);
-    StringBuilder text =
-        new StringBuilder(
-            "# Written at each start of the agent. Edit a copy, and add unix_socket_directories to it.\n");
+    return "# Written at each start of the agent. Edit a copy, and add unix_socket_directories to it.\n"
+        + formatParameters(parameters);
+  }
+
+  /** Returns the content of each configuration file of a data directory, by its name. */
+  static Map<String, String> createDefaultFiles() {
+    return Map.of(
+        "postgresql.conf", formatParameters(ASSUMED_DEFAULTS),
+        "postgresql.auto.conf", "",
+        "pg_hba.conf", "local all all trust\nlocal replication all trust\n",
+        "pg_ident.conf", "");
+  }
+
+  private static String formatParameters(Map<String, String> parameters) {
+    StringBuilder text = new StringBuilder();
     parameters.forEach(
         (name, value) -> text.append(name).append(" = '").append(value).append("'\n"));
     return text.toString();
   }
 
-  /** {@code actual} holds the values in pg_settings by lower-case name. The result is mutable. */
+  /**
+   * Every parameter of {@code server}, whose keys are lower-case names, must have the value that it
+   * has on the agent's own server, unless it is known to change no result. The result is mutable.
+   */
   static List<String> listProblems(
-      ClusterConfig cluster, Map<String, String> actual, String socketDirectory) {
+      ClusterConfig cluster, Map<String, Parameter> server, String socketDirectory) {
+    Map<String, String> actual = new TreeMap<>();
+    server.forEach((name, parameter) -> actual.put(name, parameter.value()));
     Map<String, String> parameters = createParameters(cluster);
     Map<String, String> expected = new TreeMap<>(ASSUMED_DEFAULTS);
     BINDING_PARAMETERS.forEach(name -> expected.put(name, parameters.get(name)));
@@ -86,7 +143,9 @@ final class ServerConfiguration {
                 "max_connections",
                 cluster.get(PostgresSettings.MAX_CONNECTIONS) + INTERNAL_CONNECTIONS,
                 "max_replication_slots",
-                MIN_REPLICATION_SLOTS))
+                MIN_REPLICATION_SLOTS,
+                "max_stack_depth",
+                MIN_STACK_DEPTH_KB))
         .forEach(
             (name, minimum) -> {
               if (Integer.parseInt(actual.getOrDefault(name, "0")) < minimum) {
@@ -94,7 +153,25 @@ final class ServerConfiguration {
                     "%s is %s, expected at least %d".formatted(name, actual.get(name), minimum));
               }
             });
+    server.forEach(
+        (name, parameter) -> {
+          if (parameter.isChanged()
+              && !expected.containsKey(name)
+              && !isAccepted(name, parameter)) {
+            problems.add("%s is \"%s\", expected its default".formatted(name, parameter.value()));
+          }
+        });
     return problems;
+  }
+
+  private static boolean isAccepted(String name, Parameter parameter) {
+    if (name.endsWith("_preload_libraries")) {
+      return OPERATOR_LIBRARIES.matcher(parameter.value()).matches();
+    }
+    return parameter.value().equals(STARTUP_DEFAULTS.get(name))
+        || OPERATOR_PARAMETER.matcher(name).matches()
+        || (OPERATOR_CATEGORY.matcher(parameter.category()).matches()
+            && !STORAGE_PARAMETERS.contains(name));
   }
 
   static Map<String, String> createParameters(ClusterConfig cluster) {
