@@ -11,9 +11,9 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.engine.postgres.apply.FailedCommitDescriber;
 import io.lazyrep.engine.postgres.backup.PostgresImage;
 import io.lazyrep.engine.postgres.capture.LargeContext;
-import io.lazyrep.engine.postgres.changes.ChangeDescriber;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.prefetch.Prefetcher;
@@ -23,6 +23,7 @@ import io.lazyrep.engine.postgres.server.BackendPriority;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterMonitor;
+import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
@@ -88,6 +89,7 @@ public final class PostgresEngine implements Engine {
             thread.setDaemon(true);
             return thread;
           });
+  private final FailedCommitDescriber failedCommits = new FailedCommitDescriber();
   private volatile Run run = new Run();
 
   public PostgresEngine(EngineContext context) {
@@ -167,6 +169,14 @@ public final class PostgresEngine implements Engine {
             started.close();
           }
         };
+    if (server instanceof AttachedServer attached) {
+      new ReloadMonitor(
+              attached,
+              new DiskQueue(serverThread, context.reactor()),
+              context.reactor(),
+              failureHandler)
+          .startPolling(connector);
+    }
     return ReplicatedDatabase.open(
             connector, context.cluster(), context.metrics(), LargeContext.create(context))
         .thenCompose(
@@ -238,6 +248,16 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    Connector connector = Objects.requireNonNull(run.connector, "the engine has not started");
+    return applyBatch(batch)
+        .exceptionallyCompose(
+            failure ->
+                failedCommits
+                    .readParts(connector, batch.get(0))
+                    .thenCompose(done -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<Void> applyBatch(List<CommittedWriteset> batch) {
     TransactionExecutor executor = getExecutor();
     if (run.prefetcher == null || !batch.get(0).changesSchema()) {
       return executor.apply(batch);
@@ -259,7 +279,7 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public void describeChanges(CommittedWriteset writeset, ChangeReport report) {
-    ChangeDescriber.describeChanges(writeset.changes(), report);
+    failedCommits.describeChanges(writeset, report);
   }
 
   @Override
@@ -271,7 +291,10 @@ public final class PostgresEngine implements Engine {
   public CompletableFuture<EngineImage> openImage() {
     Connector connector = Objects.requireNonNull(run.connector, "the engine has not started");
     return PostgresImage.open(
-        connector, context.directory(), new DiskQueue(serverThread, context.reactor()));
+        connector,
+        context.directory(),
+        new DiskQueue(serverThread, context.reactor()),
+        (long) context.cluster().get(PostgresSettings.MAX_BACKUP_WAL_MB) << 20);
   }
 
   @Override

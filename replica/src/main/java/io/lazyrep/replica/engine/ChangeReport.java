@@ -36,6 +36,13 @@ public final class ChangeReport {
     details.add(line.replaceAll("\\p{Cc}", " "));
   }
 
+  /** Appends the changes of {@code other}. */
+  public void addReport(ChangeReport other) {
+    other.rowCounts.forEach((name, count) -> rowCounts.merge(name, count, Long::sum));
+    other.details.forEach(line -> addDetail(() -> line));
+    omittedCount += other.omittedCount;
+  }
+
   /** Returns the row counts, and then the changes in their order. */
   public List<String> listLines() {
     List<String> lines = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.changes;
 
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.sql.SqlText;
@@ -23,16 +24,23 @@ public final class ChangeDescriber {
   private ChangeDescriber() {}
 
   public static void describeChanges(byte[] changes, ChangeReport report) {
-    for (Step step : Changes.decode(changes).steps()) {
+    describeSteps(Changes.decode(changes).steps(), report);
+  }
+
+  public static void describeSteps(List<Step> steps, ChangeReport report) {
+    for (Step step : steps) {
       if (step instanceof Step.Rows rows) {
         addRows(report, "DELETE", rows.table(), rows.deleted());
         addRows(report, "UPDATE", rows.table(), rows.updated());
         addRows(report, "INSERT", rows.table(), rows.inserted());
       } else if (step instanceof Step.Truncate truncate) {
         truncate.tables().forEach(table -> report.addDetail(() -> "TRUNCATE " + table));
-      } else if (step instanceof Step.Large) {
-        report.addDetail(
-            () -> "a large transaction, whose rows are in the versions before its commit record");
+      } else if (step instanceof Step.Large large) {
+        if (large.record() instanceof LargeRecord.Commit commit) {
+          describeChanges(commit.changes(), report);
+        } else {
+          report.addDetail(() -> "a record of a large transaction that commits no row");
+        }
       } else if (step instanceof Step.Ddl ddl) {
         report.addDetail(ddl::sql);
       } else if (step instanceof Step.AgentStatement statement) {
