@@ -36,7 +36,7 @@ public final class ReloadMonitor {
   /** Polls until a check fails or {@code connector} closes, and then calls the failure handler. */
   public void startPolling(Connector connector) {
     connector
-        .connectAsSuperuser(Map.of())
+        .connectAsSuperuser(Map.of("database", "postgres"))
         .thenAccept(this::pollLoadTime)
         .exceptionally(this::reportFailure);
   }
