@@ -15,6 +15,9 @@ it found that this stored the query's side effects three times, and failed valid
 adding `SCROLL` to every declaration changes error positions and repeats volatile functions, and a new run of the
 query's text has another snapshot and no parameters.
 
+A third design was tried on plain PostgreSQL 15 only. A scrollable cursor over a materialized CTE would run the query
+once, before the submission. But `WHERE CURRENT OF` then fails, and `FOR UPDATE` is wrongly accepted.
+
 **A stopped replica.** The same model found that such a lock call stopped the replica's applier: the dispatcher
 aborted the attempt without an answer, the agent ignored an abort during a commit, and the backend waited forever. An
 abort or a failed call now cancels the backend's commit, and the applier then applies the writeset itself.

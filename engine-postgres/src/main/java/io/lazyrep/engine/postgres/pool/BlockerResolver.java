@@ -202,7 +202,7 @@ public final class BlockerResolver {
       if (!backend.connection.isIdle()) {
         backend.startCancelling();
       }
-      backend.borrower.abortWith(error);
+      backend.borrower.interruptWith(error);
     } else if (pollNanos - firstSeenNanos > TERMINATION_NANOS) {
       backend.terminate();
     }

@@ -40,4 +40,9 @@ public interface Borrower {
 
   /** Ends the borrower with {@code error}, whether it waits for a backend or has one. */
   void abortWith(SqlError error);
+
+  /** Like {@link #abortWith}, but also cancels a running commit, which can still succeed. */
+  default void interruptWith(SqlError error) {
+    abortWith(error);
+  }
 }

@@ -110,7 +110,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
 
   @Override
   public void onCallFailure(SqlError error) {
-    transaction.onCallFailure(error);
+    transaction.interruptWith(error);
   }
 
   @Override

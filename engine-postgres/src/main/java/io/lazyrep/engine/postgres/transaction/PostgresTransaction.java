@@ -620,7 +620,7 @@ public final class PostgresTransaction
     } else if (state == State.RUNNING) {
       getBackend().startCancelling();
     } else if (state == State.COMMITTING) {
-      getFinisher().cancelCommit();
+      getFinisher().cancelCommit(ExecutionErrors.CANCELED);
     }
   }
 
@@ -632,16 +632,16 @@ public final class PostgresTransaction
     }
     if (state == State.COMMITTING) {
       // The backend may wait for the result of a lock call, and the applier for the backend.
-      getFinisher().cancelCommit();
+      getFinisher().cancelCommit(ExecutionErrors.CANCELED);
     } else {
       end();
     }
   }
 
-  /** Follows a call of the backend that gets no reply. */
-  void onCallFailure(SqlError error) {
+  @Override
+  public void interruptWith(SqlError error) {
     if (state == State.COMMITTING) {
-      getFinisher().cancelCommit();
+      getFinisher().cancelCommit(error);
     } else {
       abortWith(error);
     }

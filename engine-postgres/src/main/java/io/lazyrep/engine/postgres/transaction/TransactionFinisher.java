@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.transaction;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.Writeset;
@@ -50,6 +51,10 @@ final class TransactionFinisher {
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
   private boolean isCommitRunning;
+
+  /** Replaces the 57014 of a commit that {@link #cancelCommit} has interrupted. */
+  private @Nullable SqlError cancellationError;
+
   private CapturedChanges.VersionAssigner holderFilter = CapturedChanges.VersionAssigner.NONE;
 
   TransactionFinisher(
@@ -279,18 +284,24 @@ final class TransactionFinisher {
                 updatePin("");
               }
               transaction.abortWith(
-                  failure == null
-                      ? ExecutionErrors.CANCELED
-                      : ExecutionErrors.convertFailure(failure));
+                  failure == null ? ExecutionErrors.CANCELED : convertCommitFailure(failure));
             });
     return committed;
   }
 
   /** Interrupts the held cursors' queries of a running {@link #commit}, which can still succeed. */
-  void cancelCommit() {
+  void cancelCommit(SqlError error) {
     if (isCommitRunning) {
+      cancellationError = Objects.requireNonNullElse(cancellationError, error);
       backend.startCancelling();
     }
+  }
+
+  private SqlError convertCommitFailure(Throwable failure) {
+    SqlError error = ExecutionErrors.convertFailure(failure);
+    return cancellationError != null && error.sqlState().equals(SqlError.QUERY_CANCELED)
+        ? cancellationError
+        : error;
   }
 
   private void updatePin(String localObjects) {
