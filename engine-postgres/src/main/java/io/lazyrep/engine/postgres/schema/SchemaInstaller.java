@@ -51,6 +51,7 @@ public final class SchemaInstaller {
           "parts.sql",
           "session.sql",
           "agent-calls.sql",
+          "tcn.sql",
           "sequences.sql",
           "identity.sql",
           "sequence-reads.sql",
