@@ -3,6 +3,9 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlErrorException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +21,26 @@ record ClientEncoding(String name) {
   private static final String LATIN8_TABLE =
       "\u00a0Ḃḃ£ĊċḊ§Ẁ©ẂḋỲ\u00ad®ŸḞḟĠġṀṁ¶ṖẁṗẃṠỳẄẅṡÀÁÂÃÄÅÆÇÈÉÊËÌÍÎÏŴÑÒÓÔÕÖṪØÙÚÛÜÝŶßàáâãäåæçèéêëìíîïŵñòóôõöṫøùúûüýŷÿ";
 
+  /** By encoding, the hexadecimal bytes of the characters that PostgreSQL maps unlike Java. */
+  private static final Map<String, Map<String, String>> OVERRIDES =
+      Map.of(
+          "EUC_JP",
+          Map.of(
+              "―", "a1bd", "№", "ade2", "∥", "a1c2", "－", "a1dd", "～", "a1c1", "￠", "a1f1", "￡",
+              "a1f2", "￢", "a2cc", "￤", "8fa2c3"),
+          "EUC_TW",
+          Map.of("卄", "a4bf"));
+
   String decodeText(String bytes) {
     String table = findTable();
     if (table == null) {
-      return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), getCharset());
+      Charset charset = getCharset();
+      String text = new String(bytes.getBytes(StandardCharsets.ISO_8859_1), charset);
+      for (Map.Entry<String, String> override : OVERRIDES.getOrDefault(name, Map.of()).entrySet()) {
+        String javaCharacter = new String(HexFormat.of().parseHex(override.getValue()), charset);
+        text = text.replace(javaCharacter, override.getKey());
+      }
+      return text;
     }
     int[] characters =
         bytes
@@ -39,6 +58,23 @@ record ClientEncoding(String name) {
       return new String(codes, 0, codes.length);
     }
     Charset charset = getCharset();
+    Map<String, String> overrides = OVERRIDES.get(name);
+    if (overrides == null) {
+      return encodeText(text, charset);
+    }
+    return text.codePoints()
+        .mapToObj(Character::toString)
+        .map(
+            character -> {
+              String hex = overrides.get(character);
+              return hex == null
+                  ? encodeText(character, charset)
+                  : new String(HexFormat.of().parseHex(hex), StandardCharsets.ISO_8859_1);
+            })
+        .collect(Collectors.joining());
+  }
+
+  private String encodeText(String text, Charset charset) {
     if (!charset.equals(StandardCharsets.UTF_8) && !charset.newEncoder().canEncode(text)) {
       throw createConversionError();
     }
@@ -76,6 +112,7 @@ record ClientEncoding(String name) {
           case "", "SQL_ASCII", "UNICODE" -> "UTF-8";
           case "LATIN7" -> "ISO-8859-13";
           case "WIN866" -> "IBM866";
+          case "EUC_JP" -> "x-eucJP-Open";
           case "UHC" -> "x-windows-949";
           case "SJIS" -> "windows-31j";
           case "SHIFT_JIS_2004" -> "x-SJIS_0213";
