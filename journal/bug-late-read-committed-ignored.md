@@ -7,8 +7,8 @@ Found by a model that tested the import. It succeeded, and later statements stil
 **Fix.** Any change of level after a query gets 25001, as on PostgreSQL. The embedded engine has one level, and still
 accepts it. No attempt failed.
 
-A model that retested it found that `set_config` still returns the unchanged level instead of 25001, which is open
-(`clients_dispatcher_misses_local_set_config.py`).
+A model that retested it found that `set_config` returned the unchanged level instead of 25001. The server now
+checks that call (`clients_dispatcher_misses_local_set_config.py`).
 
 **Cost** (reasoned, not measured). None.
 

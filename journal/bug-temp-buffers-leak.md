@@ -12,5 +12,4 @@ is `clients_temp_buffers_leaks_between_sessions.py`.
 
 A model that retested the fix found that `EXPLAIN ANALYZE CREATE TEMP TABLE AS` fires no event trigger. An `EXPLAIN` with
 the word `CREATE`, `EXECUTE` or `INTO` (other than `INSERT INTO`) now also closes its backend, at the top level and in
-dynamic SQL. One in a routine's static SQL is seen only while the trace of dynamic SQL runs, so that case remains.
-`clients_explain_leaks_temp_buffers.py` shows it.
+dynamic or static SQL of a routine. The test is `clients_explain_leaks_temp_buffers.py`.

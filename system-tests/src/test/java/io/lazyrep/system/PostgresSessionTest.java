@@ -15,6 +15,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
 
 /** Session state and protocol features of PostgreSQL replicas, as real clients use them. */
 class PostgresSessionTest {
@@ -291,6 +294,71 @@ class PostgresSessionTest {
           "BEGIN; SELECT set_config('idle_in_transaction_session_timeout', '200', true), count(*) FROM pg_class");
       Thread.sleep(2000);
       assertFails(connection, "SELECT count(*) FROM pg_class", "25P03");
+    }
+  }
+
+  @Test
+  void deliversTheNotificationsOfTcnFromEveryReplica() throws SQLException {
+    cluster.execute(
+        """
+        CREATE EXTENSION tcn;
+        CREATE TABLE "a""b" (removed int, note text, code text, flag boolean, PRIMARY KEY (flag, code) INCLUDE (note));
+        ALTER TABLE "a""b" DROP removed;
+        CREATE TRIGGER notify_change AFTER INSERT OR UPDATE OR DELETE ON "a""b"
+          FOR EACH ROW EXECUTE FUNCTION triggered_change_notification()
+        """);
+    try (Connection listener = cluster.connect();
+        Connection writer = cluster.connect()) {
+      execute(listener, "LISTEN tcn");
+      for (String replicaId : REPLICAS) {
+        useReplica(writer, replicaId);
+        execute(writer, "INSERT INTO \"a\"\"b\" VALUES (NULL, '('',\"\\)', true)");
+        execute(writer, "UPDATE \"a\"\"b\" SET code = ''");
+        execute(writer, "DELETE FROM \"a\"\"b\"");
+        execute(writer, "NOTIFY tcn, 'last'");
+        List<String> payloads = new ArrayList<>();
+        while (!payloads.contains("last")) {
+          PGNotification[] received = listener.unwrap(PGConnection.class).getNotifications(30_000);
+          assertThat(received).isNotEmpty();
+          Arrays.stream(received).map(PGNotification::getParameter).forEach(payloads::add);
+        }
+        assertThat(String.join("\n", payloads))
+            .isEqualTo(
+                """
+                "a""b",I,"flag"='t',"code"='('',"\\)'
+                "a""b",U,"flag"='t',"code"='('',"\\)'
+                "a""b",D,"flag"='t',"code"=''
+                last""");
+      }
+    }
+  }
+
+  @Test
+  void setConfigAcceptsOnlyTheCurrentIsolationLevel() throws SQLException {
+    String sql = "SELECT set_config('transaction_isolation', ";
+    try (Connection connection = cluster.connect()) {
+      assertFails(connection, sql + "'invalid', true)", "22023");
+      execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      assertThat(queryValue(connection, sql + "'READ COMMITTED', true)"))
+          .isEqualTo("read committed");
+      assertFails(connection, sql + "'repeatable read', true)", "25001");
+    }
+  }
+
+  @Test
+  void aRevertedIdleTimeoutKeepsTheSession() throws Exception {
+    String assignment = "SET LOCAL idle_in_transaction_session_timeout = 200; ";
+    try (Connection overridden = cluster.connect();
+        Connection failed = cluster.connect()) {
+      execute(
+          overridden,
+          "BEGIN; "
+              + assignment
+              + "SELECT set_config('idle_in_transaction_session_timeout', '0', true)");
+      assertFails(failed, "BEGIN; SAVEPOINT attempt; " + assignment + "SELECT 1 / 0", "22012");
+      Thread.sleep(1000);
+      execute(overridden, "COMMIT");
+      execute(failed, "ROLLBACK");
     }
   }
 }

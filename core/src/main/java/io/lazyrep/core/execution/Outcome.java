@@ -13,13 +13,20 @@ public sealed interface Outcome {
    * @param hasEffects false if it has only read so far, so that a rollback equals a commit
    * @param preview what a finish without further operations would return, if the engine knows that
    *     it would do nothing else. The dispatcher may abort the attempt and use this instead.
+   * @param idleTimeout the value of {@code idle_in_transaction_session_timeout}, or null if the
+   *     dispatcher can derive it from the statements
    */
-  record Open(boolean hasEffects, @Nullable Finished preview) implements Outcome {
+  record Open(boolean hasEffects, @Nullable Finished preview, @Nullable String idleTimeout)
+      implements Outcome {
     /** Below the size at which the memory of a request counts against the node's budget. */
     public static final int MAX_PREVIEW_BYTES = 24 << 10;
 
     public Open(boolean hasEffects) {
       this(hasEffects, null);
+    }
+
+    public Open(boolean hasEffects, @Nullable Finished preview) {
+      this(hasEffects, preview, null);
     }
   }
 

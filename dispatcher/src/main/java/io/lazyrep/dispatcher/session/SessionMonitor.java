@@ -103,10 +103,11 @@ final class SessionMonitor {
       boolean isInTransaction = pipeline.getTransaction().isExplicit();
       idleLimit =
           LockLimits.parseLimit(
-              context.getSetting(
+              context.getEffectiveSetting(
                   isInTransaction
                       ? TrackedSetting.IDLE_IN_TRANSACTION_TIMEOUT
-                      : TrackedSetting.IDLE_SESSION_TIMEOUT),
+                      : TrackedSetting.IDLE_SESSION_TIMEOUT,
+                  pipeline.getTransaction()),
               stateChangeNanos,
               isInTransaction ? IDLE_IN_TRANSACTION_TIMEOUT : IDLE_TIMEOUT);
     }

@@ -110,7 +110,20 @@ public final class SessionContext {
 
   /** Returns the current value of {@code setting}, which is empty if it was never set. */
   public String getSetting(TrackedSetting setting) {
-    String value = localState.settings().get(setting);
+    return getSetting(setting, localState);
+  }
+
+  /** Returns the value in {@code transaction}, whose failure reverts its innermost assignments. */
+  public String getEffectiveSetting(TrackedSetting setting, Transaction transaction) {
+    if (!transaction.isFailed()) {
+      return getSetting(setting);
+    }
+    Transaction.Savepoint savepoint = transaction.findLastSavepoint();
+    return getSetting(setting, savepoint == null ? committedLocalState : savepoint.localState());
+  }
+
+  private String getSetting(TrackedSetting setting, LocalState assignments) {
+    String value = assignments.settings().get(setting);
     if (value == null && setting.isKnownToEngine()) {
       value = state.settings().get(setting.getKey());
     }
@@ -318,6 +331,11 @@ public final class SessionContext {
   void applyCompletion(ReplicaConnection replica, Completion completion) {
     lastReplicaId = replica.getId();
     parameters.update(completion.reportedParameters());
+    if (completion.outcome() instanceof Outcome.Open open && open.idleTimeout() != null) {
+      localState =
+          localState.withSetting(
+              TrackedSetting.IDLE_IN_TRANSACTION_TIMEOUT, open.idleTimeout(), true);
+    }
     if (completion.variables() != null) {
       setState(state.settings(), completion.variables());
     }

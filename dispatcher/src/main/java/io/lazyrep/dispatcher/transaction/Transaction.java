@@ -309,6 +309,10 @@ public final class Transaction {
     history.markRolledBack(savepoint.batchCount());
   }
 
+  @Nullable Savepoint findLastSavepoint() {
+    return savepoints.isEmpty() ? null : savepoints.get(savepoints.size() - 1);
+  }
+
   public Savepoint getSavepoint(int index) {
     return savepoints.get(index);
   }

@@ -29,6 +29,7 @@ public final class SessionEffects {
   private enum Flag {
     AFFECTS_PARSING,
     MAY_PREPARE,
+    MAY_EXPLAIN_CREATION,
     MAY_OPEN_CURSOR,
     SEEDS_RANDOM,
     HAS_DYNAMIC_SQL,
@@ -99,6 +100,11 @@ public final class SessionEffects {
     return flags.contains(Flag.MAY_OPEN_CURSOR);
   }
 
+  /** Whether it has an {@code EXPLAIN} that can create a table, which fires no event trigger. */
+  public boolean mayExplainCreation() {
+    return flags.contains(Flag.MAY_EXPLAIN_CREATION);
+  }
+
   public boolean hasExceptionHandler() {
     return flags.contains(Flag.HAS_EXCEPTION_HANDLER);
   }
@@ -164,8 +170,12 @@ public final class SessionEffects {
   }
 
   private void scanTokens(List<Token> tokens, int depth, boolean hasCode) {
+    boolean isInExplain = false;
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
+      addFlag(
+          Flag.MAY_EXPLAIN_CREATION, isInExplain && mayCreateTable(tokens.get(index - 1), token));
+      isInExplain = token.isWord("explain") || (isInExplain && !token.isSymbol(";"));
       if (token.value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL)) {
         flags.add(Flag.NAMES_MESSAGE_LEVEL);
         addFlag(Flag.READS_MESSAGE_LEVEL, !isAssigned(tokens, index));
@@ -225,6 +235,12 @@ public final class SessionEffects {
     return tokens.get(index).type() == Token.Type.STRING
         ? index >= 2 && tokens.get(index - 2).value().equals("set_config")
         : index == 0 || !tokens.get(index - 1).isWord("show");
+  }
+
+  private static boolean mayCreateTable(Token previous, Token token) {
+    return token.isWord("create")
+        || token.isWord("execute")
+        || (token.isWord("into") && !previous.isWord("insert") && !previous.isWord("merge"));
   }
 
   private static boolean isStaticExecute(List<Token> tokens, int index) {

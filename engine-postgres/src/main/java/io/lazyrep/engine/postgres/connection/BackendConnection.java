@@ -311,12 +311,6 @@ public final class BackendConnection {
     suppressesIdleTimeouts = true;
   }
 
-  /** Lets the server's idle timeouts apply until the next request. */
-  public void startIdleTimer() {
-    FrontendMessages.writeSync(addRequest(Request.SYNC, ReplyHandler.IGNORE));
-    flush();
-  }
-
   /** The server starts the timer with ReadyForQuery, and stops it at any message. */
   private void stopIdleTimer() {
     if (suppressesIdleTimeouts) {

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +53,6 @@ public final class SettingTracker {
 
   /** The server reports its assignment when the backend may allocate its temporary buffers. */
   private static final String LOCAL_BUFFERS = "lazyrep_internal.local_buffers";
-
-  private static final Pattern CREATION_KEYWORD =
-      Pattern.compile("(?i)\\b(create|execute|(?<!\\binsert )into)\\b");
 
   private static final String GET_STATE = "SELECT * FROM pg_catalog.lazyrep_get_session_state($1)";
   private static final String RECORD_SETTING =
@@ -97,9 +93,7 @@ public final class SettingTracker {
   private boolean mayDefineAnyName;
   private boolean mayCreateTable;
   private boolean isProbed;
-
-  /** The assignments of {@link #IDLE_TIMEOUT}, less those by a top-level {@code SET}. */
-  private int nestedIdleTimeoutCount;
+  private boolean hasSetIdleTimeout;
 
   public SettingTracker(SessionState state, SessionVariables variables, PooledBackend backend) {
     this.state = state;
@@ -142,18 +136,11 @@ public final class SettingTracker {
     return new String(name, StandardCharsets.ISO_8859_1);
   }
 
-  /** Whether the {@code EXPLAIN} in {@code sql} may create a table, which no trigger reports. */
-  public static boolean mayExplainCreation(String sql) {
-    return CREATION_KEYWORD.matcher(sql).find();
-  }
-
   /** Prepares for a statement that is not known to be safe. */
   public void beforeStatement(StatementProfile profile, RoutineFacts currentRoutines) {
     watchNestedChanges(profile.effects());
     mayCreateTable |=
         profile.kind() == StatementKind.DDL || profile.kind() == StatementKind.PROCEDURAL;
-    backend.isRetired |=
-        profile.kind() == StatementKind.EXPLAIN && mayExplainCreation(profile.statement().text());
     if (profile.kind() == StatementKind.DDL) {
       backend.customSettingNames.addAll(profile.effects().getCustomSettingNames());
     } else {
@@ -170,7 +157,8 @@ public final class SettingTracker {
   }
 
   private void watchNestedChanges(SessionEffects effects) {
-    backend.isRetired |= effects.mayPrepare() || effects.seedsRandom();
+    backend.isRetired |=
+        effects.mayPrepare() || effects.seedsRandom() || effects.mayExplainCreation();
     mayDefineAnyName |= effects.computesSettingName() || effects.hasDynamicSql();
     uncertainNames.addAll(effects.getCustomSettingNames());
     List<String> names = new ArrayList<>();
@@ -192,9 +180,7 @@ public final class SettingTracker {
 
   /** Takes the server's report that the parameter {@code name} is assigned. */
   public void onAssignment(String name) {
-    if (name.equals(IDLE_TIMEOUT)) {
-      nestedIdleTimeoutCount++;
-    }
+    hasSetIdleTimeout |= name.equals(IDLE_TIMEOUT);
     // No later session could change temp_buffers.
     backend.isRetired |= name.equals(LOCAL_BUFFERS);
     if (name.equals("seed")) {
@@ -206,9 +192,16 @@ public final class SettingTracker {
     }
   }
 
-  /** Whether {@code set_config} or a routine may have set a timeout that the dispatcher lacks. */
-  public boolean hasNestedIdleTimeout() {
-    return nestedIdleTimeoutCount > 0
+  /** Reads {@code idle_in_transaction_session_timeout} without taking a snapshot. */
+  public CompletableFuture<String> readIdleTimeout() {
+    return backend
+        .connection
+        .query("SHOW " + IDLE_TIMEOUT)
+        .thenApply(result -> result.getOnlyRow().getString(0));
+  }
+
+  public boolean mayHaveSetIdleTimeout() {
+    return hasSetIdleTimeout
         || nestedLocalNames.contains(IDLE_TIMEOUT)
         || baselines.containsKey(IDLE_TIMEOUT);
   }
@@ -256,9 +249,6 @@ public final class SettingTracker {
   public void writeRecord(SettingChange change, ReplyHandler handler) {
     if (ClientSettings.isTransient(change.name())) {
       return;
-    }
-    if (change.name().equals(IDLE_TIMEOUT)) {
-      nestedIdleTimeoutCount--;
     }
     boolean resetsAll = change.name().equals(SettingChange.ALL);
     // The backend resets to its own defaults, and the client expects its startup parameters.

@@ -9,7 +9,6 @@ import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.analysis.TokenLimit;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
-import io.lazyrep.engine.postgres.session.SettingTracker;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
@@ -244,7 +243,8 @@ final class NestedStatementTrace {
         backend.code.addDynamicStatement(statement);
         backend.isRetired |=
             startsWith(statement, "prepare")
-                || (startsWith(statement, "explain") && SettingTracker.mayExplainCreation(text));
+                || (startsWith(statement, "explain")
+                    && SessionEffects.ofStatement(statement, false).mayExplainCreation());
         SqlError refusal =
             showsLoweredLevel(statement)
                 ? LOWERED

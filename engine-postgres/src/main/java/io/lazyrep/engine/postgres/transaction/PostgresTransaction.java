@@ -425,11 +425,19 @@ public final class PostgresTransaction
       completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
     } else {
       TransactionEffects effects = getWriter().getEffects();
-      if (effects.hasSessionEffects() && effects.getSettingTracker().hasNestedIdleTimeout()) {
-        connection.startIdleTimer();
+      if (connection.getTransactionStatus() == 'T'
+          && effects.hasSessionEffects()
+          && effects.getSettingTracker().mayHaveSetIdleTimeout()) {
+        continueAfter(effects.getSettingTracker().readIdleTimeout(), this::completeOpenRun);
+      } else {
+        completeOpenRun(null);
       }
-      completeRun(new Outcome.Open(getWriter().getEffects().getCapture() != null, buildPreview()));
     }
+  }
+
+  private void completeOpenRun(@Nullable String idleTimeout) {
+    boolean hasEffects = getWriter().getEffects().getCapture() != null;
+    completeRun(new Outcome.Open(hasEffects, buildPreview(), idleTimeout));
   }
 
   private Outcome.@Nullable Finished buildPreview() {

@@ -97,7 +97,10 @@ RETURN CASE
     CASE WHEN lower(new_value) = 'serializable'
          THEN lazyrep_raise('0A000', 'SERIALIZABLE is not supported',
                             'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')::text
-         ELSE current_setting(setting_name) END
+         -- A reset would bypass the server's check that the level is unchanged.
+         WHEN new_value IS NULL THEN current_setting(setting_name)
+         ELSE lazyrep_set_config(
+           setting_name, regexp_replace(new_value, '^read uncommitted$', 'read committed', 'i'), true) END
   WHEN lazyrep_set_config(setting_name, new_value, is_local) IS NOT NULL THEN
     lazyrep_record_setting(
       CASE WHEN new_value IS NULL THEN lazyrep_report_reset(setting_name) ELSE setting_name END,
