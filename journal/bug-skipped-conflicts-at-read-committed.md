@@ -42,4 +42,5 @@ routine that locks only in its second call. Such a job loses the row, as on one 
 Reasoned: more `40001` in a table that writers away from home use too, and for a transaction that uses a busy table
 before it locks it. `TransactionStart` has a new component. The tests are `commitInPlaceHidesNoAppliedConflict` and
 `jobThatReadsAndThenEmptiesATableLosesNoRow` in `ReadCommittedTest`; all 12 cases failed before the fix.
-`readAndLockInDifferentRoutinesLoseNoRow` and `isolation_lock_in_nested_routine_loses_row.py` test `LockOrder`.
+`readAndLockInDifferentRoutinesLoseNoRow` and `isolation_lock_in_nested_routine_loses_row.py` test `LockOrder`. So does
+`isolation_merge_before_lock_loses_row.py`, with which a model that retested the first fix showed that it missed `MERGE ... USING`.

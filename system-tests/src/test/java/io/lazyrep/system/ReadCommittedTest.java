@@ -340,6 +340,7 @@ class ReadCommittedTest {
           PERFORM copy_scans(); PERFORM lock_scans(0)                                | true
           PERFORM lock_scans(copy_scans())                                           | true
           INSERT INTO visits TABLE recent_scans; LOCK scans                          | true
+          WITH c AS (UPDATE scans SET id = id RETURNING id) INSERT INTO visits TABLE c; LOCK scans | true
           INSERT INTO visits TABLE all_scans; LOCK scans                             | true
           PERFORM copy_scans(); EXECUTE format('LOCK %I', 'scans')                   | true
           IF false THEN LOCK scans; END IF; PERFORM lock_scans(copy_scans())         | true

@@ -18,7 +18,7 @@ final class LockOrder {
   private static final int MAX_CALL_DEPTH = 100;
   private static final Set<String> COMMAND_PREFIXES = Set.of("begin", "then", "else", "loop");
   private static final Set<String> BRANCH_WORDS = Set.of("if", "case", "loop", "exception");
-  private static final Set<String> QUERY_WORDS = Set.of("from", "table", "only", "using");
+  private static final Set<String> QUERY_WORDS = Set.of("from", "table", "only", "using", "update");
   private static final Set<String> WEAK_MODES =
       Set.of("access share", "row share", "row exclusive", "share update");
 
