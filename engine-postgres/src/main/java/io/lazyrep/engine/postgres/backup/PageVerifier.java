@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,22 +36,28 @@ final class PageVerifier {
   /** A read can overlap the server's write of the page, which the kernel can delay midway. */
   private static final int MAX_READ_COUNT = 12;
 
+  /** The LSN and the checksum precede it. */
+  private static final int CONTENT_OFFSET = 10;
+
   private static final int MAX_QUERY_PAGES = 4096;
   private static final int MAX_QUERY_ATTEMPTS = 10;
 
   private static final String READ_FORMAT =
       "SELECT database_block_size, blocks_per_segment, data_page_checksum_version > 0 FROM pg_control_init()";
 
-  /** Returns the LSN field of each page. A lookup by name finds another relation after a rename. */
-  private static final String READ_PAGE_LSNS =
+  /**
+   * Returns the first $5 bytes of each page. A lookup by name finds another relation after a
+   * rename.
+   */
+  private static final String READ_PAGE_PREFIXES =
       """
       WITH pages AS MATERIALIZED (
-        SELECT name, number, substr(lazyrep_internal.read_page(name, number), 1, 8) AS lsn
+        SELECT name, number, substr(lazyrep_internal.read_page(name, number), 1, $5::int4) AS prefix
         FROM pg_class c, textin(regclassout(c.oid::regclass)) name, unnest($3::int8[]) number
         WHERE c.oid = pg_filenode_relation('0', $1::oid)::oid AND relpersistence = 'p'
           AND pg_relation_filepath(c.oid::regclass) = $2::text
           AND number < pg_relation_size(c.oid::regclass) / $4::int8)
-      SELECT number, lsn FROM pages WHERE pg_relation_filepath(to_regclass(name)) = $2::text""";
+      SELECT number, prefix FROM pages WHERE pg_relation_filepath(to_regclass(name)) = $2::text""";
 
   private static final String LIST_CACHED_PAGES =
       """
@@ -187,7 +195,7 @@ final class PageVerifier {
     return Futures.forEachInOrder(
             arrays.values(),
             array ->
-                readPageLsns(file, array)
+                readPagePrefixes(file, array, Long.BYTES)
                     .thenAccept(
                         pages -> {
                           for (Row page : pages.rows()) {
@@ -262,35 +270,62 @@ final class PageVerifier {
 
   private CompletableFuture<Void> checkCachedRange(Row range, DiskQueue disk) {
     RelationFile file = new RelationFile(range.getString(0), range.getString(1));
-    return readPageLsns(file, range.getString(2))
+    return readPagePrefixes(file, range.getString(2), Long.BYTES)
+        .thenCompose(pages -> disk.supply(() -> listNewerPages(file, pages)))
+        .thenCompose(
+            pageNumbers ->
+                Futures.forEachInOrder(pageNumbers, number -> checkNewerPage(file, number, disk)));
+  }
+
+  private List<Long> listNewerPages(RelationFile file, QueryResult cachedPages) throws IOException {
+    List<Long> pageNumbers = new ArrayList<>();
+    for (Row page : cachedPages.rows()) {
+      if (isNewer(page.getBytes(1), readPage(file, page.getLong(0)))) {
+        pageNumbers.add(page.getLong(0));
+      }
+    }
+    return pageNumbers;
+  }
+
+  /** The WAL has a full copy of each page that has changed after {@link #startLsn}. */
+  private boolean isNewer(byte[] cachedPage, byte[] storedPage) {
+    long cachedLsn = parseLsn(cachedPage);
+    long storedLsn = parseLsn(storedPage);
+    // The LSN is 0 after a concurrent truncation, and for a page that checkZeroPages covers.
+    return storedLsn != 0 && storedLsn < cachedLsn && cachedLsn <= startLsn;
+  }
+
+  /** The VACUUM of a hash index can advance the LSN of an unchanged page, and never write it. */
+  private CompletableFuture<Void> checkNewerPage(
+      RelationFile file, long pageNumber, DiskQueue disk) {
+    return readPagePrefixes(file, "{" + pageNumber + "}", pageBytes)
         .thenCompose(
             pages ->
                 disk.perform(
                     () -> {
                       for (Row page : pages.rows()) {
-                        requireWrittenPage(file, page.getLong(0), parseLsn(page.getBytes(1)));
+                        requireWrittenPage(file, pageNumber, page.getBytes(1));
                       }
                     }));
   }
 
-  /** The WAL has a full copy of each page that has changed after {@link #startLsn}. */
-  private void requireWrittenPage(RelationFile file, long pageNumber, long cachedLsn)
+  private void requireWrittenPage(RelationFile file, long pageNumber, byte[] cachedPage)
       throws IOException {
-    if (cachedLsn > startLsn) {
-      return;
-    }
-    long storedLsn = parseLsn(readPage(file, pageNumber));
-    // The LSN is 0 after a concurrent truncation, and for a page that checkZeroPages covers.
-    if (storedLsn != 0 && storedLsn < cachedLsn) {
+    byte[] storedPage = readPage(file, pageNumber);
+    if (isNewer(cachedPage, storedPage)
+        && !Arrays.equals(
+            cachedPage, CONTENT_OFFSET, pageBytes, storedPage, CONTENT_OFFSET, pageBytes)) {
       throw new EngineCorruptionException(
           "block %d of relation %s is outdated on disk".formatted(pageNumber, file.path()));
     }
   }
 
-  private CompletableFuture<QueryResult> readPageLsns(RelationFile file, String pageNumbers) {
+  private CompletableFuture<QueryResult> readPagePrefixes(
+      RelationFile file, String pageNumbers, int length) {
     return queryRelation(
         () ->
-            connection.query(READ_PAGE_LSNS, file.fileNode(), file.path(), pageNumbers, pageBytes),
+            connection.query(
+                READ_PAGE_PREFIXES, file.fileNode(), file.path(), pageNumbers, pageBytes, length),
         1);
   }
 
