@@ -25,6 +25,9 @@ final class ClientInput {
   /** The size of the messages that were read, and whose operations may not have ended. */
   private long consumedBytes;
 
+  /** The part of {@link #consumedBytes} that CopyData messages account for. */
+  private long copyDataBytes;
+
   /** Whether the session has asked for a message that the buffer does not hold completely. */
   private boolean isStarved;
 
@@ -52,14 +55,25 @@ final class ClientInput {
    * Consumes the message that {@link #peekType} found. The body is valid until {@link #compact}.
    */
   ByteBuf readBody() {
-    ByteBuf body = buffer.skipBytes(1).readSlice(buffer.readInt() - Integer.BYTES);
+    boolean isCopyData = buffer.readByte() == 'd';
+    ByteBuf body = buffer.readSlice(buffer.readInt() - Integer.BYTES);
     consumedBytes += body.readableBytes();
+    if (isCopyData) {
+      copyDataBytes += body.readableBytes();
+    }
     return body;
   }
 
   /** Reports that nothing refers to the messages so far, unless it has its own reservation. */
   void onMessagesCompleted() {
     consumedBytes = 0;
+    copyDataBytes = 0;
+  }
+
+  /** Like {@link #onMessagesCompleted}, for only the CopyData messages. */
+  void onCopyDataCompleted() {
+    consumedBytes -= copyDataBytes;
+    copyDataBytes = 0;
   }
 
   /** Consumes a message that has no type byte, if it is complete. */

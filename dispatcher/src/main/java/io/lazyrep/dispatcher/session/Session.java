@@ -149,6 +149,8 @@ final class Session implements Pipeline.Owner {
       }
       if (script == null && pipeline.isBatchEmpty()) {
         input.onMessagesCompleted();
+      } else if (pipeline.isBatchEmpty()) {
+        input.onCopyDataCompleted();
       }
       hasProgressed =
           (script == null || pipeline.expectsCopyData())
