@@ -273,11 +273,14 @@ DECLARE
 BEGIN
     SELECT relname INTO generated_name
     FROM pg_event_trigger_ddl_commands() command JOIN pg_class c ON c.oid = command.objid,
-        regexp_match(relname, '^(.*_(?:pkey|key|idx|seq|excl))([1-9][0-9]{0,8})$') AS parts
+        regexp_match(relname, '^(.*_(?:pkey|key|idx|seq|excl))([1-9][0-9]{0,8})$') AS parts,
+        concat(parts[1], nullif(parts[2]::integer - 1, 0)) AS previous_name
     WHERE command.command_tag IN ('CREATE SEQUENCE', 'CREATE INDEX') AND octet_length(relname) < 59
         AND parts IS NOT NULL
-        AND to_regclass(relnamespace::regnamespace::text || '.'
-            || quote_ident(parts[1] || coalesce(nullif(parts[2]::integer - 1, 0)::text, ''))) IS NULL
+        AND to_regclass(relnamespace::regnamespace::text || '.' || quote_ident(previous_name)) IS NULL
+        -- The index of a constraint also avoids the names of the schema's other constraints.
+        AND NOT (parts[1] ~ '(key|excl)$' AND EXISTS (
+            SELECT FROM pg_constraint WHERE conname = previous_name::name AND connamespace = relnamespace))
         AND NOT EXISTS (
             SELECT FROM lazyrep_internal.own_events WHERE CASE WHEN kind = '['
                 THEN convert_from(second_value, 'UTF8') ~* substring(relname::text FROM '_[a-z]+[0-9]+$') END);
