@@ -65,6 +65,7 @@ final class IndexPlanner {
    */
   CompletableFuture<IndexPlan> createPlan() {
     connection.enqueue("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    connection.enqueue("SET LOCAL lazyrep_internal.is_planning_index = on");
     byte[] target = PooledBackend.toBytes(statement.formatTarget(text));
     if (statement.kind() == ConcurrentStatement.Kind.DROP_INDEX) {
       return connection

@@ -21,6 +21,10 @@ BEGIN
   IF current_setting('lazyrep_internal.is_agent', true) IS DISTINCT FROM 'on' THEN
     PERFORM lazyrep_internal.refuse('sequences and advisory locks need a session of the cluster',
       'Connect to a dispatcher.');
+  ELSIF current_setting('lazyrep_internal.is_planning_index', true) = 'on' THEN
+    -- CREATE INDEX evaluates constant expressions before check_side_effects, and IndexPlanner answers no call.
+    PERFORM lazyrep_internal.refuse('an index cannot use sequences or advisory locks',
+      'Use them in a trigger.');
   END IF;
   PERFORM lazyrep_internal.send_to_agent(request, token);
   LOOP
