@@ -470,7 +470,8 @@ public final class Applier {
               if (snapshotVersion < (changes.isConfined() ? globalSchemaVersion : schemaVersion)) {
                 return CompletableFuture.failedFuture(CaptureErrors.createSchemaConflict());
               }
-              return runTrialSteps(steps, byteCount)
+              return new PendingIndexRecovery(connection, pendingIndexes)
+                  .runTrial(() -> runTrialSteps(steps, byteCount))
                   .thenCompose(
                       runner ->
                           runner

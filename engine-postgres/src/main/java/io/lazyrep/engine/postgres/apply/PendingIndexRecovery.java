@@ -20,6 +20,10 @@ import java.util.function.Supplier;
 final class PendingIndexRecovery {
   private static final String UNIQUE_VIOLATION = "23505";
 
+  /** The error of {@code run_ddl_beside_pending_indexes}. */
+  private static final String ENFORCING_INDEX_MESSAGE =
+      "an index that it affects is about to commit";
+
   private final BackendConnection connection;
   private final PendingIndexes indexes;
 
@@ -56,10 +60,25 @@ final class PendingIndexRecovery {
   }
 
   /**
+   * Like {@link #runWork}, but only if an index in the state {@code enforcing} has failed it. Its
+   * commit would wait for the fence of the transaction that {@code trial} belongs to.
+   */
+  CompletableFuture<StepRunner> runTrial(Supplier<CompletableFuture<StepRunner>> trial) {
+    return trial
+        .get()
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof PostgresException error
+                        && error.toSqlError().message().equals(ENFORCING_INDEX_MESSAGE)
+                    ? retryWithoutIndexes(failure, trial)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
    * It runs again even if no index is left, because one may have been dropped since the failure.
    */
-  private CompletableFuture<Void> retryWithoutIndexes(
-      Throwable failure, Supplier<CompletableFuture<Void>> work) {
+  private <T> CompletableFuture<T> retryWithoutIndexes(
+      Throwable failure, Supplier<CompletableFuture<T>> work) {
     return retry(
         failure,
         () ->
@@ -73,7 +92,7 @@ final class PendingIndexRecovery {
   }
 
   /** Rolls back and runs {@code work}, unless {@code failure} is no error of a statement. */
-  CompletableFuture<Void> retry(Throwable failure, Supplier<CompletableFuture<Void>> work) {
+  <T> CompletableFuture<T> retry(Throwable failure, Supplier<CompletableFuture<T>> work) {
     if (!(Futures.unwrap(failure) instanceof PostgresException error)
         || error.isConnectionFailure()) {
       return CompletableFuture.failedFuture(failure);
