@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /**
@@ -48,13 +50,18 @@ class ConcurrentIndexTest {
   }
 
   /** As on one server, it holds no snapshot between its statements. */
-  @Test
-  void waitsForNoIdleTransactionAtReadCommitted() throws SQLException {
+  @ParameterizedTest
+  @CsvSource({"simple, 0", "extended, 0", "extended, 50"})
+  void waitsForNoIdleTransactionAtReadCommitted(String queryMode, int earlierExecutionCount)
+      throws SQLException {
     cluster.execute("CREATE TABLE notes (id int)");
-    String url = cluster.getJdbcUrl(1) + "?preferQueryMode=simple";
+    String url = cluster.getJdbcUrl(1) + "?preferQueryMode=" + queryMode;
     try (Connection writer =
             DriverManager.getConnection(url, TestCluster.USER, TestCluster.PASSWORD);
         Connection builder = cluster.connect()) {
+      for (int i = 0; i < earlierExecutionCount; i++) {
+        execute(writer, "INSERT INTO notes VALUES (1)");
+      }
       execute(writer, "BEGIN ISOLATION LEVEL READ COMMITTED");
       execute(writer, "INSERT INTO notes VALUES (1)");
       execute(builder, "SET statement_timeout = '60s'");

@@ -488,6 +488,9 @@ public final class OperationWriter {
       }
       connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
     }
+    if (clause != null && !clause.extendsResult() && start.isReadCommitted()) {
+      releasePortalSnapshot(portal, createHiddenHandler(index));
+    }
     effects.getDrawPlanner().afterExecute(() -> createHiddenHandler(index));
     unnamedStatement = null;
     alteringIndex = effects.isParsingAltered() ? index : alteringIndex;
@@ -522,6 +525,16 @@ public final class OperationWriter {
       // If those statements fail, the skipped Close attributes the error to this operation.
       connection.writeClose('P', "lazyrep:none", createHiddenHandler(index));
     }
+  }
+
+  /**
+   * The added RETURNING clause makes a completed {@code portal} keep its snapshot, for which
+   * concurrent index builds would wait. An empty portal replaces it, so its name remains defined.
+   */
+  private void releasePortalSnapshot(String portal, ReplyHandler handler) {
+    connection.writeClose('P', portal, handler);
+    connection.writeBind(
+        portal, connection.prepare("", "", List.of(), handler), NO_ARGUMENTS, handler);
   }
 
   private void afterRollbackToSavepoint(int index) {
