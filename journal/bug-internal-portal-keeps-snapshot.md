@@ -14,9 +14,9 @@ The agent closed its internal portal only before the next use, and an open porta
 statement, without a round trip; it was not measured alone. The script hung in three of three runs before the fix, and
 ends after it. `ConcurrentIndexTest.waitsForNoIdleTransactionAtReadCommitted` has the same steps.
 
-## Open: the client's portal
+## The client's portal
 
-That test first used the extended protocol. It passed on a loaded machine, and failed on a quiet one because of a second bug, which
-c1b740d has too. Probably the `RETURNING` that the agent adds to an analyzed write makes the client's open portal keep a snapshot.
-The test now uses the simple protocol, as the script does, and `history_idle_writer_blocks_concurrent_index.py` shows the other case as an
-expected failure. No fix has been tried, and nobody else has checked this split yet.
+c1b740d has a second cause: the `RETURNING` that the agent adds to an analyzed write makes the client's completed portal keep
+a snapshot. At `READ COMMITTED`, `OperationWriter` now replaces that portal with an empty one. That costs two protocol messages
+without a round trip, and was not measured. The test above covers both protocols, and
+`history_idle_writer_blocks_concurrent_index.py` fails without this fix.
