@@ -60,6 +60,9 @@ public record InsertedRow(List<String> columns, List<@Nullable Token> values) {
                   || isWord(tokens, valueStart, "returning");
           return isOnlyRow ? new InsertedRow(columns, values) : null;
         }
+      } else if (token.isSymbol(".") && isSymbol(tokens, index + 1, "*")) {
+        // (row).* expands to an unknown number of values, also inside parentheses.
+        return null;
       } else if (token.isSymbol("(") || token.isSymbol("[")) {
         depth++;
       } else if (token.isSymbol(")") || token.isSymbol("]")) {
