@@ -185,7 +185,7 @@ BEGIN
     END LOOP;
     PERFORM lazyrep_setval(sequence, value) FROM pg_sequence
     WHERE seqrelid = sequence AND (value > pg_sequence_last_value(sequence)) = (seqincrement > 0);
-    RAISE serialization_failure USING MESSAGE = format(
+    RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE = format(
       'the next value of sequence %s belongs to another partition than %s', sequence, table_id::regclass);
   END IF;
   RETURN value;
@@ -263,7 +263,7 @@ BEGIN
   THEN
     RETURN true;
   END IF;
-  RAISE serialization_failure USING MESSAGE = format(
+  RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE = format(
     'value %s may or may not have been drawn from sequence %s', native_value, sequence);
 END $$;
 
@@ -313,7 +313,7 @@ BEGIN
       AND (row_value - (entry ->> 'first')::numeric) % (state ->> 'step')::numeric = 0
       AND (entry ->> 'depth')::int >= depth;
     IF (draws -> 'is_uncertain')::boolean THEN
-      RAISE serialization_failure USING MESSAGE = format(
+      RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE = format(
         'value %s of column %I may or may not have been drawn from sequence %s',
         row_value, column_name, sequence);
     ELSIF draws IS NOT NULL THEN
