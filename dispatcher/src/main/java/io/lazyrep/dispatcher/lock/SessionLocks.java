@@ -278,7 +278,7 @@ public final class SessionLocks {
     return () -> {};
   }
 
-  private boolean isHeld(LockMode lock) {
+  public boolean isHeld(LockMode lock) {
     return sessionCounts.containsKey(lock)
         || transactionLocks.contains(lock)
         || fences.contains(lock);

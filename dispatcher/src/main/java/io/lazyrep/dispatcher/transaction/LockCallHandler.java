@@ -7,6 +7,7 @@ import io.lazyrep.dispatcher.lock.LockMode;
 import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -94,10 +95,34 @@ final class LockCallHandler implements Cancellable {
       pending =
           locks.releaseOnce(
               new LockMode(release.name(), release.shared()),
-              wasHeld -> answerCall(attempt, call, wasHeld));
+              wasHeld -> {
+                if (wasHeld) {
+                  forbidReplayWithoutLock();
+                }
+                answerCall(attempt, call, wasHeld);
+              });
     } else {
+      if (locks.hasSessionLocks()) {
+        forbidReplayWithoutLock();
+      }
       pending = locks.releaseSessionLocks(() -> answerCall(attempt, call, true));
     }
+  }
+
+  /** A replay takes no lock, so it would repeat the queries beside the next holder. */
+  private void forbidReplayWithoutLock() {
+    if (mayHaveQueries()) {
+      transaction.history.discard();
+    }
+  }
+
+  /** Whether the transaction can run a query or a trigger until the end of this batch. */
+  private boolean mayHaveQueries() {
+    return !onlyCallsLocks() || !transaction.history.isBeforeSnapshot();
+  }
+
+  private boolean onlyCallsLocks() {
+    return batch.getStatementCount() > 0 && !batch.takesSnapshot();
   }
 
   List<TransactionHistory.LockResult> getResults(Attempt attempt) {
@@ -200,6 +225,7 @@ final class LockCallHandler implements Cancellable {
       @Nullable WaitLimit limit,
       Consumer<SqlError> errorCallback) {
     LockMode lock = new LockMode(call.name(), call.shared());
+    boolean wasHeld = locks.isHeld(lock);
     return locks.acquire(
         lock,
         call.transactionLevel() ? SessionLocks.Scope.TRANSACTION : SessionLocks.Scope.SESSION,
@@ -210,27 +236,54 @@ final class LockCallHandler implements Cancellable {
           }
           locks.stopFenceTimer();
           results.add(new TransactionHistory.LockResult(call, true));
-          onGranted(attempt, call, version);
+          onGranted(attempt, call, version, wasHeld);
         },
         errorCallback);
   }
 
   /** A batch that only calls lock functions leaves a newer snapshot to the next query. */
-  private void onGranted(Attempt attempt, LockCall.Acquire call, long holderVersion) {
+  private void onGranted(
+      Attempt attempt, LockCall.Acquire call, long holderVersion, boolean wasHeld) {
     transaction.lockHolderVersion = Math.max(transaction.lockHolderVersion, holderVersion);
     long snapshotVersion = Math.max(attempt.getStartVersion(), transaction.getSnapshotVersion());
-    boolean onlyLocks = batch.getStatementCount() > 0 && !batch.takesSnapshot();
-    if (holderVersion <= snapshotVersion || onlyLocks || attempt.isReadCommitted()) {
+    if (holderVersion <= snapshotVersion || onlyCallsLocks() || attempt.isReadCommitted()) {
       if (!call.transactionLevel()) {
         caller.forbidRetry();
       }
-      attempt.grantLock(attempt.isReadCommitted() ? holderVersion : 0);
+      if (attempt.isReadCommitted() && !wasHeld && mayHaveQueries()) {
+        grantAfterBarrier(attempt);
+      } else {
+        attempt.grantLock(attempt.isReadCommitted() ? holderVersion : 0);
+      }
     } else if (undoSessionLocks() && caller.canRenewSnapshot()) {
       caller.suspend();
       caller.restart();
     } else {
       caller.fail(ClusterErrors.STALE_LOCK_HOLDER);
     }
+  }
+
+  /** The previous holder can have committed in another session, after the barrier of the batch. */
+  private void grantAfterBarrier(Attempt attempt) {
+    SessionGuard guard = session.getGuard();
+    Runnable grantCallback =
+        () -> {
+          pending.cancel();
+          attempt.grantLock(cluster.versions().getCommittedVersion());
+        };
+    Runnable timeoutCallback =
+        () -> {
+          pending.cancel();
+          cancelStatement(attempt, ClusterErrors.NO_QUORUM);
+        };
+    Duration timeout = Duration.ofNanos(cluster.timeouts().startNanos());
+    Cancellable timer = cluster.scheduler().schedule(timeout, guard.wrapCallback(timeoutCallback));
+    Cancellable barrier = cluster.barriers().await(guard.wrapCallback(grantCallback));
+    pending =
+        () -> {
+          timer.cancel();
+          barrier.cancel();
+        };
   }
 
   /** Returns false, and undoes only the last call, if the batch has released a lock. */
