@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.config.EngineKind;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -352,6 +353,53 @@ class RowLocksTest {
     executeEach(first, "SELECT pg_advisory_unlock(41)");
     assertThat(Sql.queryValue(second, "SELECT acquire_with_timeout()")).isEqualTo("granted");
     executeEach(second, "COMMIT");
+  }
+
+  /** A slash separates the messages of {@code script}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          BEGIN / TRUNCATE "Te,nant".stock                                                     | true
+          SET search_path = 'Te,nant', public / BEGIN / LOCK stock                             | true
+          BEGIN; SET LOCAL search_path = 'Te,nant', public; LOCK stock                         | true
+          BEGIN / SELECT set_config('search_path', '"Te,nant",PUBLIC', true) / LOCK stock      | true
+          CREATE TEMP TABLE stock (id int) / BEGIN / TRUNCATE stock                            | false
+          BEGIN / CREATE TEMP TABLE stock (id int) / CREATE INDEX ON stock (id)                | false
+          BEGIN / DROP TABLE IF EXISTS missing.stock                                           | false
+          """)
+  void aFenceCoversOnlyTheResolvedTable(String script, boolean locksTenant) throws SQLException {
+    cluster.execute(
+        "CREATE SCHEMA IF NOT EXISTS \"Te,nant\"",
+        "CREATE TABLE IF NOT EXISTS \"Te,nant\".stock (id int)");
+    executeEach(first, "SET lazyrep.replica = 'replica-1'");
+    executeEach(second, "SET lazyrep.replica = 'replica-2'");
+    executeEach(first, script.split("/", -1));
+    keepFences(first);
+    executeEach(second, "BEGIN; LOCK public.stock NOWAIT");
+    if (locksTenant) {
+      executeEach(second, "SELECT set_config('lock_timeout', '100ms', true)");
+      Sql.assertFails(second, "LOCK \"Te,nant\".stock", "55P03");
+    }
+    first.abort(Runnable::run);
+  }
+
+  @Test
+  void aRoleWithoutPrivilegesTakesNoFence() throws SQLException {
+    cluster.execute("CREATE ROLE unprivileged LOGIN PASSWORD 'secret'");
+    try (Connection session =
+        DriverManager.getConnection(cluster.getJdbcUrl(1), "unprivileged", "secret")) {
+      executeEach(session, "BEGIN; DO $$ BEGIN IF false THEN LOCK stock; END IF; END $$");
+      executeEach(second, "BEGIN; LOCK stock NOWAIT; ROLLBACK");
+      Sql.assertFails(session, "LOCK stock", "42501");
+    }
+  }
+
+  /** An idle transaction would lose its fences. */
+  private void keepFences(Connection session) {
+    assertWaits(executor.submit(() -> Sql.queryValue(session, "SELECT pg_sleep(30)")));
   }
 
   private static void assertWaits(Future<?> statement) {

@@ -220,6 +220,9 @@ public final class CertifierState {
 
   /** Returns the version that the snapshot of the lock's new holder should include. */
   private long findProtectedVersion(Command.Lock lock) {
+    if (lock.name() instanceof LockName.QualifiedFence fence) {
+      return conflicts.findQualifiedAccessVersion(fence.table());
+    }
     return lock.name() instanceof LockName.Fence fence
         ? conflicts.findAccessVersion(fence.unqualifiedTable())
         : lockCommits.getVersion(lock.name(), lock.shared());

@@ -177,6 +177,12 @@ final class ConflictDetector {
     return version;
   }
 
+  /** Returns the last version that accessed the table {@code schema.name}, or 0. */
+  long findQualifiedAccessVersion(String table) {
+    TableVersions versions = tables.get(table);
+    return versions == null ? 0 : versions.access();
+  }
+
   TableVersions getVersions(String table) {
     TableVersions versions = tables.get(table);
     return versions != null ? versions : new TableVersions(prunedVersion, 0, prunedVersion);

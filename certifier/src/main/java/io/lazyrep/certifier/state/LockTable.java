@@ -109,14 +109,20 @@ final class LockTable {
     if (fenceCount == 0) {
       return false;
     }
+    if (isHeldByOther(new LockName.QualifiedFence(table), session)) {
+      return true;
+    }
     // Both parts may contain dots.
     for (int dot = table.indexOf('.'); dot >= 0; dot = table.indexOf('.', dot + 1)) {
-      LockName fence = new LockName.Fence(table.substring(dot + 1));
-      if (grantsByName.containsKey(fence) && !isHeld(fence, session)) {
+      if (isHeldByOther(new LockName.Fence(table.substring(dot + 1)), session)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isHeldByOther(LockName fence, SessionId session) {
+    return grantsByName.containsKey(fence) && !isHeld(fence, session);
   }
 
   private boolean advanceRequestId(long clientId, long requestId) {
@@ -138,14 +144,14 @@ final class LockTable {
   private void addGrant(Grant grant, long clientId) {
     clientIdsByGrant.put(grant, clientId);
     grantsByName.computeIfAbsent(grant.name(), name -> new HashSet<>()).add(grant);
-    fenceCount += grant.name() instanceof LockName.Fence ? 1 : 0;
+    fenceCount += grant.name() instanceof LockName.Advisory ? 0 : 1;
   }
 
   private void removeGrant(Grant grant) {
     Set<Grant> grants = grantsByName.get(grant.name());
     if (grants != null && grants.remove(grant)) {
       clientIdsByGrant.remove(grant);
-      fenceCount -= grant.name() instanceof LockName.Fence ? 1 : 0;
+      fenceCount -= grant.name() instanceof LockName.Advisory ? 0 : 1;
       if (grants.isEmpty()) {
         grantsByName.remove(grant.name());
       }

@@ -105,6 +105,21 @@ public sealed interface ReplicaRequest {
   record Analyze(long requestId, long requiredVersion, SessionState state, Statement statement)
       implements ReplicaRequest {}
 
+  /**
+   * Finds the tables that a session may fence, once {@code requiredVersion} is applied. The reply
+   * is TablesResolved.
+   *
+   * @param attemptId the session's open attempt, whose settings override {@code state}, or 0
+   */
+  record ResolveTables(
+      long requestId,
+      long requiredVersion,
+      long attemptId,
+      SessionState state,
+      boolean isPinned,
+      List<TableReference> references)
+      implements ReplicaRequest {}
+
   /** Waits until {@code requiredVersion} is applied. The reply is IndexChangeProgress. */
   record AdvanceIndexChange(long requestId, long requiredVersion, IndexChangeRequest request)
       implements ReplicaRequest {}

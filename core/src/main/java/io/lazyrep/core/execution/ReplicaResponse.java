@@ -1,6 +1,8 @@
 package io.lazyrep.core.execution;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Messages from a replica to a dispatcher. */
@@ -82,6 +84,10 @@ public sealed interface ReplicaResponse {
    *     or 0 if the replica has applied none since it started
    */
   record Analyzed(long requestId, Analysis analysis, long schemaVersion)
+      implements ReplicaResponse {}
+
+  /** The reply to ResolveTables, with the settings that it has read from the attempt. */
+  record TablesResolved(long requestId, List<String> tables, Map<String, String> settings)
       implements ReplicaResponse {}
 
   /** The reply to AdvanceIndexChange. */

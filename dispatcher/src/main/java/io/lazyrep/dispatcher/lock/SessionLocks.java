@@ -316,6 +316,6 @@ public final class SessionLocks {
   }
 
   private static LockMode toFence(String table) {
-    return new LockMode(new LockName.Fence(table), false);
+    return new LockMode(new LockName.QualifiedFence(table), false);
   }
 }

@@ -60,6 +60,10 @@ public final class Attempt {
     this.id = id;
   }
 
+  public long getId() {
+    return id;
+  }
+
   public ReplicaConnection getReplica() {
     return replica;
   }

@@ -344,6 +344,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       }
     } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
       completeLookup(analyzed.requestId(), message);
+    } else if (message instanceof ReplicaResponse.TablesResolved resolved) {
+      completeLookup(resolved.requestId(), message);
     } else if (message instanceof ReplicaResponse.IndexChangeProgress progress) {
       completeLookup(progress.requestId(), message);
     } else if (message instanceof ReplicaResponse.Verifier verifier) {

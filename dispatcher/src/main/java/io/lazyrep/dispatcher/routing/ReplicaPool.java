@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -264,7 +265,17 @@ public final class ReplicaPool {
       LongFunction<ReplicaRequest> requestFactory,
       Class<R> replyType,
       Consumer<R> callback) {
-    Lookup<R> lookup = new Lookup<>(requiredVersion, requestFactory, replyType, callback);
+    return lookUp(
+        previous -> choose(requiredVersion, previous), requestFactory, replyType, callback);
+  }
+
+  /** {@code selector} maps the replica of the previous request to that of the next, or to null. */
+  public <R extends ReplicaResponse> Cancellable lookUp(
+      UnaryOperator<@Nullable ReplicaConnection> selector,
+      LongFunction<ReplicaRequest> requestFactory,
+      Class<R> replyType,
+      Consumer<R> callback) {
+    Lookup<R> lookup = new Lookup<>(selector, requestFactory, replyType, callback);
     lookup.askReplica(null, FIRST_LOOKUP_TIMEOUT);
     return lookup;
   }
@@ -296,25 +307,25 @@ public final class ReplicaPool {
 
   /** Earlier requests stay valid, so that a slow reply is not lost to a retry. */
   private final class Lookup<R extends ReplicaResponse> implements Cancellable {
-    private final long requiredVersion;
+    private final UnaryOperator<@Nullable ReplicaConnection> selector;
     private final LongFunction<ReplicaRequest> requestFactory;
     private final Class<R> replyType;
     private final Consumer<R> callback;
     private final List<Cancellable> pending = new ArrayList<>();
 
     Lookup(
-        long requiredVersion,
+        UnaryOperator<@Nullable ReplicaConnection> selector,
         LongFunction<ReplicaRequest> requestFactory,
         Class<R> replyType,
         Consumer<R> callback) {
-      this.requiredVersion = requiredVersion;
+      this.selector = selector;
       this.requestFactory = requestFactory;
       this.replyType = replyType;
       this.callback = callback;
     }
 
     void askReplica(@Nullable ReplicaConnection previous, Duration timeout) {
-      ReplicaConnection replica = choose(requiredVersion, previous);
+      ReplicaConnection replica = selector.apply(previous);
       if (replica != null) {
         pending.add(replica.lookUp(requestFactory, this::onReply));
       }

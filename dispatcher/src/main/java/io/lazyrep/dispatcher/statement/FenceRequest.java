@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.statement;
 
+import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.ConstraintValidation;
 import io.lazyrep.sql.SqlLexer;
@@ -13,10 +14,9 @@ import java.util.Set;
  * The tables whose other writers a statement must stop so that it can commit under load. They come
  * from its text alone: a table that is missed costs a retry, never a wrong result.
  *
- * @param tables names without a schema
  * @param waits false for {@code NOWAIT}
  */
-public record FenceRequest(Set<String> tables, boolean waits) {
+public record FenceRequest(Set<TableReference> tables, boolean waits) {
   public static final FenceRequest NONE = new FenceRequest(Set.of(), true);
 
   private static final int MAX_BLOCK_TOKENS = 10_000;
@@ -61,7 +61,7 @@ public record FenceRequest(Set<String> tables, boolean waits) {
       return NONE;
     }
     CommandCursor cursor = new CommandCursor(tokens);
-    Set<String> tables = new HashSet<>();
+    Set<TableReference> tables = new HashSet<>();
     if (cursor.acceptAny("truncate", "lock")
         || cursor.accept("drop", "table")
         || cursor.accept("alter", "table")
@@ -99,17 +99,20 @@ public record FenceRequest(Set<String> tables, boolean waits) {
     if (other.tables.isEmpty()) {
       return this;
     }
-    Set<String> union = new HashSet<>(tables);
+    Set<TableReference> union = new HashSet<>(tables);
     union.addAll(other.tables);
     return new FenceRequest(union, waits && other.waits);
   }
 
-  private static void addTable(CommandCursor cursor, Set<String> tables) {
+  private static void addTable(CommandCursor cursor, Set<TableReference> tables) {
     cursor.accept("if", "exists");
     cursor.accept("only");
-    List<String> name = cursor.acceptQualifiedName();
+    List<String> name = cursor.acceptQualifiedName().stream().map(WireFormat::decodeUtf8).toList();
     if (!name.isEmpty()) {
-      tables.add(WireFormat.decodeUtf8(name.get(name.size() - 1)));
+      tables.add(
+          new TableReference(
+              name.size() == 1 ? null : List.of(name.get(name.size() - 2)),
+              name.get(name.size() - 1)));
     }
     cursor.accept("*");
   }

@@ -37,6 +37,9 @@ public final class Batch {
   private boolean resumesPortal;
   private @Nullable String boundPortal;
 
+  /** The tables of {@link #getFences}, once a replica has resolved them. */
+  List<String> fencedTables = List.of();
+
   /** Adds an operation. {@code statement} is the one that it starts to execute, if any. */
   public void add(Operation operation, @Nullable ParsedStatement statement) {
     operations.add(operation);

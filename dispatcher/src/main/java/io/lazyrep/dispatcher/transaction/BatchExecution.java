@@ -876,7 +876,7 @@ public final class BatchExecution
         && !hasIrreversibleCall
         && session.canChangeReplica()
         && SnapshotRenewal.canReplay(session, transaction)
-        && transaction.history.listFencedTables().isEmpty();
+        && !transaction.history.hasTableLocks();
   }
 
   private void retry(Duration delay) {

@@ -1,21 +1,27 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.TableReference;
+import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.freshness.VersionVector;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
-import io.lazyrep.dispatcher.statement.FenceRequest;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
+import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +44,18 @@ final class Preconditions {
   private final Consumer<SqlError> errorCallback;
   private final Batch batch;
   private final boolean finish;
-  private final boolean locksTablesAtHome;
-  private FenceRequest fences;
-  private FenceRequest deferredFences = FenceRequest.NONE;
+  private List<TableReference> unresolvedTables;
+
+  /** The tables to fence, named {@code schema.name}. */
+  private Set<String> fences = Set.of();
+
+  /** Those that the open attempt had before the batch, which a function can have changed. */
+  private Map<String, String> attemptSettings = Map.of();
+
+  /** The open attempt on the replica of the last {@link #selectResolver}, or 0. */
+  private long resolverAttemptId;
+
+  private boolean hasDeferredFences;
   private Map<String, Long> fencedVersions = Map.of();
   private long minimumVersion;
   private long startDeadlineNanos;
@@ -67,11 +82,13 @@ final class Preconditions {
     this.transaction = transaction;
     this.batch = batch;
     this.finish = finish;
-    locksTablesAtHome = HomeRouting.locksTablesAtHome(cluster, session, transaction, batch);
-    fences = locksTablesAtHome ? FenceRequest.NONE : batch.getFences();
+    boolean locksTablesAtHome = HomeRouting.locksTablesAtHome(cluster, session, transaction, batch);
+    unresolvedTables =
+        transaction.fenceReferences.addBatch(
+            batch.getStatements(), !locksTablesAtHome && !batch.getFences().tables().isEmpty());
     if (transaction.hasStarted() && SnapshotRenewal.isApplicable(transaction, batch)) {
       // An idle transaction has lost its fences, which a replay needs again.
-      fences = fences.merge(new FenceRequest(transaction.history.listFencedTables(), true));
+      fences = transaction.history.listFencedTables();
     }
     this.arrivalNanos = arrivalNanos;
     session.updateTransactionTimer(arrivalNanos);
@@ -103,10 +120,16 @@ final class Preconditions {
   /** Takes the missing fences, awaits the barrier if one is needed, and reports readiness. */
   void await() {
     Optional<String> table =
-        fences.tables().isEmpty()
+        hasDeferredFences || fences.isEmpty()
             ? Optional.empty()
-            : session.getLocks().findMissingFence(fences.tables());
-    if (table.isPresent()) {
+            : session.getLocks().findMissingFence(fences);
+    if (!hasDeferredFences && !unresolvedTables.isEmpty()) {
+      machine.transitionTo(Phase.AWAITING_FENCE);
+      setTimedWait(
+          cluster.barriers().await(guard.wrapCallback(this::resolveTables)),
+          cluster.timeouts().startNanos(),
+          ClusterErrors.NO_QUORUM);
+    } else if (table.isPresent()) {
       acquireFence(table.get());
     } else if (transaction.hasStarted()
         && !SnapshotRenewal.isApplicable(transaction, batch)
@@ -139,7 +162,7 @@ final class Preconditions {
   void resumeAfterLoss() {
     renewStartDeadline();
     raiseMinimumVersion(transaction.contention.getPermitVersion());
-    if (fences.tables().isEmpty()) {
+    if (fences.isEmpty() && unresolvedTables.isEmpty()) {
       proceed(readyCallback);
     } else {
       await();
@@ -198,7 +221,8 @@ final class Preconditions {
   }
 
   private void onBarrier() {
-    if (locksTablesAtHome || !fencedVersions.isEmpty()) {
+    if ((!hasDeferredFences && !batch.getFences().tables().isEmpty())
+        || !fencedVersions.isEmpty()) {
       // DDL must see the latest rows of its tables, and can lock more of them than it names.
       raiseMinimumVersion(cluster.versions().getCommittedVersion());
     }
@@ -220,26 +244,21 @@ final class Preconditions {
 
   /** Lets the batch try without its fences, until {@link #restoreFences}. */
   void deferFences() {
-    deferredFences = fences;
-    fences = FenceRequest.NONE;
+    hasDeferredFences = true;
   }
 
   boolean hasDeferredFences() {
-    return !deferredFences.tables().isEmpty();
+    return hasDeferredFences;
   }
 
   void restoreFences() {
-    fences = fences.merge(deferredFences);
-    deferredFences = FenceRequest.NONE;
+    hasDeferredFences = false;
   }
 
   /** Makes later waits fence {@code tables}, which are named {@code schema.name}. */
   void addFences(List<String> tables) {
-    fences =
-        fences.merge(
-            new FenceRequest(
-                tables.stream().map(VersionVector::getUnqualifiedName).collect(Collectors.toSet()),
-                true));
+    fences = new HashSet<>(fences);
+    fences.addAll(tables);
   }
 
   /** The version that a replica must have applied, whatever the tables of the batch. */
@@ -292,11 +311,83 @@ final class Preconditions {
     timeoutError = null;
   }
 
+  /** A replica that cannot start the batch does not reply, so no fence is held in vain. */
+  private void resolveTables() {
+    long version = cluster.versions().getCommittedVersion();
+    renewStartDeadline();
+    setTimedWait(
+        cluster
+            .replicas()
+            .lookUp(
+                previous -> selectResolver(version, previous),
+                requestId ->
+                    new ReplicaRequest.ResolveTables(
+                        requestId,
+                        version,
+                        resolverAttemptId,
+                        session.getStateWithoutVariables(),
+                        session.getPinnedReplica() != null,
+                        unresolvedTables),
+                ReplicaResponse.TablesResolved.class,
+                reply -> proceed(() -> onTablesResolved(reply))),
+        startDeadlineNanos - cluster.getNanoTime(),
+        ClusterErrors.NO_FRESH_REPLICA);
+  }
+
+  private @Nullable ReplicaConnection selectResolver(
+      long version, @Nullable ReplicaConnection previous) {
+    Attempt open = findResponsiveAttempt();
+    resolverAttemptId = open == null ? 0 : open.getId();
+    ReplicaConnection pinned = session.getPinnedReplica();
+    if (open != null) {
+      return open.getReplica();
+    } else if (pinned != null && pinned.isServing()) {
+      return pinned;
+    }
+    String fixedId = session.getSetting(TrackedSetting.REPLICA);
+    if (fixedId.isEmpty()) {
+      return cluster.replicas().choose(version, previous);
+    }
+    ReplicaConnection fixed = cluster.replicas().find(fixedId);
+    return fixed != null && fixed.isServing() ? fixed : null;
+  }
+
+  private @Nullable Attempt findResponsiveAttempt() {
+    Attempt open = transaction.attempt;
+    return open == null
+            || open.hasEnded()
+            || open.getReplica().getOverdueNanos(cluster.getNanoTime())
+                > cluster.timeouts().replicaNanos()
+        ? null
+        : open;
+  }
+
+  private void onTablesResolved(ReplicaResponse.TablesResolved reply) {
+    unresolvedTables = List.of();
+    batch.fencedTables = reply.tables();
+    addFences(reply.tables());
+    if (batch.getStatements().stream()
+        .noneMatch(statement -> statement.kind() == StatementKind.SET)) {
+      attemptSettings = reply.settings();
+    }
+    renewStartDeadline();
+    await();
+  }
+
+  private TimeoutSettings getTimeoutSettings() {
+    TimeoutSettings tracked = session.getTimeoutSettings();
+    return new TimeoutSettings(
+        attemptSettings.getOrDefault(TrackedSetting.LOCK_TIMEOUT.getKey(), tracked.lock()),
+        attemptSettings.getOrDefault(
+            TrackedSetting.STATEMENT_TIMEOUT.getKey(), tracked.statement()),
+        tracked.transaction());
+  }
+
   private void acquireFence(String table) {
     machine.transitionTo(Phase.AWAITING_FENCE);
     WaitLimit limit =
-        fences.waits()
-            ? LockLimits.create(session, session.getTimeoutSettings(), arrivalNanos)
+        batch.getFences().waits()
+            ? LockLimits.create(session, getTimeoutSettings(), arrivalNanos)
             : WaitLimit.ofNoWait(arrivalNanos);
     pending =
         session

@@ -7,6 +7,7 @@ import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.contention.ContentionState;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.statement.FenceReferences;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.ReadAddresses;
@@ -50,6 +51,7 @@ public final class Transaction {
   @Nullable SqlError abortError;
 
   final TransactionHistory history = new TransactionHistory();
+  final FenceReferences fenceReferences = new FenceReferences();
 
   /** The context of its first attempt, which a replay needs too. */
   public @Nullable TransactionStart firstStart;

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The batches of an open transaction and their results, for a replay at a newer snapshot. If the
@@ -120,11 +121,21 @@ final class TransactionHistory {
   }
 
   Set<String> listFencedTables() {
+    return streamEffectiveBatches()
+        .flatMap(batch -> batch.fencedTables.stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether a statement has locked a table, with or without a fence. */
+  boolean hasTableLocks() {
+    return streamEffectiveBatches().anyMatch(batch -> !batch.getFences().tables().isEmpty());
+  }
+
+  private Stream<Batch> streamEffectiveBatches() {
     return IntStream.range(0, entries.size())
         .filter(index -> !rolledBackIndexes.get(index))
         .mapToObj(entries::get)
-        .flatMap(entry -> entry.batch().getFences().tables().stream())
-        .collect(Collectors.toSet());
+        .map(Entry::batch);
   }
 
   int getBatchCount() {

@@ -250,7 +250,8 @@ final class FakeCertifier implements CertifierClient {
     return owners.stream()
         .anyMatch(
             owner ->
-                owner.name().equals(new LockName.Fence(table)) && !owner.session().equals(writer));
+                owner.name().equals(new LockName.QualifiedFence("public." + table))
+                    && !owner.session().equals(writer));
   }
 
   private Verdict createAbort(Verdict.Cause cause, String table) {

@@ -127,6 +127,12 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                       true,
                       null),
               0));
+    } else if (request instanceof ReplicaRequest.ResolveTables lookup) {
+      source.send(
+          new ReplicaResponse.TablesResolved(
+              lookup.requestId(),
+              lookup.references().stream().map(table -> "public." + table.name()).toList(),
+              Map.of()));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
       source.send(new ReplicaResponse.PermitGranted(acquire.requestId(), 0));
     } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {

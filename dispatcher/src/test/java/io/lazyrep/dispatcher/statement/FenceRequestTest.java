@@ -3,9 +3,11 @@ package io.lazyrep.dispatcher.statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TableReference;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class FenceRequestTest {
@@ -13,8 +15,8 @@ class FenceRequestTest {
   void findsTheTablesThatAStatementNeedsAlone() {
     Map.of(
             "ALTER TABLE IF EXISTS ONLY s.\"Orders\" ADD FOREIGN KEY (a) REFERENCES fans (id)",
-                Set.of("Orders", "fans"),
-            "CREATE UNIQUE INDEX CONCURRENTLY i ON ONLY public.Seats (a)", Set.of("seats"),
+                Set.of("s.Orders", "fans"),
+            "CREATE UNIQUE INDEX CONCURRENTLY i ON ONLY public.Seats (a)", Set.of("public.seats"),
             "CREATE OR REPLACE TRIGGER t BEFORE UPDATE ON a EXECUTE FUNCTION f()", Set.of("a"),
             "CREATE TABLE p1 PARTITION OF p DEFAULT", Set.of("p"),
             "ALTER TABLE a VALIDATE CONSTRAINT b, ALTER c SET NOT NULL", Set.of("a"),
@@ -25,8 +27,8 @@ class FenceRequestTest {
             "LOCK a IN SHARE ROW EXCLUSIVE MODE", Set.of("a"))
         .forEach(
             (text, tables) ->
-                assertThat(parse(text)).as(text).isEqualTo(new FenceRequest(tables, true)));
-    assertThat(parse("LOCK TABLE a NOWAIT")).isEqualTo(new FenceRequest(Set.of("a"), false));
+                assertThat(parse(text)).as(text).isEqualTo(createRequest(tables, true)));
+    assertThat(parse("LOCK TABLE a NOWAIT")).isEqualTo(createRequest(Set.of("a"), false));
   }
 
   @Test
@@ -40,6 +42,19 @@ class FenceRequestTest {
             "UPDATE a SET b = 1")) {
       assertThat(parse(text).tables()).as(text).isEmpty();
     }
+  }
+
+  private static FenceRequest createRequest(Set<String> names, boolean waits) {
+    return new FenceRequest(
+        names.stream()
+            .map(name -> name.split("\\.", -1))
+            .map(
+                parts ->
+                    parts.length == 1
+                        ? new TableReference(null, parts[0])
+                        : new TableReference(List.of(parts[0]), parts[1]))
+            .collect(Collectors.toSet()),
+        waits);
   }
 
   private static FenceRequest parse(String text) {

@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -142,6 +143,14 @@ public final class H2Engine implements Engine {
                 analysis.isPresent()
                     ? CompletableFuture.completedFuture(analysis.get())
                     : runOn(workers, () -> analyzer.apply(false).orElseThrow()));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> resolveTables(
+      SessionState sessionState, boolean isPinned, List<TableReference> references) {
+    return runOn(
+        Runnable::run,
+        () -> TransactionState.resolveTables(services, getState(), sessionState, references));
   }
 
   @Override

@@ -7,6 +7,8 @@ import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import io.lazyrep.replica.sequence.TransactionSequences;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Schedules one transaction. A run starts on the event loop, because a typical statement takes less
@@ -48,6 +50,13 @@ final class H2Transaction implements EngineTransaction {
   @Override
   public void resolve(long version) {
     throw new IllegalStateException("no transaction of the embedded engine awaits its verdict");
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> readLockSettings() {
+    String searchPath = state.getSettings().findRawValue("search_path");
+    return CompletableFuture.completedFuture(
+        searchPath == null ? Map.of() : Map.of("search_path", searchPath));
   }
 
   @Override

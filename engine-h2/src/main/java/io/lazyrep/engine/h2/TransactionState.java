@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.engine.h2.dialect.DdlRunner;
 import io.lazyrep.engine.h2.dialect.DialectCursor;
@@ -147,6 +148,21 @@ final class TransactionState implements FunctionContext {
     } finally {
       transaction.leaveThread();
     }
+  }
+
+  static List<String> resolveTables(
+      ExecutionServices services,
+      DatabaseState snapshot,
+      SessionState state,
+      List<TableReference> references) {
+    NameScope scope =
+        services
+            .planners()
+            .get()
+            .enterScope(snapshot.getCatalog(), SessionSettings.of(state, false));
+    return references.stream()
+        .flatMap(reference -> scope.resolveTable(reference).stream())
+        .toList();
   }
 
   void setInline(boolean newIsInline) {

@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -227,6 +228,12 @@ public final class PostgresEngine implements Engine {
   @Override
   public CompletableFuture<IndexChangeStatus> advanceIndexChange(IndexChangeRequest request) {
     return getExecutor().advanceIndexChange(request);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> resolveTables(
+      SessionState state, boolean isPinned, List<TableReference> references) {
+    return getExecutor().resolveTables(state, isPinned, references);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -49,6 +50,17 @@ public interface Engine extends AutoCloseable {
         request.phase() == IndexChangeRequest.Phase.END
             ? new IndexChangeStatus.Reached(request.statement())
             : new IndexChangeStatus.Inapplicable());
+  }
+
+  /**
+   * Returns the committed, permanent tables of {@code references} that the session has a privilege
+   * to lock, named as in {@code TableAccess}.
+   *
+   * @param isPinned whether the session can have temporary tables
+   */
+  default CompletableFuture<List<String>> resolveTables(
+      SessionState state, boolean isPinned, List<TableReference> references) {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /** The applied version at the start of its oldest running index build, or the maximum. */

@@ -2,6 +2,8 @@ package io.lazyrep.replica.engine;
 
 import io.lazyrep.core.execution.Operation;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** One attempt of a client transaction. The contract of {@code ReplicaRequest} applies. */
 public interface EngineTransaction {
@@ -25,6 +27,11 @@ public interface EngineTransaction {
   /** See {@code ReplicaRequest.Settle}. The transaction then ends by itself. */
   default void settle(long version) {
     abort();
+  }
+
+  /** Between two runs, returns the current settings that decide which locks a statement awaits. */
+  default CompletableFuture<Map<String, String>> readLockSettings() {
+    return CompletableFuture.completedFuture(Map.of());
   }
 
   /** Cancels the running or queued operations. */

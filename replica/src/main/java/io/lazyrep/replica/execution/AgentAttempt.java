@@ -153,6 +153,10 @@ final class AgentAttempt implements TransactionListener {
     Objects.requireNonNull(transaction).resolve(version);
   }
 
+  @Nullable EngineTransaction getTransaction() {
+    return transaction;
+  }
+
   void keepLocks() {
     isAtHome = true;
     if (transaction != null) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
@@ -13,6 +14,7 @@ import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.contention.SemaphoreTable;
+import io.lazyrep.replica.engine.EngineTransaction;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,6 +127,8 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
                       analysis ->
                           new ReplicaResponse.Analyzed(
                               analyze.requestId(), analysis, agent.getSchemaVersion())));
+    } else if (message instanceof ReplicaRequest.ResolveTables request) {
+      startLookup(request.requestId(), request.requiredVersion(), () -> resolveTables(request));
     } else if (message instanceof ReplicaRequest.AdvanceIndexChange advance) {
       startLookup(
           advance.requestId(),
@@ -169,6 +173,31 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
       attempts.put(run.attemptId(), attempt);
       attempt.run(run);
     }
+  }
+
+  private CompletableFuture<ReplicaResponse> resolveTables(ReplicaRequest.ResolveTables request) {
+    AgentAttempt attempt = attempts.get(request.attemptId());
+    EngineTransaction transaction = attempt == null ? null : attempt.getTransaction();
+    return transaction == null
+        ? resolveTables(request, Map.of())
+        : transaction.readLockSettings().thenCompose(settings -> resolveTables(request, settings));
+  }
+
+  private CompletableFuture<ReplicaResponse> resolveTables(
+      ReplicaRequest.ResolveTables request, Map<String, String> attemptSettings) {
+    SessionState state = request.state();
+    Map<String, String> settings = new LinkedHashMap<>(state.settings());
+    settings.putAll(attemptSettings);
+    return agent
+        .getEngine()
+        .resolveTables(
+            new SessionState(
+                state.user(), state.startupParameters(), settings, Map.of(), state.defaults()),
+            request.isPinned(),
+            request.references())
+        .thenApply(
+            tables ->
+                new ReplicaResponse.TablesResolved(request.requestId(), tables, attemptSettings));
   }
 
   private void acquirePermit(ReplicaRequest.AcquirePermit request) {

@@ -12,10 +12,16 @@ public sealed interface LockName {
   @Tag(0x2af7)
   record Advisory(long key, boolean isPair) implements LockName {}
 
-  /**
-   * While a session holds it, other sessions' writesets that access a table with this name, in any
-   * schema, abort with {@code FENCED}. It lets DDL on a busy table commit. Safety never needs it.
-   */
+  /** A {@link QualifiedFence} for all schemas. Only the logs of formats 1 to 3 contain it. */
   @Tag(0x8165)
   record Fence(String unqualifiedTable) implements LockName {}
+
+  /**
+   * While a session holds it, other sessions' writesets that access {@code table} abort with {@code
+   * FENCED}. It lets DDL on a busy table commit. Safety never needs it.
+   *
+   * @param table named as in {@code TableAccess}
+   */
+  @Tag(0x5c3e)
+  record QualifiedFence(String table) implements LockName {}
 }

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.engine.h2.storage.ScratchDatabase;
@@ -8,6 +9,8 @@ import io.lazyrep.engine.h2.storage.StoredTable;
 import io.lazyrep.engine.h2.types.Refusals;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.h2.engine.SessionLocal;
 import org.h2.schema.Schema;
 import org.h2.table.Table;
@@ -51,6 +54,20 @@ public record NameScope(
     ExpressionTranslator.checkNotSystemName(schema);
     ExpressionTranslator.checkNotSystemName(name.name());
     return new ObjectName(schema, name.name());
+  }
+
+  /** Returns the qualified names of the relations that {@code reference} can stand for. */
+  public List<String> resolveTable(TableReference reference) {
+    List<String> schemas = Objects.requireNonNullElse(reference.schemas(), searchPath);
+    Stream<String> candidates =
+        schemas.isEmpty()
+            ? session.getDatabase().getAllSchemas().stream().map(Schema::getName)
+            : schemas.stream();
+    return candidates
+        .filter(schema -> findRelation(new ObjectName(schema, reference.name())) != null)
+        .limit(schemas.isEmpty() ? Long.MAX_VALUE : 1)
+        .map(schema -> schema + "." + reference.name())
+        .toList();
   }
 
   /** Returns a table or a view. */

@@ -10,6 +10,7 @@ import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -202,6 +203,13 @@ public final class TransactionExecutor {
     return analyzer
         .analyze(profile, new AnalysisContext(findSettings(state, state.settings()), pool))
         .thenApply(StatementFacts::analysis);
+  }
+
+  /** Implements {@code Engine.resolveTables}. */
+  public CompletableFuture<List<String>> resolveTables(
+      SessionState state, boolean isPinned, List<TableReference> references) {
+    return TableLookup.resolveTables(
+        catalogConnection, findSettings(state, state.settings()), isPinned, references);
   }
 
   /** Implements {@code Engine.advanceIndexChange}. */

@@ -14,6 +14,8 @@ import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +103,11 @@ public final class GroupableTransaction implements EngineTransaction {
   @Override
   public void settle(long version) {
     getSoloTransaction().settle(version);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> readLockSettings() {
+    return getSoloTransaction().readLockSettings();
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.execution.AnalysisContext;
 import io.lazyrep.engine.postgres.execution.ExecutionErrors;
 import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.execution.TableLookup;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.Borrower;
@@ -611,6 +612,16 @@ public final class PostgresTransaction
       backend.connection.setReadingPaused(
           paused && (homeCommit == null || !homeCommit.isSubmitted()));
     }
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> readLockSettings() {
+    return state == State.IDLE
+            && backend != null
+            && backend.connection.getTransactionStatus() == 'T'
+            && !getWriter().isCopying()
+        ? TableLookup.readSettings(backend.connection)
+        : EngineTransaction.super.readLockSettings();
   }
 
   @Override
