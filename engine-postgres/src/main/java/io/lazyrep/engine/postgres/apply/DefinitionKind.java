@@ -127,7 +127,10 @@ enum DefinitionKind {
 
   /** The first password of the database's owner comes from each node's configuration. */
   ROLE(
-      "SELECT oid::int8, concat('role ', rolname) FROM pg_authid WHERE oid >= '16384'",
+      """
+      SELECT oid::int8, concat('role ', rolname) FROM pg_authid
+      WHERE oid >= '16384' AND oid NOT IN (%s)"""
+          .formatted(DefinitionKind.UNLOGGED_ROLES),
       """
       SELECT 'options', concat(ROW(rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
         rolbypassrls, rolconnlimit, rolvaliduntil))
@@ -137,14 +140,15 @@ enum DefinitionKind {
       WHERE oid = $1::oid AND oid NOT IN (SELECT datdba FROM pg_database)
       UNION ALL
       SELECT DISTINCT 'memberships', concat(ROW(roleid::regrole, to_jsonb(m) - '{oid,roleid,member,grantor}'::text[]))
-      FROM pg_auth_members m WHERE member = $1::oid"""),
+      FROM pg_auth_members m WHERE member = $1::oid AND roleid NOT IN (%s)"""
+          .formatted(DefinitionKind.UNLOGGED_ROLES)),
 
   DATABASE(
       "SELECT oid::int8, concat('database ', datname) FROM pg_database WHERE datname = current_database()",
       """
       SELECT 'settings', concat(ROW(setrole::regrole, setdatabase = $1::oid, setting))
       FROM pg_db_role_setting, unnest(setconfig) setting
-      WHERE setdatabase IN ('0', $1::oid) AND (setrole = '0' OR setrole >= '16384')
+      WHERE setdatabase IN ('0', $1::oid) AND (setrole = '0' OR setrole >= '16384') AND setrole NOT IN (%1$s)
       UNION ALL
       SELECT 'extensions', concat(ROW(extname, extnamespace::regnamespace)) FROM pg_extension
       UNION ALL
@@ -157,7 +161,17 @@ enum DefinitionKind {
       WHERE defaclnamespace = '0' OR defaclnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
       UNION ALL
       SELECT 'privileges', concat(ROW(datdba::regrole, item))
-      FROM pg_database LEFT JOIN unnest(coalesce(datacl, acldefault('d', datdba))) item ON true WHERE oid = $1::oid""");
+      FROM pg_database LEFT JOIN unnest(coalesce(datacl, acldefault('d', datdba))) item
+        ON EXISTS (SELECT FROM aclexplode(ARRAY[item]) WHERE grantee NOT IN (%1$s))
+      WHERE oid = $1::oid"""
+          .formatted(DefinitionKind.UNLOGGED_ROLES));
+
+  /** Selects the roles without a key from the log, which may exist on only one attached server. */
+  private static final String UNLOGGED_ROLES =
+      """
+      SELECT oid FROM pg_authid WHERE oid >= '16384'
+      EXCEPT SELECT role_id FROM lazyrep_internal.assigned_role_keys
+      EXCEPT SELECT datdba FROM pg_database WHERE datname = current_database()""";
 
   /** Returns the OID and the name of each object. Objects with one name have a fixed order. */
   final String listQuery;
