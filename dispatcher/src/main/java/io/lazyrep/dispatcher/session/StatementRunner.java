@@ -156,7 +156,9 @@ final class StatementRunner {
     pipeline.addMaintenance(statement.statement());
     // The embedded engine, which has no homes, ignores CLUSTER.
     ParsedStatement ddl =
-        cluster.homes().isEnabled() ? ClusteredIndex.createDdl(statement.statement()) : null;
+        cluster.homes().isEnabled()
+            ? ClusteredIndex.createDdl(statement.statement(), !pipeline.hasSingleStatement())
+            : null;
     if (pipeline.hasSingleStatement()) {
       // VACUUM commits at once, so that the rest of a pipeline is a transaction of its own.
       pipeline.commit(

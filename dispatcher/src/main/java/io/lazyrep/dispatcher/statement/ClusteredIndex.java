@@ -16,15 +16,23 @@ public final class ClusteredIndex {
    * and for a role that has only the MAINTAIN privilege.
    */
   private static final String MARK_INDEX =
-      "BEGIN ALTER TABLE %s CLUSTER ON %s; EXCEPTION WHEN feature_not_supported"
+      "BEGIN IF %s THEN ALTER TABLE %s CLUSTER ON %s; END IF; EXCEPTION WHEN feature_not_supported"
           + " OR read_only_sql_transaction OR insufficient_privilege THEN NULL; END";
+
+  /** CLUSTER does not update the row of an index that is already marked. */
+  private static final String HAS_NEW_MARK =
+      "EXISTS (SELECT FROM pg_catalog.pg_index"
+          + " WHERE indisclustered AND pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0)";
 
   private ClusteredIndex() {}
 
   /**
    * Returns that DDL, or null unless {@code statement} is a {@code CLUSTER} that names an index.
+   *
+   * @param isInSameTransaction whether the DDL runs in the transaction of {@code statement}
    */
-  public static @Nullable ParsedStatement createDdl(Statement statement) {
+  public static @Nullable ParsedStatement createDdl(
+      Statement statement, boolean isInSameTransaction) {
     String text = statement.text();
     TokenCursor cursor = new TokenCursor(SqlLexer.tokenize(text, MAX_TOKENS));
     if (!cursor.accept("cluster")) {
@@ -41,10 +49,11 @@ public final class ClusteredIndex {
     if (secondName.isEmpty()) {
       return null;
     }
+    String condition = isInSameTransaction ? HAS_NEW_MARK : "true";
     String body =
         startsWithIndex
-            ? MARK_INDEX.formatted(secondName, firstName)
-            : MARK_INDEX.formatted(firstName, secondName);
+            ? MARK_INDEX.formatted(condition, secondName, firstName)
+            : MARK_INDEX.formatted(condition, firstName, secondName);
     String quote = "$$";
     for (int tagNumber = 0; body.contains(quote); tagNumber++) {
       quote = "$body" + tagNumber + "$";
