@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+"""An attached replica commits with a refused setting, between the server's reload and the agent's check.
+
+Class: wrong answer. Promises: O18, B1.
+Trigger: the operator adds array_nulls = off and reloads the server, while a client inserts '{NULL}'. There is no
+  fault. The control reloads work_mem.
+Expected: each INSERT stores a null element, or fails.
+Actual: the first ones store the string "NULL" on every replica.
+Cause: ReloadMonitor polls every 100 ms and then runs psql, but a backend uses the setting from its next statement.
+"""
+
+import contextlib
+
+import psycopg2
+
+from attached_support import attach_server
+from harness import Cluster, execute, run_reproducer
+from operator_support import execute_on_server
+
+INSERT = "INSERT INTO events VALUES ('{NULL}')"
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, dispatchers=1) as cluster, attach_server(cluster, {}):
+        cluster.execute("CREATE TABLE events (tags text[])")
+        with contextlib.closing(cluster.connect(replica=1)) as connection:
+            execute(connection, INSERT)
+            execute(connection, "SET statement_timeout = '3s'")
+            execute(connection, INSERT)
+            [(config_path,)] = execute_on_server(cluster, "replica-1", "SHOW config_file")
+            with open(config_path, "a") as file:
+                file.write("work_mem = 8MB\n" if is_control else "array_nulls = off\n")
+            execute_on_server(cluster, "replica-1", "SELECT pg_reload_conf()")
+            with contextlib.nullcontext() if is_control else contextlib.suppress(psycopg2.Error):
+                for index in range(100):
+                    # A distinct text prevents the reuse of a plan that was parsed before the reload.
+                    execute(connection, f"{INSERT} RETURNING tags AS tags_{index}")
+        [(row_count,)] = cluster.execute("SELECT count(*) FROM events WHERE tags[1] IS NOT NULL", replica=2)
+        return row_count == 0, f"{row_count} rows have the string NULL instead of a null element, expected 0"
+
+
+run_reproducer(reproduce)
