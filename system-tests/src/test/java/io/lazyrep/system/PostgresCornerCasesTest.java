@@ -273,9 +273,10 @@ class PostgresCornerCasesTest {
         first,
         "BEGIN; INSERT INTO hashed (n) VALUES (0); INSERT INTO ranged (n) VALUES (0), (0); ROLLBACK");
     execute(second, "INSERT INTO hashed (n) SELECT generate_series(1, 20)");
-    assertFails(second, "INSERT INTO ranged (n) VALUES (1)", "40001");
+    // The first attempt is routed to ranged_0, and the dispatcher retries its 40001.
     execute(second, "INSERT INTO ranged (n) VALUES (1)");
     assertOnBothReplicas("SELECT count(*) FROM hashed WHERE id > 1", "20");
+    assertOnBothReplicas("SELECT count(*) FROM ranged_0", "0");
     assertOnBothReplicas("SELECT n FROM ranged_1", "1");
   }
 
