@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+"""A migration function gets 0A000 if an INSERT into another table calls it.
+
+Promise: DDL in a routine is refused only after the routine changed a row that its statement also wrote.
+Trigger: INSERT INTO migrations SELECT migrate(). The function adds a column of a domain, fills it, sets NOT NULL
+  and inserts another row. The control calls the function with SELECT.
+Expected: the migration commits.
+Cause: TriggerOrderCheck refuses every later row of a table with text images, although the INSERT writes another table.
+"""
+
+from harness import Cluster, execute, run_reproducer
+from isolation_support import try_execute
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster:
+        connection = cluster.connect()
+        execute(connection, """
+            CREATE TABLE items (id int PRIMARY KEY);
+            CREATE TABLE migrations (version int);
+            CREATE DOMAIN quantity AS int;
+            INSERT INTO items VALUES (1);
+            CREATE FUNCTION migrate() RETURNS int LANGUAGE plpgsql AS $$
+            BEGIN
+              ALTER TABLE items ADD stock quantity;
+              UPDATE items SET stock = 0;
+              ALTER TABLE items ALTER stock SET NOT NULL;
+              INSERT INTO items VALUES (2, 5);
+              RETURN 1;
+            END $$""")
+        _, error = try_execute(connection, ("" if is_control else "INSERT INTO migrations ") + "SELECT migrate()")
+        rows = execute(connection, "TABLE items ORDER BY id")
+    return rows == [(1, 0), (2, 5)], f"SQLSTATE of the migration: {error}; rows: {rows}"
+
+
+run_reproducer(reproduce)
