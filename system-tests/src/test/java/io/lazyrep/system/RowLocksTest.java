@@ -355,6 +355,30 @@ class RowLocksTest {
     executeEach(second, "COMMIT");
   }
 
+  /** As on one server, the value at the start of the statement applies. */
+  @Test
+  void aRoutineCannotChangeTheStatementTimeoutOfAnAdvisoryLockWait() throws Exception {
+    cluster.execute(
+        """
+        CREATE FUNCTION acquire_after_set(timeout text) RETURNS text LANGUAGE plpgsql AS $$
+        BEGIN
+          PERFORM set_config('statement_timeout', timeout, true);
+          PERFORM pg_advisory_xact_lock(42);
+          PERFORM set_config('statement_timeout', '0', true);
+          RETURN 'granted';
+        END $$
+        """);
+    executeEach(first, "SELECT pg_advisory_lock(42)");
+    executeEach(second, "SET statement_timeout = 1000");
+    Sql.assertFails(second, "SELECT acquire_after_set('0')", "57014");
+    executeEach(second, "RESET statement_timeout");
+    Future<String> waiter =
+        executor.submit(() -> Sql.queryValue(second, "SELECT acquire_after_set('1ms')"));
+    assertWaits(waiter);
+    executeEach(first, "SELECT pg_advisory_unlock(42)");
+    assertThat(waiter.get()).isEqualTo("granted");
+  }
+
   /** A slash separates the messages of {@code script}. */
   @ParameterizedTest
   @CsvSource(

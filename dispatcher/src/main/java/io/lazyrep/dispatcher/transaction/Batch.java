@@ -140,6 +140,14 @@ public final class Batch {
     return executionCount == 1 && statements.size() == 1 ? statements.get(0) : null;
   }
 
+  /** Whether no function can run before its last statement, because all earlier ones are SET. */
+  boolean onlySetsBeforeLastExecution() {
+    return executionCount == statements.size()
+        && statements.stream()
+            .limit(Math.max(0, executionCount - 1))
+            .allMatch(statement -> statement.kind() == StatementKind.SET);
+  }
+
   /** The arguments of its last Bind. */
   public byte @Nullable [] getArguments() {
     return arguments;

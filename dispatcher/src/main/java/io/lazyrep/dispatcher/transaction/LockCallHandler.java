@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.lock.LockMode;
 import io.lazyrep.dispatcher.lock.SessionLocks;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -159,18 +159,21 @@ final class LockCallHandler implements Cancellable {
     }
     // No deadlock search sees a commit that waits for a fence of this session.
     locks.startFenceTimer(cluster.timeouts().deadlock());
-    WaitLimit executionLimit =
-        LockLimits.findExecutionLimit(
-            session, session.getTimeoutSettings(), attempt.getSentNanos());
-    // After a change by a function, only the backend knows when its timers expire.
+    TimeoutSettings tracked = session.getTimeoutSettings();
+    // The backend reads statement_timeout once, when the statement starts. If a function of an
+    // earlier statement can have changed it, only the backend knows when its timer expires.
     boolean isLimitKnown =
-        Objects.equals(
-            executionLimit,
-            LockLimits.findExecutionLimit(session, call.timeouts(), attempt.getSentNanos()));
+        (caller.canRetry() && batch.onlySetsBeforeLastExecution())
+            || LockLimits.parseNanos(tracked.statement())
+                == LockLimits.parseNanos(call.timeouts().statement());
     WaitLimit limit =
         WaitLimit.findEarlier(
             LockLimits.findLockLimit(call.timeouts(), cluster.getNanoTime()),
-            isLimitKnown ? executionLimit : null);
+            WaitLimit.findEarlier(
+                LockLimits.findTransactionLimit(session, call.timeouts(), cluster.getNanoTime()),
+                isLimitKnown
+                    ? LockLimits.findStatementLimit(session, attempt.getSentNanos())
+                    : null));
     if (!caller.canRetry() || !isLimitKnown) {
       pending =
           acquire(

@@ -6,6 +6,7 @@ import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +46,23 @@ public final class LockLimits {
       SessionContext session, TimeoutSettings timeouts, long statementStartNanos) {
     return WaitLimit.findEarlier(
         parseLimit(timeouts.statement(), statementStartNanos, STATEMENT_TIMEOUT),
-        parseLimit(
-            timeouts.transaction(),
-            session.getTransactionTimerStartNanos().orElse(statementStartNanos),
-            TRANSACTION_TIMEOUT));
+        findTransactionLimit(session, timeouts, statementStartNanos));
+  }
+
+  /**
+   * Returns the transaction_timeout, or null. Unless the session's own setting has started the
+   * timer, it starts at {@code startNanos}.
+   */
+  static @Nullable WaitLimit findTransactionLimit(
+      SessionContext session, TimeoutSettings timeouts, long startNanos) {
+    OptionalLong timerStartNanos = session.getTransactionTimerStartNanos();
+    // A new value does not restart a running timer, and 0 stops it.
+    return timerStartNanos.isPresent() && parseNanos(timeouts.transaction()) != 0
+        ? parseLimit(
+            session.getSetting(TrackedSetting.TRANSACTION_TIMEOUT),
+            timerStartNanos.getAsLong(),
+            TRANSACTION_TIMEOUT)
+        : parseLimit(timeouts.transaction(), startNanos, TRANSACTION_TIMEOUT);
   }
 
   /** Returns the statement_timeout of a statement that began at {@code startNanos}, or null. */
