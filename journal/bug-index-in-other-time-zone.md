@@ -9,12 +9,19 @@ A transaction that writes a table with such an index now carries its `TimeZone` 
 step, unless they are the applier's. Conflict keys and index entries are computed under them. That covers indexes that call
 a client's function, or a built-in one on `timestamptz` other than a comparison or a range constructor.
 
+## A routine with its own time zone
+
+A model that tested the fix found that it read the settings at the commit. So an index scan missed the row of a function with
+`SET TimeZone`. Each captured event now has the settings of its own statement. `IndexSettingsHistory` divides a table's
+rows by them after netting, because a boundary between steps would depend on the order in which triggers fire.
+
 ## Cost and limits
 
 Reasoned, not measured: writes of such a table take the general path, on the origin and in the applier, and their
-writesets are not merged outside UTC. Format 4 has the new step.
+writesets are not merged outside UTC. Each row that a trigger captures costs two more calls of `current_setting`. Format 4 has the new step.
 
-The settings are those at the end of the transaction. They do not reach the keys of an index that is still being built
+The settings do not reach the keys of an index that is still being built
 concurrently, nor a replica that has missed that build.
 
-The tests are `apply_time_zone_index_misses_row.py` and `RowFallbackTest`.
+The tests are `apply_time_zone_index_misses_row.py`, `apply_index_ignores_time_zone_of_routine.py`, `RowFallbackTest` and
+`LargeTransactionTest`.

@@ -1,13 +1,11 @@
 #!/usr/bin/python3
-"""An index on age() misses a row that a routine has inserted under its own TimeZone.
+"""An index on age() must find a row that a routine has inserted under its own TimeZone.
 
 Promise: SQL behaves as on one server.
 Trigger: a session in Europe/Berlin calls a function with SET TimeZone = 'UTC', which inserts a row. A session in UTC
   then searches for it. In the control, the caller is in UTC too.
 Expected: an index scan finds the row, because the INSERT and the query ran in the same time zone.
-Actual: it finds none.
-Cause: extract_all (extract.sql) reads TimeZone at the commit, and replicas compute all index entries of the
-  transaction under that value.
+Cause of the bug: replicas computed all index entries under the TimeZone at the commit.
 """
 
 from harness import Cluster, execute, run_reproducer

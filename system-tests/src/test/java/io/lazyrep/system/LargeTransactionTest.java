@@ -87,6 +87,26 @@ class LargeTransactionTest {
   }
 
   @Test
+  void computesIndexEntriesInTimeZoneOfEachWrite() throws SQLException {
+    // February lasts "1 mon" in Berlin, and "28 days" in UTC.
+    String duration = "age(to_timestamp(1803855600 + 0 * id), '2027-01-31 23:00+00')";
+    cluster.execute("CREATE INDEX ON t (" + duration + ")");
+    cluster.execute(
+        "SET LOCAL TimeZone = 'Europe/Berlin'; INSERT INTO t SELECT generate_series(501, 700);"
+            + " SET LOCAL TimeZone = 'UTC'; INSERT INTO t SELECT generate_series(701, 1000)");
+    for (String replica : cluster.getNodeIds(Role.REPLICA)) {
+      try (Connection connection = cluster.connect()) {
+        Sql.execute(connection, "SET lazyrep.replica = '" + replica + "'");
+        Sql.execute(connection, "SET enable_seqscan = off");
+        String query =
+            "SELECT concat_ws(' ', min(id), max(id)) FROM (SELECT id FROM t WHERE %s = '1 month'"
+                + " OFFSET 0) matches WHERE id > 500";
+        assertThat(Sql.queryValue(connection, query.formatted(duration))).isEqualTo("501 700");
+      }
+    }
+  }
+
+  @Test
   void copiedRowsKeepTheirPositionAmongTheOtherChanges() throws Exception {
     try (Connection connection = cluster.connect()) {
       Sql.execute(connection, "BEGIN; TRUNCATE t; SAVEPOINT s");

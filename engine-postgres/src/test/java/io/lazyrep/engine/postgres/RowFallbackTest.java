@@ -219,6 +219,51 @@ class RowFallbackTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "UTC           | SELECT insert_in_berlin(1); INSERT INTO t VALUES (2)         | 1 | 2",
+        "Europe/Berlin | INSERT INTO t VALUES (1); SELECT insert_in_utc(2)            | 1 | 2",
+        "Europe/Berlin | INSERT INTO t SELECT insert_in_utc(2) - 1                    | 1 | 2",
+        "Europe/Berlin | INSERT INTO t VALUES (1); RESET ALL; INSERT INTO t VALUES (2) | 1 | 2",
+        "UTC           | INSERT INTO t VALUES (1), (2); DELETE FROM t WHERE id = 1; SELECT insert_in_berlin(1) | 1 | 2",
+        "UTC           | UPDATE t SET ends_at = DEFAULT; SELECT insert_in_berlin(1)   | 1 | 0",
+        "UTC           | SELECT insert_in_berlin(1); ALTER TABLE t ADD note xml; INSERT INTO t VALUES (2) | 1 | 2",
+        "Europe/Berlin | SELECT insert_in_utc(1); ALTER TABLE t ADD weight float8 DEFAULT random(); SELECT insert_in_utc(2) | 1 | 2"
+      })
+  void computesIndexEntriesInTimeZoneOfEachWrite(
+      String timeZone, String script, String berlinId, String utcId) {
+    createInsertFunctions();
+    PAIR.commit(
+        "CREATE INDEX ON t (age(ends_at, starts_at))", "INSERT INTO t VALUES (0, DEFAULT, NULL)");
+    PAIR.commit(("SET LOCAL TimeZone = '" + timeZone + "'; " + script).split("; "));
+    String query =
+        "SET LOCAL enable_seqscan = off; SELECT id FROM t WHERE age(ends_at, starts_at) = ";
+    assertThat(PAIR.queryRows(query + "'1 month'")).containsExactly(berlinId);
+    assertThat(PAIR.queryRows(query + "'28 days'")).containsExactly(utcId);
+  }
+
+  @Test
+  void derivesConflictKeysInTimeZoneOfRoutine() {
+    createInsertFunctions();
+    PAIR.commit("CREATE UNIQUE INDEX ON t (age(ends_at, starts_at))");
+    String otherInsertion = "INSERT INTO t VALUES (2, '2027-01-05', '2027-02-05')";
+    assertThat(PAIR.haveConflict("SELECT insert_in_berlin(1)", otherInsertion)).isTrue();
+    assertThat(PAIR.haveConflict("SELECT insert_in_utc(1)", otherInsertion)).isFalse();
+  }
+
+  private static void createInsertFunctions() {
+    String definition =
+        "CREATE FUNCTION insert_in_%s(int) RETURNS int LANGUAGE sql SET TimeZone = '%s'"
+            + " AS 'INSERT INTO t VALUES ($1) RETURNING id'";
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, " + PERIOD + ")",
+        definition.formatted("berlin", "Europe/Berlin"),
+        definition.formatted("utc", "UTC"));
+  }
+
   @Test
   void storesGinKeyThatFitsOnlyWithCompressionOfSession() {
     PAIR.commit(

@@ -100,7 +100,7 @@ record CaptureEvent(
   /** The result of {@code lazyrep_internal.hash_own_definitions}. */
   static final char DEFINITION_HASHES = 'V';
 
-  /** The settings of a {@code Step.IndexSettings}. */
+  /** The {@code Step.IndexSettings} of a table's row events, from this command id on. */
   static final char INDEX_SETTINGS = 'Z';
 
   /** A relation that a confined change has locked in any mode. */

@@ -33,7 +33,7 @@ public final class CapturedChanges {
       boolean dependsOnSchema,
       @Nullable SchemaFootprint footprint,
       ConflictKeyBuilder keys,
-      Map<Long, List<byte[]>> imagesToDerive,
+      Map<ConflictKeyBuilder.ImageSource, List<byte[]>> imagesToDerive,
       Map<RoundTripVerifier.Source, List<byte[]>> unknownValues,
       List<RowSizeVerifier.LargeRows> largeRows,
       List<IndexKeyVerifier.NewRows> indexedRows) {}

@@ -47,6 +47,9 @@ final class ConflictKeyBuilder {
   /** No client can create a table in this schema. */
   private static final String MAINTENANCE_TABLE = "lazyrep_internal.maintenance";
 
+  /** Selects the images whose key records one query can compute. */
+  record ImageSource(long tableOid, Step.IndexSettings settings) {}
+
   /** The keys of one table. */
   private static final class Access {
     TableAccess.Mode mode = TableAccess.Mode.REFERENCE;
@@ -66,7 +69,7 @@ final class ConflictKeyBuilder {
 
   private final Catalog catalog;
   private final long snapshotVersion;
-  private final Step.IndexSettings indexSettings;
+  private final IndexSettingsHistory indexSettings;
   private final Map<String, Access> accesses = new LinkedHashMap<>();
   private final Set<Long> truncatedOids = new HashSet<>(0);
   private final List<CaptureEvent> keyedEvents = new ArrayList<>();
@@ -85,7 +88,7 @@ final class ConflictKeyBuilder {
       Map<String, Long> statementVersions) {
     this.catalog = catalog;
     this.snapshotVersion = snapshotVersion;
-    indexSettings = StepBuilder.findIndexSettings(events);
+    indexSettings = new IndexSettingsHistory(events);
     for (CaptureEvent event : events) {
       if (!changesSchema && event.kind() == CaptureEvent.TRUNCATE) {
         truncatedOids.add(event.relationOid());
@@ -230,29 +233,32 @@ final class ConflictKeyBuilder {
     return accesses.computeIfAbsent(rootName, name -> new Access());
   }
 
-  /** Returns the images whose key records {@link #deriveKeyRecords} must compute, by table OID. */
-  Map<Long, List<byte[]>> listImagesToDerive() {
-    Map<Long, List<byte[]>> imagesByTable = new HashMap<>();
+  /** Returns the images whose key records {@link #deriveKeyRecords} must compute. */
+  Map<ImageSource, List<byte[]>> listImagesToDerive() {
+    Map<ImageSource, List<byte[]>> imagesBySource = new HashMap<>();
     for (CaptureEvent event : keyedEvents) {
       if (getTable(event.relationOid()).keys().derivation() != null) {
         List<byte[]> images =
-            imagesByTable.computeIfAbsent(event.relationOid(), oid -> new ArrayList<>());
+            imagesBySource.computeIfAbsent(
+                new ImageSource(event.relationOid(), indexSettings.findSettings(event)),
+                source -> new ArrayList<>());
         Optional.ofNullable(event.first()).ifPresent(images::add);
         Optional.ofNullable(event.second()).ifPresent(images::add);
       }
     }
-    return imagesByTable;
+    return imagesBySource;
   }
 
-  CompletableFuture<Void> deriveKeyRecords(KeyDeriver deriver, Map<Long, List<byte[]>> images) {
+  CompletableFuture<Void> deriveKeyRecords(
+      KeyDeriver deriver, Map<ImageSource, List<byte[]>> images) {
     return Futures.forEachInOrder(
         images.entrySet(),
         entry ->
             deriver.deriveKeyRecords(
                 catalog,
-                getTable(entry.getKey()),
+                getTable(entry.getKey().tableOid()),
                 entry.getValue(),
-                indexSettings,
+                entry.getKey().settings(),
                 derivedRecords));
   }
 

@@ -155,7 +155,7 @@ final class KeyStreamer {
 
   private List<TableAccess> computeKeys(List<CaptureEvent> events) {
     ConflictKeyBuilder keys = builderFactory.apply(events);
-    Map<Long, List<byte[]>> images = keys.listImagesToDerive();
+    Map<ConflictKeyBuilder.ImageSource, List<byte[]>> images = keys.listImagesToDerive();
     if (!images.isEmpty()) {
       context.awaitOnLoop(() -> keys.deriveKeyRecords(context.keyDeriver(), images));
     }

@@ -44,7 +44,7 @@ final class StepBuilder {
 
   private final List<CaptureEvent> events;
   private final Predicate<CaptureEvent> isDeletionPlaceholder;
-  private final Step.IndexSettings indexSettings;
+  private final IndexSettingsHistory indexSettings;
   private final TriggerOrderCheck orderCheck = new TriggerOrderCheck();
 
   /** Whether a command may have run inside a DML statement, by the ids of its start and end. */
@@ -61,7 +61,7 @@ final class StepBuilder {
     this.isDeletionPlaceholder = isDeletionPlaceholder;
     this.catalog = catalog;
     this.events = events;
-    indexSettings = findIndexSettings(events);
+    indexSettings = new IndexSettingsHistory(events);
     DdlResolver resolver = new DdlResolver();
     CaptureEvent start = null;
     for (CaptureEvent event : events) {
@@ -96,15 +96,6 @@ final class StepBuilder {
   boolean mayInterruptDml(CaptureEvent event) {
     Map.Entry<Integer, Boolean> next = interruptions.ceilingEntry(event.commandId());
     return changesSchema && next != null && next.getValue();
-  }
-
-  static Step.IndexSettings findIndexSettings(List<CaptureEvent> events) {
-    for (CaptureEvent event : events) {
-      if (event.kind() == CaptureEvent.INDEX_SETTINGS) {
-        return new Step.IndexSettings(event.getText(0));
-      }
-    }
-    return Step.IndexSettings.NONE;
   }
 
   /** Like {@link #build}, with the {@link Step.KeyChange} steps. */
@@ -159,10 +150,6 @@ final class StepBuilder {
       steps.add(new Step.Truncate(pendingTruncations.stream().map(this::getName).toList()));
       pendingTruncations.clear();
     }
-    boolean hasSettings = !pendingRows.isEmpty() && !indexSettings.equals(Step.IndexSettings.NONE);
-    if (hasSettings) {
-      steps.add(indexSettings);
-    }
     pendingRows.forEach(
         (oid, rowEvents) -> {
           Step.Rows rows = buildRowStep(oid, rowEvents);
@@ -174,16 +161,19 @@ final class StepBuilder {
               orderCheck.recordInterruptedTable(
                   oid, rowEvents.stream().anyMatch(CaptureEvent::hasTextImages));
             }
-          } else {
-            eventsByStep.put(rows, rowEvents);
           }
           // An empty step remains, so that the certifier still checks the schema version of SET v =
           // v.
-          steps.add(rows);
+          indexSettings
+              .splitRows(rows, rowEvents)
+              .forEach(
+                  (settings, part) -> {
+                    IndexSettingsHistory.writeSteps(settings, part, steps::add);
+                    if (!changesSchema) {
+                      eventsByStep.put(part, rowEvents);
+                    }
+                  });
         });
-    if (hasSettings) {
-      steps.add(Step.IndexSettings.NONE);
-    }
     pendingRows.clear();
   }
 

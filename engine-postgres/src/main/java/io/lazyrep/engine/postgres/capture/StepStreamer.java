@@ -24,7 +24,7 @@ final class StepStreamer {
   private static final int MAX_REPLACED_IMAGES = 2_000_000;
 
   private interface ChangeVisitor {
-    void visitChange(byte @Nullable [] oldImage, byte @Nullable [] newImage);
+    void visitChange(CaptureEvent event, byte @Nullable [] oldImage, byte @Nullable [] newImage);
   }
 
   private final Catalog catalog;
@@ -37,6 +37,7 @@ final class StepStreamer {
   private final LongOpenHashSet replacedImages = new LongOpenHashSet(0);
 
   private final StepBuilder builder;
+  private final IndexSettingsHistory indexSettings;
 
   StepStreamer(
       Catalog catalog,
@@ -47,7 +48,10 @@ final class StepStreamer {
     this.catalog = catalog;
     this.directory = directory;
     this.output = output;
+    indexSettings = new IndexSettingsHistory(otherEvents);
     events = new ArrayList<>(otherEvents);
+    // The settings can change within a run.
+    events.removeIf(event -> event.kind() == CaptureEvent.INDEX_SETTINGS);
     for (RowLayout.Run run : layout.getRuns()) {
       CaptureEvent sample = run.sample();
       if (!sample.isRowLock()) {
@@ -119,7 +123,10 @@ final class StepStreamer {
     BitSet cancelled = hasOldImages && hasNewImages ? findCancelled(blocks) : new BitSet();
     if (hasNewImages && !replacedImages.isEmpty()) {
       visitChanges(
-          blocks, cancelled, (oldImage, newImage) -> checkOrder(name, oid, newImage), () -> {});
+          blocks,
+          cancelled,
+          (event, oldImage, newImage) -> checkOrder(name, oid, newImage),
+          () -> {});
     }
     RowOutput rows = new RowOutput(name);
     if (hasOldImages) {
@@ -127,7 +134,7 @@ final class StepStreamer {
       visitChanges(
           blocks,
           cancelled,
-          (oldImage, newImage) -> {
+          (event, oldImage, newImage) -> {
             if (oldImage != null && (newImage == null || !isUpdate.test(oldImage, newImage))) {
               rows.step.deleted().add(oldImage);
               if (mayBeRestored) {
@@ -141,8 +148,9 @@ final class StepStreamer {
       visitChanges(
           blocks,
           cancelled,
-          (oldImage, newImage) -> {
+          (event, oldImage, newImage) -> {
             if (newImage != null) {
+              rows.useSettings(indexSettings.findSettings(event));
               boolean isPaired = oldImage != null && isUpdate.test(oldImage, newImage);
               (isPaired ? rows.step.updated() : rows.step.inserted()).add(newImage);
             }
@@ -177,6 +185,7 @@ final class StepStreamer {
     for (RowBlock block : blocks) {
       for (CaptureEvent event : block.readEvents()) {
         visitor.visitChange(
+            event,
             cancelled.get(ImageCanceller.getImageNumber(index, false)) ? null : event.first(),
             cancelled.get(ImageCanceller.getImageNumber(index, true)) ? null : event.second());
         index++;
@@ -212,14 +221,22 @@ final class StepStreamer {
   /** Collects the rows of one block. */
   private final class RowOutput {
     Step.Rows step;
+    private Step.IndexSettings settings = Step.IndexSettings.NONE;
 
     RowOutput(TableName name) {
       step = createStep(name);
     }
 
+    void useSettings(Step.IndexSettings nextSettings) {
+      if (!nextSettings.equals(settings)) {
+        flush();
+        settings = nextSettings;
+      }
+    }
+
     void flush() {
       if (!step.deleted().isEmpty() || !step.updated().isEmpty() || !step.inserted().isEmpty()) {
-        output.accept(step);
+        IndexSettingsHistory.writeSteps(settings, step, output);
         step = createStep(step.table());
       }
     }

@@ -52,6 +52,10 @@ CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.events (
         vacuum_truncate = off);
 ALTER TABLE lazyrep_internal.events
     ALTER first_value SET STORAGE EXTERNAL, ALTER second_value SET STORAGE EXTERNAL;
+-- Index entries can depend on these settings, which a routine can change for its own writes.
+ALTER TABLE lazyrep_internal.events
+    ADD IF NOT EXISTS time_zone text DEFAULT current_setting('TimeZone'),
+    ADD IF NOT EXISTS abbreviations text DEFAULT current_setting('timezone_abbreviations');
 CREATE INDEX IF NOT EXISTS events_index ON lazyrep_internal.events (transaction_id, kind);
 
 -- The client transactions that commit on this replica, and so must write nothing more.
@@ -62,7 +66,8 @@ CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.sealed_transactions (transa
 CREATE TABLE IF NOT EXISTS lazyrep_internal.name_generation_lock ();
 
 CREATE OR REPLACE VIEW lazyrep_internal.own_events AS
-    SELECT kind, relation_id, cmin::text::bigint AS command_id, first_value, second_value
+    SELECT kind, relation_id, cmin::text::bigint AS command_id, first_value, second_value,
+        time_zone, abbreviations
     FROM lazyrep_internal.events
     WHERE transaction_id = pg_current_xact_id_if_assigned();
 

@@ -42,11 +42,14 @@ END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.record_all_rows(table_id oid) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    settings jsonb := current_setting('lazyrep_internal.ddl_settings');
 BEGIN
     PERFORM lazyrep_internal.check_object_references(table_id, NULL::integer);
-    INSERT INTO lazyrep_internal.events (kind, relation_id, second_value)
+    INSERT INTO lazyrep_internal.events (kind, relation_id, time_zone, abbreviations, second_value)
     SELECT (SELECT CASE WHEN lazyrep_internal.has_binary_images(table_id) THEN 'B' ELSE 'C' END::"char"),
-        table_id, lazyrep_internal.scan_images(table_id);
+        table_id, settings ->> 'TimeZone', settings ->> 'timezone_abbreviations',
+        lazyrep_internal.scan_images(table_id);
     PERFORM lazyrep_internal.record_table_names();
 END $$;
 

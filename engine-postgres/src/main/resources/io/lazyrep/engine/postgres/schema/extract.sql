@@ -14,7 +14,27 @@ BEGIN
     WHERE e.transaction_id OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id_if_assigned();
 END $$;
 
--- Returns the events of any transaction. Those that it computes have the highest command id.
+-- For each table whose indexes can depend on the time zone, the row events at which the settings change.
+-- The applier's own settings are an empty object.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_index_settings()
+RETURNS TABLE (table_id oid, first_command bigint, settings text) LANGUAGE plpgsql AS $$
+BEGIN
+    FOR table_id IN SELECT DISTINCT relation_id FROM lazyrep_internal.own_events
+        WHERE kind IN ('b', 't', 'B', 'C', 'K') AND (time_zone, abbreviations) <> ('UTC', 'Default')
+    LOOP
+        CONTINUE WHEN NOT lazyrep_internal.has_time_zone_index(table_id);
+        RETURN QUERY SELECT table_id, command_id, CASE WHEN (time_zone, abbreviations) = ('UTC', 'Default') THEN '{}'
+            ELSE jsonb_build_object('TimeZone', time_zone, 'timezone_abbreviations', abbreviations)::text END
+        FROM (
+            SELECT command_id, time_zone, abbreviations, (time_zone, abbreviations)
+                IS DISTINCT FROM (lag(time_zone) OVER commands, lag(abbreviations) OVER commands) AS is_change
+            FROM lazyrep_internal.own_events WHERE relation_id = table_id AND kind IN ('b', 't', 'B', 'C', 'K')
+            WINDOW commands AS (ORDER BY command_id)
+        ) row_events WHERE is_change;
+    END LOOP;
+END $$;
+
+-- Returns the events of any transaction. Most that it computes have the highest command id.
 CREATE OR REPLACE FUNCTION lazyrep_internal.extract_all(secret bytea)
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
@@ -74,14 +94,10 @@ BEGIN
     END IF;
     RETURN QUERY SELECT l.kind, l.relation_id, last_command, NULL::bytea, NULL::bytea
     FROM lazyrep_internal.list_table_locks(is_writer) l;
-    IF is_writer AND (current_setting('TimeZone'), current_setting('timezone_abbreviations')) <> ('UTC', 'Default')
-    THEN
-        RETURN QUERY SELECT 'Z'::"char", 0::oid, last_command,
-            convert_to(jsonb_build_object('TimeZone', current_setting('TimeZone'),
-                'timezone_abbreviations', current_setting('timezone_abbreviations'))::text, 'UTF8'), NULL::bytea
-        WHERE EXISTS (SELECT FROM lazyrep_internal.own_locks l
-            WHERE CASE WHEN may_write_rows OR blocks_writers
-                THEN lazyrep_internal.has_time_zone_index(l.relation_id) END);
+    IF is_writer THEN
+        RETURN QUERY SELECT 'Z'::"char", c.table_id, c.first_command::text::cid, convert_to(c.settings, 'UTF8'),
+            NULL::bytea
+        FROM lazyrep_internal.list_index_settings() c;
     END IF;
     -- A query that uses the snapshot locks its tables in one of these modes.
     IF is_writer AND EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('L', 'T')) THEN
