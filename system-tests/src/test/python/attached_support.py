@@ -4,7 +4,7 @@ import contextlib
 import os
 import subprocess
 
-from harness import wait_until
+from harness import wait_for_result, wait_until
 from operator_support import execute_on_server
 
 
@@ -30,14 +30,16 @@ def attach_server(cluster, settings):
         subprocess.run([f"{bin_directory}/pg_ctl", "-D", f"{node_directory}/engine/data", "-w",
                         *arguments], check=True, capture_output=True, cwd="/", user=user_id, timeout=120)
 
-    def find_refusal():
+    def find_decided_node():
         node = cluster.get_node("replica-1")
-        return "" if node["state"] == "up" else node["detail"] if "correct the settings" in node["detail"] else None
+        return node if node["state"] == "up" or "correct the settings" in node["detail"] else None
 
     run_pg_ctl("-l", f"{socket_directory}/log", "-o", f"-c config_file={socket_directory}/conf", "start")
     try:
-        if not wait_until(lambda: find_refusal() is not None, 90):
-            raise RuntimeError("replica-1 neither served nor refused its server within 90 s")
-        yield find_refusal()
+        # The detail changes with each attempt of the agent, so a second query could miss the refusal.
+        node = wait_for_result(find_decided_node, "replica-1 to serve or to refuse its server")
+        if node["state"] == "up":
+            cluster.wait_for_replica(1)
+        yield "" if node["state"] == "up" else node["detail"]
     finally:
         run_pg_ctl("-m", "immediate", "stop")

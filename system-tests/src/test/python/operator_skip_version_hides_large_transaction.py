@@ -24,7 +24,7 @@ def reproduce(launcher, port, is_control):
         cluster.run_command("cluster", "stop-node", "replica-2")
         cluster.execute("INSERT INTO orders SELECT id, md5(id::text) FROM generate_series(1, %s) id",
                         [3 if is_control else 30000])
-        version = cluster.get_status()["committed_version"]
+        version = cluster.get_committed_version()
         cluster.run_command("cluster", "stop-node", "replica-1")
         cluster.run_command("cluster", "start-node", "replica-2")
         results = []

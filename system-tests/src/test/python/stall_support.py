@@ -17,15 +17,14 @@ import time
 import psycopg2
 
 from durability_support import (FREQUENT_BACKUP_SETTINGS, enable_disk_faults, execute_with_retry, get_fault_path,
-                                get_metric, is_node_up)
-from harness import Cluster, execute, wait_until
+                                get_leader_id, get_metric, is_node_up)
+from harness import CONDITION_TIMEOUT_SECONDS, Cluster, execute, wait_until
 from history_support import run_node_behind_proxies
 
 CERTIFIER_IDS = ["certifier-1", "certifier-2", "certifier-3"]
 REPLICA_IDS = ["replica-1", "replica-2", "replica-3"]
 MAX_LATENCY_SECONDS = 30
 MIN_STALL_SECONDS = 35
-CONDITION_TIMEOUT_SECONDS = 90
 DOCUMENTED_ERRORS = {"40001", "57P03", "08007"}
 INSERT = "INSERT INTO orders (id, note) VALUES (%(id)s, %(note)s)"
 TRANSACTIONS = [
@@ -43,7 +42,7 @@ class Load:
         self.order_ids, self.stop_event = itertools.count(), threading.Event()
         self.acknowledged_ids, self.latencies, self.errors = [], [], []
         self.success_counts = [0] * len(TRANSACTIONS)
-        self.threads = [threading.Thread(target=self.run_client, args=(index, cluster.connect()), daemon=True)
+        self.threads = [threading.Thread(target=self.run_client, args=(index, cluster.connect_with_retry()), daemon=True)
                         for index in range(len(TRANSACTIONS))]
         for thread in self.threads:
             thread.start()
@@ -97,10 +96,8 @@ def create_cluster(launcher, port, settings=None):
 
 def find_node_id(cluster, name):
     """Resolves "leader" and "follower". The latter is the one that takes the backups."""
-    leader_ids = []
-    while not leader_ids:
-        leader_ids = [node["id"] for node in cluster.get_status()["nodes"] if node.get("leader")]
-    return {"leader": leader_ids[0], "follower": min(set(CERTIFIER_IDS) - set(leader_ids))}.get(name, name)
+    leader_id = get_leader_id(cluster)
+    return {"leader": leader_id, "follower": min(set(CERTIFIER_IDS) - {leader_id})}.get(name, name)
 
 
 def wait_for_backup(cluster):
@@ -120,7 +117,7 @@ def check_stall(cluster, start_stall, end_stall, unhealthy_id=None):
                        "CREATE TABLE holds (seat_id int)", 60)
     load = Load(cluster)
     if unhealthy_id in REPLICA_IDS:
-        load.add_fixed_client(cluster.connect(replica=REPLICA_IDS.index(unhealthy_id) + 1))
+        load.add_fixed_client(cluster.connect_with_retry(replica=REPLICA_IDS.index(unhealthy_id) + 1))
     checks = {"commits before the stall": load.wait_for_each_client()}
     start_stall()
     try:
