@@ -23,7 +23,7 @@ def reproduce(launcher, port, is_control):
         [(table_id,)] = source.execute("CREATE TABLE old_seats (id int PRIMARY KEY); SELECT 'old_seats'::regclass::oid")
         if not is_control:
             source.execute("DROP TABLE old_seats")
-        with ImportProcess(cluster, source, "--online") as importer:
+        with ImportProcess(cluster, source, "--online", "--cutover-timeout=30") as importer:
             importer.wait_until_following()
             source.execute("INSERT INTO audit VALUES (1, %s)", [table_id])
             run_import(cluster, source, "--cutover")

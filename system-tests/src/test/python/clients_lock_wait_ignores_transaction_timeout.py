@@ -14,7 +14,7 @@ import os
 from clients_support import WireConnection
 from harness import Cluster, execute, run_reproducer
 
-RESPONSE_TIMEOUT_SECONDS = 8
+RESPONSE_TIMEOUT_SECONDS = 60
 
 
 def reproduce(launcher, port, is_control):

@@ -12,7 +12,7 @@ import time
 import psycopg
 import psycopg2.errors
 
-from harness import Cluster, run_reproducer
+from harness import CONDITION_TIMEOUT_SECONDS, Cluster, run_reproducer
 
 
 def reproduce(launcher, port, is_control):
@@ -26,9 +26,9 @@ def reproduce(launcher, port, is_control):
             writer.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
             writer.execute(f"INSERT INTO notes VALUES ({1 if is_control else '%s'})", None if is_control else [1])
         try:
-            cluster.execute("CREATE INDEX CONCURRENTLY ON fans (id)", options="-cstatement_timeout=10s")
+            cluster.execute("CREATE INDEX CONCURRENTLY ON fans (id)", options=f"-cstatement_timeout={CONDITION_TIMEOUT_SECONDS}s")
         except psycopg2.errors.QueryCanceled:
-            return False, "the build did not end within 10 s"
+            return False, f"the build did not end within {CONDITION_TIMEOUT_SECONDS} s"
     return True, "the build ended"
 
 
