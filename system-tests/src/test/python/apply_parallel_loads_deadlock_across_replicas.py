@@ -43,7 +43,8 @@ def load_in_parallel(cluster, table):
         connection.close()
 
     for index in range(SESSION_COUNT):
-        threading.Thread(target=copy_rows, args=(cluster.connect(), index * ROWS_PER_SESSION), daemon=True).start()
+        connection = cluster.connect_with_retry()
+        threading.Thread(target=copy_rows, args=(connection, index * ROWS_PER_SESSION), daemon=True).start()
     wait_until(lambda: len(sql_states) == SESSION_COUNT, TIMEOUT_SECONDS)
     return list(sql_states)
 
@@ -53,7 +54,7 @@ def reproduce(launcher, port, is_control):
         cluster.execute("CREATE FUNCTION normalize_name(text) RETURNS text IMMUTABLE LANGUAGE sql RETURN lower($1)")
         for round_number in range(1, ROUND_COUNT + 1):
             table = f"fans_{round_number}"
-            cluster.execute(f"""CREATE TABLE {table} (id int PRIMARY KEY, name text,
+            cluster.retry_transaction(f"""CREATE TABLE {table} (id int PRIMARY KEY, name text,
                 search_name text GENERATED ALWAYS AS ({'lower' if is_control else 'normalize_name'}(name)) STORED)""")
             sql_states = load_in_parallel(cluster, table)
             if len(sql_states) < SESSION_COUNT:

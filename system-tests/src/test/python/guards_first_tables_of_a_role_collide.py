@@ -10,7 +10,7 @@ import concurrent.futures
 
 import psycopg2.errors
 
-from harness import Cluster, execute, run_reproducer
+from harness import Cluster, retry_transaction, run_reproducer
 
 ROLE_COUNT = 6
 SESSION_COUNT = 8
@@ -18,8 +18,8 @@ SESSION_COUNT = 8
 
 def count_errors(connection, role, table):
     try:
-        execute(connection, f"SET ROLE {role}")
-        execute(connection, f"CREATE TABLE {table} AS SELECT generate_series(1, 60000) AS id")
+        retry_transaction(connection, f"SET ROLE {role}")
+        retry_transaction(connection, f"CREATE TABLE {table} AS SELECT generate_series(1, 60000) AS id")
         return 0
     except psycopg2.errors.UniqueViolation:
         return 1
@@ -31,7 +31,8 @@ def reproduce(launcher, port, is_control):
         connections = [cluster.connect() for _ in range(SESSION_COUNT)]
         error_count = 0
         for role in (f"tenant_{index}" for index in range(ROLE_COUNT)):
-            cluster.execute(f"CREATE ROLE {role}; GRANT {role} TO lazyrep; GRANT CREATE ON SCHEMA public TO {role}")
+            cluster.retry_transaction(
+                f"CREATE ROLE {role}; GRANT {role} TO lazyrep; GRANT CREATE ON SCHEMA public TO {role}")
             if is_control:
                 cluster.execute(f"SET ROLE {role}; CREATE TABLE {role} ()")
             futures = [executor.submit(count_errors, connection, role, f"{role}_{index}")

@@ -43,7 +43,7 @@ def reproduce(launcher, port, is_control):
             sell_tickets(cluster)
             proxies.resume_traffic()
             # This query waits until replica-1 has reconnected and caught up.
-            cluster.execute("SELECT count(*) FROM tickets", replica=1)
+            cluster.retry_transaction("SELECT count(*) FROM tickets", replica=1)
             time.sleep(2)
             sell_tickets(cluster)
             numbers = [number for (number,) in cluster.execute("SELECT number FROM tickets ORDER BY number")]

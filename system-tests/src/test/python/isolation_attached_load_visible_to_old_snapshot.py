@@ -42,7 +42,7 @@ def reproduce(launcher, port, is_control):
             cluster.execute("ALTER TABLE staging ADD CHECK (day = 2)")
             cluster.execute("ALTER TABLE sales ATTACH PARTITION staging FOR VALUES IN (2)")
             for replica in (1, 2):
-                cluster.execute(REPORT_QUERY, replica=replica)
+                cluster.retry_transaction(REPORT_QUERY, replica=replica)
             second_rows, sql_state = try_execute(reader, REPORT_QUERY)
     return (second_rows == first_rows or sql_state == "40001",
             f"one transaction read (row count, total) = {first_rows}, and then {second_rows or sql_state}")

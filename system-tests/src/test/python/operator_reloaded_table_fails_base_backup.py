@@ -14,7 +14,7 @@ import contextlib
 import threading
 
 from durability_support import read_log
-from harness import Cluster, execute, run_reproducer, wait_until
+from harness import Cluster, retry_transaction, run_reproducer, wait_until
 from operator_support import BACKUP_SETTINGS, grow_log, has_base_backup, read_metric
 
 INSERTION = "INSERT INTO totals SELECT id, 1e100000 FROM generate_series(1, 20000) id"
@@ -24,7 +24,7 @@ FAILURE_METRIC = "lazyrep_certifier_backup_failures_total"
 def run_job(cluster, statement, stop_event):
     with contextlib.closing(cluster.connect()) as connection:
         while not stop_event.wait(1):
-            execute(connection, statement)
+            retry_transaction(connection, statement)
 
 
 def reproduce(launcher, port, is_control):
