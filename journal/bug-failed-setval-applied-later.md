@@ -7,15 +7,18 @@ rows got duplicate numbers.
 
 **Cause.** The agent repeated an unconditional command without a limit.
 
-**Fix.** The agent first reads the counter's position, and continues only while the statement runs. The command is
-conditional on that epoch and value. After a rejection, the next attempt allows twice the distance that concurrent draws
-have moved the counter, so that it succeeds on a busy sequence too.
+**Fix.** The agent reserves the counter, has the dispatcher confirm that the statement still runs, and then sends a
+command that needs that reservation. Meanwhile the certifier serves no draw and no read of the counter. Their senders poll, and
+cancel the reservation after its timeout. So a command that arrives late either is rejected, or follows its reservation
+with no use of the counter in between. After a rejection, a running statement tries again with twice the timeout, from
+250 ms to 16 s. No result depends on these times.
 
-**Not covered.** If such a later attempt is delayed in the network, it can still undo draws within that distance.
-A delayed command also takes effect after its error if nothing has drawn meanwhile, even if a client has read
-`last_value`. `history_failed_setval_rewinds_idle_sequence.py` shows that, and is expected to fail.
+**Failed attempt.** The command was conditional on a position that the agent had read, within a distance that grew on a busy
+sequence. A delayed command then still undid draws within that distance, and rewound an idle sequence after a client had
+read `last_value`.
 
-**Cost (reasoned).** One more certifier request for each `setval`, and several on a busy sequence. The log has the new
-command `ReplaceExpectedEpoch`.
+**Cost (reasoned).** Each `setval` needs one more request to the certifier and one to the dispatcher, and delays the draws
+of its sequence for that time. The log has the new commands `ReserveCounter`, `CancelReservation` and `ReplaceReservedEpoch`.
 
-**Tests.** `history_failed_setval_rewinds_sequence_later.py`, `CertifierStateTest.delayedSetvalUndoesNoLaterDrawOrSetval`.
+**Tests.** `history_failed_setval_rewinds_sequence_later.py`, `history_failed_setval_rewinds_idle_sequence.py`,
+`CounterReservationsTest` and `CertifierStateTest.delayedSetvalUndoesNoLaterDrawOrSetval`.

@@ -2,13 +2,12 @@
 """A setval that has failed, and was seen to have had no effect, still rewinds an idle sequence later.
 
 Class: wrong answer. Promises: S26, C2.
-Trigger: a partition between a replica and the certifier begins after the setval has read the counter's position.
+Trigger: a partition between a replica and the certifier begins after the setval has reserved the counter.
   The transaction "DELETE; setval" gets 57014 and rolls back. The client reads last_value on another replica, and
   finds it unchanged. Nothing draws until the partition ends. The control has pg_sleep instead of setval.
 Expected: the next number follows the last_value that was read after the error.
-Actual: the sequence restarts, and repeats the numbers of committed rows.
-Cause: the condition of ReplaceExpectedEpoch stays true while nothing draws, and nothing invalidates the command
-  before its statement's error is reported.
+The bug: the sequence restarted, and repeated the numbers of committed rows, because a read did not invalidate the
+  delayed command.
 """
 
 import concurrent.futures
@@ -28,7 +27,7 @@ def reproduce(launcher, port, is_control):
         for _ in range(3):
             cluster.execute(INSERT, replica=2)
         with run_node_behind_proxies(cluster, "replica-1", "certifier") as proxies:
-            # An attempt misses the trigger if the partition begins before the position is read.
+            # An attempt misses the trigger if the partition begins before the counter is reserved.
             for _ in range(5):
                 connection = cluster.connect(replica=1)
                 execute(connection, "BEGIN; SELECT setval('tickets_number_seq', max(number)) FROM tickets")

@@ -133,7 +133,8 @@ public final class CertifierState {
     } else if (command instanceof Command.ReserveBlock block) {
       return new CommandResult.Value(counters.reserveBlock(block));
     } else if (command instanceof Command.DrawValues draw) {
-      return counters.drawValues(draw, position.version());
+      return counters.runUnlessReserved(
+          draw.sequence().counterName(), () -> counters.drawValues(draw, position.version()));
     } else if (command instanceof Command.SetValue set) {
       CommandResult.Position newPosition = counters.setValue(set);
       if (newPosition.hasCaches()) {
@@ -142,10 +143,20 @@ public final class CertifierState {
       return newPosition;
     } else if (command instanceof Command.ReplaceEpoch replace) {
       return replaceEpoch(replace);
-    } else if (command instanceof Command.ReplaceExpectedEpoch replace) {
-      return counters.findRejection(replace).orElseGet(() -> replaceEpoch(replace.replacement()));
+    } else if (command instanceof Command.ReserveCounter reserve) {
+      return counters.runUnlessReserved(
+          reserve.counterName(), () -> counters.reserveCounter(reserve));
+    } else if (command instanceof Command.CancelReservation cancel) {
+      counters.endReservation(cancel.counterName(), cancel.reservationNumber());
+    } else if (command instanceof Command.ReplaceReservedEpoch replace) {
+      Command.SetValue change = replace.replacement().change();
+      if (counters.endReservation(change.sequence().counterName(), replace.reservationNumber())
+          || counters.isRepetition(change)) {
+        return replaceEpoch(replace.replacement());
+      }
     } else if (command instanceof Command.ReadPosition read) {
-      return counters.readPosition(read.sequence());
+      return counters.runUnlessReserved(
+          read.sequence().counterName(), () -> counters.readPosition(read.sequence()));
     } else if (command instanceof Command.ReturnValues values) {
       counters.returnValues(values);
     } else if (command instanceof Command.ResumeCounters) {

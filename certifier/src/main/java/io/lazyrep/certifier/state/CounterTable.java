@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The positions of the sequence counters. Snapshots and backups store them as one map of numbers,
@@ -34,7 +34,7 @@ final class CounterTable {
     RESERVED_COUNT(""),
     VALUE("value:"),
     IS_CALLED("called:"),
-    /** Increases with every change of the position. */
+    /** Increases with every change of the position, and with every reservation. */
     CHANGE_NUMBER("change:"),
     /** The change number of the last {@link Command.SetValue}. */
     EPOCH("epoch:"),
@@ -45,6 +45,9 @@ final class CounterTable {
     /** Set from {@link Command.ResumeCounters} until the next change of the position. */
     IS_RESUMED("resumed:"),
     HAS_CACHES("cached:"),
+    /** The change number of a {@link Command.ReserveCounter}, while its reservation lasts. */
+    RESERVATION_NUMBER("reservation:"),
+    RESERVATION_TIMEOUT_MILLIS("reservation timeout:"),
     DROP_NUMBER("dropped:"),
     /** At least the version that has dropped the counter. Formats 1 to 3 lack it. */
     DROP_VERSION("dropped at:");
@@ -157,23 +160,31 @@ final class CounterTable {
     }
   }
 
-  /** Returns the result of {@code command} if its condition is false. */
-  Optional<CommandResult> findRejection(Command.ReplaceExpectedEpoch command) {
-    Command.SetValue change = command.replacement().change();
-    CommandResult.Position position = readPosition(change.sequence());
-    long distance =
-        BigInteger.valueOf(position.value())
-            .subtract(BigInteger.valueOf(command.expectedValue()))
-            .abs()
-            .min(BigInteger.valueOf(Long.MAX_VALUE))
-            .longValueExact();
-    return isRepetition(change)
-            || (position.epoch() == command.expectedEpoch() && distance <= command.maxDistance())
-        ? Optional.empty()
-        : Optional.of(new CommandResult.Value(distance));
+  CommandResult runUnlessReserved(String name, Supplier<CommandResult> operation) {
+    long number = getField(Field.RESERVATION_NUMBER, name);
+    return number == 0
+        ? operation.get()
+        : new CommandResult.Reserved(number, getField(Field.RESERVATION_TIMEOUT_MILLIS, name));
   }
 
-  private boolean isRepetition(Command.SetValue command) {
+  CommandResult.Value reserveCounter(Command.ReserveCounter command) {
+    String name = command.counterName();
+    long number = incrementChangeNumber(name);
+    setField(Field.RESERVATION_NUMBER, name, number);
+    setField(Field.RESERVATION_TIMEOUT_MILLIS, name, command.timeoutMillis());
+    return new CommandResult.Value(number);
+  }
+
+  /** Returns false unless the counter had the reservation {@code number}. */
+  boolean endReservation(String name, long number) {
+    if (!fields.remove(Field.RESERVATION_NUMBER.prefix + name, number)) {
+      return false;
+    }
+    fields.remove(Field.RESERVATION_TIMEOUT_MILLIS.prefix + name);
+    return true;
+  }
+
+  boolean isRepetition(Command.SetValue command) {
     String name = command.sequence().counterName();
     return getField(Field.EPOCH, name) != 0 && getField(Field.SET_TOKEN, name) == command.token();
   }
@@ -263,6 +274,10 @@ final class CounterTable {
     fields.replace(Field.IS_RESUMED.prefix + name, 0L);
     setField(Field.VALUE, name, value);
     setField(Field.IS_CALLED, name, isCalled ? 1 : 0);
+    return incrementChangeNumber(name);
+  }
+
+  private long incrementChangeNumber(String name) {
     return fields.merge(Field.CHANGE_NUMBER.prefix + name, 1L, Long::sum);
   }
 

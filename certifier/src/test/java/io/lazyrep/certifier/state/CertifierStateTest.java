@@ -68,15 +68,28 @@ class CertifierStateTest {
     var definition =
         new SequenceDefinition("s", new SequenceDefinition.Origin(1, true, 1), 1, 1, 999, false);
     var replace = new Command.ReplaceEpoch(new Command.SetValue(definition, 5, true, 1), "s.s");
-    var delayed = new Command.ReplaceExpectedEpoch(replace, 0, 1, 0);
-    apply(new Command.DrawValues(definition, 10, false, SESSION));
-    assertThat(state.applyCommand(1, 1, delayed)).isEqualTo(new CommandResult.Value(10));
-    apply(new Command.SetValue(definition, 1, true, 2));
-    assertThat(state.applyCommand(1, 1, delayed)).isEqualTo(new CommandResult.Value(0));
-    for (int transmission = 0; transmission < 2; transmission++) {
-      assertThat(state.applyCommand(1, 1, new Command.ReplaceExpectedEpoch(replace, 2, 1, 0)))
-          .isEqualTo(new CommandResult.Position(5, true, 3, false));
+    var reserve = new Command.ReserveCounter("s", 250);
+    var draw = new Command.DrawValues(definition, 10, false, SESSION);
+    var read = new Command.ReadPosition(definition);
+    var delayed = new Command.ReplaceReservedEpoch(replace, 1);
+    assertThat(state.applyCommand(1, 1, reserve)).isEqualTo(new CommandResult.Value(1));
+    for (Command command : List.of(draw, read, reserve)) {
+      assertThat(state.applyCommand(1, 1, command)).isEqualTo(new CommandResult.Reserved(1, 250));
     }
+    apply(new Command.CancelReservation("s", 1));
+    assertThat(state.applyCommand(1, 1, delayed)).isEqualTo(new CommandResult.Done());
+    apply(draw);
+    assertThat(state.applyCommand(1, 1, read))
+        .isEqualTo(new CommandResult.Position(11, true, 0, false));
+
+    assertThat(state.applyCommand(1, 1, reserve)).isEqualTo(new CommandResult.Value(3));
+    apply(new Command.CancelReservation("s", 1));
+    assertThat(state.applyCommand(1, 1, delayed)).isEqualTo(new CommandResult.Done());
+    for (int transmission = 0; transmission < 2; transmission++) {
+      assertThat(state.applyCommand(1, 1, new Command.ReplaceReservedEpoch(replace, 3)))
+          .isEqualTo(new CommandResult.Position(5, true, 4, false));
+    }
+    assertThat(state.applyCommand(1, 1, draw)).isInstanceOf(CommandResult.Grant.class);
   }
 
   private static TableAccess drawCachedValue(long epoch) {

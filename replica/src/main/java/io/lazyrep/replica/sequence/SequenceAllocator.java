@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +87,7 @@ public final class SequenceAllocator {
 
   private final Scheduler scheduler;
   private final CommandSink certifier;
+  private final CounterReservations reservations;
   private final Cache<String, Counter> counters =
       Caffeine.newBuilder().maximumSize(MAX_COUNTER_COUNT).executor(Runnable::run).build();
   private final Set<String> liveCounterNames = new HashSet<>();
@@ -97,6 +97,7 @@ public final class SequenceAllocator {
   public SequenceAllocator(Scheduler scheduler, CommandSink certifier) {
     this.scheduler = scheduler;
     this.certifier = certifier;
+    reservations = new CounterReservations(scheduler, certifier);
   }
 
   /** Drops the counters that the previous call named and {@code counterNames} lacks. */
@@ -133,7 +134,8 @@ public final class SequenceAllocator {
   }
 
   public void readPosition(SequenceDefinition sequence, Consumer<CommandResult.Position> callback) {
-    certifier.submit(
+    reservations.submitWhenUnreserved(
+        sequence.counterName(),
         new Command.ReadPosition(sequence),
         result -> callback.accept((CommandResult.Position) result));
   }
@@ -211,7 +213,8 @@ public final class SequenceAllocator {
   /** Takes one value without a cache, so that it exceeds all that were drawn before this call. */
   public void drawOrderedValue(
       SequenceDefinition sequence, SessionId session, Consumer<Long> callback) {
-    certifier.submit(
+    reservations.submitWhenUnreserved(
+        sequence.counterName(),
         new Command.DrawValues(sequence, 1, false, session),
         result -> callback.accept(((CommandResult.Grant) result).firstValue()));
   }
@@ -241,47 +244,25 @@ public final class SequenceAllocator {
   /**
    * The callback gets the new epoch. {@link SequenceCaches} keeps a stale cached value from being
    * committed. The callback waits until the caches have expired, so that none is shown either.
-   *
-   * <p>The command can reach the certifier after its statement has failed, so it is conditional on
-   * a position that was read while {@code isAwaited} was true.
-   *
-   * @param maxDistance how far concurrent draws may move the counter from that position
    */
   void setValue(
-      Command.ReplaceEpoch command,
-      long maxDistance,
-      BooleanSupplier isAwaited,
-      Consumer<Long> callback) {
-    Consumer<CommandResult> resultHandler =
-        result -> {
-          if (result instanceof CommandResult.Value distance) {
-            long doubled =
-                distance.value() > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : 2 * distance.value();
-            setValue(command, doubled, isAwaited, callback);
-            return;
-          }
-          CommandResult.Position position = (CommandResult.Position) result;
+      Command.ReplaceEpoch command, CounterReservations.Caller caller, Consumer<Long> callback) {
+    reservations.replaceEpoch(
+        command,
+        caller,
+        position -> {
           invalidationCount++;
           if (position.hasCaches()) {
             scheduler.schedule(CACHE_LIFETIME, () -> callback.accept(position.epoch()));
           } else {
             callback.accept(position.epoch());
           }
-        };
-    readPosition(
-        command.change().sequence(),
-        expected -> {
-          if (isAwaited.getAsBoolean()) {
-            certifier.submit(
-                new Command.ReplaceExpectedEpoch(
-                    command, expected.epoch(), expected.value(), maxDistance),
-                resultHandler);
-          }
         });
   }
 
   private void leaseUncached(Counter counter, Request request) {
-    certifier.submit(
+    reservations.submitWhenUnreserved(
+        request.sequence().counterName(),
         new Command.DrawValues(request.sequence(), request.count(), false, request.session()),
         result -> {
           CommandResult.Grant grant = (CommandResult.Grant) result;
@@ -299,7 +280,8 @@ public final class SequenceAllocator {
     long generation = invalidationCount;
     counter.requestedCacheNumber = nextCacheNumber++;
     long expiryNanos = scheduler.getNanoTime() + CACHE_LIFETIME.toNanos();
-    certifier.submit(
+    reservations.submitWhenUnreserved(
+        request.sequence().counterName(),
         new Command.DrawValues(
             request.sequence(), request.count() + cachedCount, true, request.session()),
         result -> {

@@ -126,8 +126,9 @@ public final class TransactionSequences {
             allocator.setValue(
                 new Command.ReplaceEpoch(
                     new Command.SetValue(sequence, value, isCalled, token), table),
-                0,
-                () -> releaseCount == initialReleaseCount && isAwaited.getAsBoolean(),
+                new CounterReservations.Caller(
+                    () -> releaseCount == initialReleaseCount && isAwaited.getAsBoolean(),
+                    action -> runAfterClaim(true, action)),
                 callback));
   }
 

@@ -116,13 +116,26 @@ public sealed interface Command {
   record ReplaceEpoch(SetValue change, String table) implements Command {}
 
   /**
-   * As {@code replacement}, if the counter has the epoch {@code expectedEpoch} and is at most
-   * {@code maxDistance} from {@code expectedValue}. Otherwise it changes nothing, and the result is
-   * the distance as a {@link CommandResult.Value}. A delayed command thus undoes no later ones.
+   * Precedes a {@link ReplaceReservedEpoch}, and returns the reservation's number as a {@link
+   * CommandResult.Value}. While it lasts, this command, {@link DrawValues} and {@link ReadPosition}
+   * only return {@link CommandResult.Reserved}.
+   *
+   * @param timeoutMillis how long their senders should wait before a {@link CancelReservation}
    */
-  @Tag(0x5e08)
-  record ReplaceExpectedEpoch(
-      ReplaceEpoch replacement, long expectedEpoch, long expectedValue, long maxDistance)
+  @Tag(0x5e09)
+  record ReserveCounter(String counterName, long timeoutMillis) implements Command {}
+
+  /** Ends the counter's reservation if it has {@code reservationNumber}. */
+  @Tag(0x5e0a)
+  record CancelReservation(String counterName, long reservationNumber) implements Command {}
+
+  /**
+   * As {@code replacement}, and ends the reservation. If that has already ended, it only returns
+   * {@link CommandResult.Done}. So however late it arrives, nobody has used the counter since the
+   * reservation.
+   */
+  @Tag(0x5e0b)
+  record ReplaceReservedEpoch(ReplaceEpoch replacement, long reservationNumber)
       implements Command {}
 
   /** Returns the {@link CommandResult.Position} of a sequence. */

@@ -49,6 +49,9 @@ public sealed interface CommandResult {
   record Position(long value, boolean isCalled, long epoch, boolean hasCaches)
       implements CommandResult {}
 
+  /** The command had no effect, because of a {@link Command.ReserveCounter}. */
+  record Reserved(long reservationNumber, long timeoutMillis) implements CommandResult {}
+
   /** {@code unchangedTables} are coarsely locked, and none of their keys needs certification. */
   record PartAdded(long committedVersion, List<String> unchangedTables) implements CommandResult {}
 
