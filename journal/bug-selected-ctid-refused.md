@@ -1,8 +1,23 @@
-# A routine gets 0A000 for a ctid that it has selected
+# A routine got 0A000 for a ctid that it had selected
 
-**Found** by a model that tested the fix for stored `ctid` values, which introduced it. **Open,** and no fix was built.
+**Found** by a model that tested the [fix for stored `ctid` values](bug-stored-ctid-in-routine.md), which introduced it.
 
-**Cause.** `AddressAssignments` does not follow six forms of assignment, and counts their values as stored. The earlier fix was
-kept, because without it a routine can change another row.
+**Cause.** An analysis of the routine's text followed the values of `tid` variables. It refused the forms that it could not
+parse, and missed fields and domains.
 
-**Test.** `isolation_selected_ctid_refused_in_routine.py`, an expected failure, lists the forms.
+**Fix.** The analysis is deleted. A stored address is either a text or a column that contains the type `tid`.
+
+- PL/pgSQL prefers an assignment cast to a type's input function. `row-addresses.sql` adds such casts from the text types, which
+  give `0A000` inside a routine. So the server finds each conversion, whatever its syntax, and also in triggers.
+- The check of columns now looks inside domains and composite types.
+
+**Cost (reasoned).** A routine cannot keep a selected `ctid` in a text variable and convert it back. A top-level cast calls a
+PL/pgSQL function, and a top-level `INSERT` of a text into a `tid` column no longer needs a cast.
+
+**Open.** A literal in dynamic SQL passes through no cast: `isolation_stored_ctid_in_dynamic_sql.py` is an expected failure.
+The trace of dynamic SQL shows that literal, but not its source, so a refusal would also fail `format('... ctid = %L', r.ctid)`.
+Telling them apart needs replacements of `tidin` and `tidout`, whose `cstring` SQL and PL/pgSQL cannot take. That was not built.
+By the code, a conversion from another type, such as `citext`, or of a text to a whole composite value, is missed too.
+
+**Tests.** `isolation_selected_ctid_refused_in_routine.py`, and `IndirectValuesTest.acceptsOnlyValuesOfCtidInEachFormOfAssignment`,
+which runs the forms of the deleted analysis's unit test on a cluster.

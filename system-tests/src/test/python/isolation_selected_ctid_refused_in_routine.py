@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""A DO block that deletes rows by the ctid values that it has just selected gets 0A000.
+"""A DO block that deletes rows by the ctid values that it has just selected must not get 0A000.
 
 Promise: a routine can use a ctid that the same statement selects (docs/sql.md).
 Trigger: the value reaches its tid variable through a query text in a variable, ARRAY(WITH ...), a column alias list,
   unnest, an aggregate's default column name, or SELECT INTO with two leading targets. The control uses ARRAY(SELECT).
 Expected: each block deletes the row.
-Cause: AddressAssignments does not follow these forms, and counts their values as stored.
+Cause of the bug: an analysis of the text did not follow these forms, and counted their values as stored.
 """
 
 from harness import Cluster, execute, run_reproducer

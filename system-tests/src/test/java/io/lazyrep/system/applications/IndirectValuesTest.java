@@ -116,13 +116,83 @@ class IndirectValuesTest {
   }
 
   @Test
+  void acceptsOnlyValuesOfCtidInEachFormOfAssignment() throws Exception {
+    List<String> forms =
+        List.of(
+            "SELECT ctid, label INTO r FROM stools; target := r.@",
+            "SELECT ctid, stools.@ INTO STRICT n, target FROM stools",
+            "SELECT @ INTO target FROM stools ORDER BY ctid",
+            "SELECT INTO target @ FROM stools",
+            "SELECT INTO n, target id, @ FROM stools",
+            "SELECT min(@) FROM stools WHERE ctid > target OR true INTO target",
+            "SELECT min(@) INTO r FROM stools; target := r.min",
+            "SELECT @ AS address, label INTO r FROM stools; IF found THEN target = r.address; END IF",
+            "WITH c AS (SELECT id, @ address FROM stools) SELECT array_agg(address) INTO targets FROM c",
+            "SELECT array_agg(address) INTO targets FROM (SELECT @ FROM stools) batch (address)",
+            "targets := ARRAY(WITH batch AS (SELECT @, id FROM stools) SELECT @ FROM batch)",
+            "targets := ARRAY(SELECT @ FROM stools ORDER BY ctid); target := targets[1]; target := NULL",
+            "targets := ARRAY(SELECT @ FROM stools)::tid[]",
+            "FOR r IN SELECT ctid, * FROM stools LOOP targets[1] := r.@; END LOOP",
+            "FOR n, target IN SELECT id, @ FROM stools LOOP NULL; END LOOP",
+            "FOR target IN (SELECT @ FROM stools) LOOP NULL; END LOOP",
+            "FOR target IN SELECT * FROM unnest(ARRAY(SELECT @ FROM stools)) LOOP NULL; END LOOP",
+            "FOREACH target IN ARRAY ARRAY(SELECT @ FROM stools) LOOP NULL; END LOOP",
+            "INSERT INTO stools VALUES (2) RETURNING @ INTO target",
+            "INSERT INTO stools (id) SELECT 2 RETURNING @ INTO target",
+            "OPEN c FOR SELECT @ FROM stools; FETCH NEXT FROM c INTO target",
+            "DECLARE d CURSOR FOR SELECT id, @ FROM stools; BEGIN OPEN d; FETCH d INTO n, target; END",
+            "EXECUTE format('SELECT @ FROM %I;', 'stools') INTO target",
+            "n := 'SELECT @ FROM stools'; EXECUTE n INTO target",
+            "SELECT ctid, label INTO r FROM stools; DECLARE other CONSTANT tid := r.@; BEGIN target := other; END",
+            "DECLARE other stool_address; BEGIN SELECT @ INTO other FROM stools; target := other; END",
+            "DECLARE pair stool_pair; BEGIN SELECT id, @ INTO pair FROM stools; target := pair.address; END",
+            "SELECT ctid, label INTO r FROM stools; target := coalesce(r.@, r.@)");
+    String block =
+        "DO $$DECLARE target tid; targets tid[] := '{}'; r record; n text; c refcursor; BEGIN"
+            + " PERFORM ctid FROM stools; %s; DELETE FROM stools WHERE ctid = ANY (targets || target);"
+            + " ASSERT found; END$$";
+    try (WireSession session = openClusterSession()) {
+      run(
+          session,
+          "CREATE TABLE stools (id int, label text DEFAULT '(0,1)', code varchar DEFAULT '(0,1)');"
+              + " CREATE DOMAIN stool_address AS tid; CREATE TYPE stool_pair AS (id int, address tid);"
+              + " CREATE TABLE saved_stools (address stool_address, pair stool_pair);"
+              + " INSERT INTO stools VALUES (1)");
+      for (String form : forms) {
+        run(session, "BEGIN");
+        assertThat(run(session, block.formatted(form.replace("@", "ctid"))))
+            .as(form)
+            .contains("C DO");
+        run(session, "ROLLBACK");
+        assertRefused(run(session, block.formatted(form.replace("@", "label"))));
+      }
+      for (String assignment :
+          List.of(
+              "SELECT code INTO target FROM stools",
+              "SELECT array_agg(label)::text INTO targets FROM stools",
+              "SELECT address INTO target FROM saved_stools")) {
+        assertRefused(run(session, block.formatted(assignment)));
+      }
+      assertThat(run(session, "SELECT label::tid, ARRAY[label]::text::tid[] IS NULL FROM stools"))
+          .anyMatch(message -> message.startsWith("D (0,1)"));
+      assertThat(run(session, "CREATE VIEW parsed_stools AS SELECT label::tid FROM stools"))
+          .contains("C CREATE VIEW");
+      assertThat(
+              run(
+                  session,
+                  "ALTER TABLE stools ALTER code DROP DEFAULT, ALTER code TYPE tid USING code::tid"))
+          .contains("C ALTER TABLE");
+    }
+  }
+
+  @Test
   void followsRowAddressesThroughParametersAndResults() throws Exception {
     try (WireSessionPair sessions = openSessions("benches", "id int, label text");
         WireSession session = openClusterSession()) {
       String function =
           "CREATE FUNCTION %s LANGUAGE plpgsql AS 'DECLARE result tid; BEGIN %s; END'";
       sessions.run(
-          "INSERT INTO benches VALUES (1), (2), (3)",
+          "INSERT INTO benches VALUES (1, '(0,2)'), (2, '(0,2)'), (3, '(0,2)')",
           function.formatted(
               "find_bench() RETURNS tid", "RETURN (SELECT ctid FROM benches WHERE id = 1)"),
           function.formatted(

@@ -70,19 +70,7 @@ public final class CodeIndex {
    */
   private static final String DEFINITIONS =
       """
-      WITH address_functions AS MATERIALIZED (
-        SELECT oid, proname FROM pg_proc
-        WHERE oid >= 16384 AND prorettype IN ('tid'::regtype, 'tid[]'::regtype)
-          AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas))
       SELECT proname::text, concat(
-        (SELECT 'DECLARE ' || string_agg(name || ' tid;', ' ') || ' BEGIN; ' FROM (
-           SELECT unnest(ARRAY['$' || number, quote_ident(nullif(argument_name, ''))])
-           FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames)
-             WITH ORDINALITY arguments (type_id, argument_name, number)
-           WHERE type_id IN ('tid'::regtype, 'tid[]'::regtype)
-           UNION ALL SELECT CASE WHEN f.oid = p.oid THEN 'return' ELSE quote_ident(f.proname) END
-           FROM address_functions f WHERE f.oid = p.oid OR strpos(lower(prosrc), lower(f.proname)) > 0
-         ) addresses (name) WHERE lanname = 'plpgsql'),
         CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN; CURSOR; LOCK;' END,
         coalesce(pg_get_function_sqlbody(p.oid), prosrc))
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
@@ -121,7 +109,7 @@ public final class CodeIndex {
       SELECT relname::text, 'NULL::tid' FROM lazyrep_internal.user_relations
       WHERE relkind IN ('r', 'p', 'm') AND oid IN (
         SELECT attrelid FROM pg_attribute
-        WHERE attrelid >= 16384 AND attnum > 0 AND atttypid IN ('tid'::regtype, 'tid[]'::regtype))
+        WHERE attrelid >= 16384 AND attnum > 0 AND lazyrep_internal.contains_address(atttypid))
       """;
 
   private static final String SEQUENCES =

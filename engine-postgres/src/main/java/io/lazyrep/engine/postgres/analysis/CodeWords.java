@@ -20,8 +20,8 @@ final class CodeWords {
     READS_ANY_SEQUENCE,
     NAMES_SEQUENCE_COLUMN,
     /**
-     * It has a literal that can be a {@code tid}, a cast to that type, assigns a {@code tid}
-     * variable a value that is no {@code ctid}, or compares {@code ctid} as text.
+     * It has a literal that can be a {@code tid}, a cast to that type, or compares {@code ctid} as
+     * text. row-addresses.sql refuses the other conversions when they run.
      */
     MAKES_ADDRESS,
     /** It looks a row up by its {@code ctid}. */
@@ -65,9 +65,6 @@ final class CodeWords {
         for (int index = 0; index < tokens.size(); index++) {
           addToken(tokens, index);
         }
-        addTrait(
-            Trait.MAKES_ADDRESS,
-            names.contains("tid") && AddressAssignments.assignsStoredAddress(tokens));
       }
     }
     addTrait(Trait.HAS_UNINDEXED_CODE, remainingCount <= 0);

@@ -80,7 +80,7 @@ record CatalogRows(
           array_to_string(ARRAY(
             SELECT indkey[0] FROM pg_index WHERE is_user_table AND indrelid = c.oid), ' '),
           c.oid IN (SELECT polrelid FROM pg_policy WHERE polrelid = ANY ($1)
-            UNION ALL SELECT attrelid FROM columns WHERE atttypid IN ('tid'::regtype, 'tid[]'::regtype)
+            UNION ALL SELECT attrelid FROM columns WHERE lazyrep_internal.contains_address(atttypid)
             UNION ALL SELECT adrelid FROM pg_attrdef WHERE adrelid = ANY ($1)
               AND adbin::text ~ (':(op)?funcid (\\d{5,}|' || 'set_config'::regproc::oid || ') ')),
           is_user_table AND c.oid IN (SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgdeferrable),

@@ -32,6 +32,7 @@ public final class SchemaInstaller {
           "pending-indexes.sql",
           "footprint.sql",
           "ddl-checks.sql",
+          "row-addresses.sql",
           "bulk-copy.sql",
           "side-effects.sql",
           "repeatability.sql",

@@ -145,7 +145,8 @@ BEGIN
             WHEN distance = 0 THEN true
             ELSE pg_xact_status((own_number + distance)::text::xid8) = 'in progress' END)
     SELECT id,
-        format('(%s,%s)', substring(block_ref FROM 'blk (\d+)'), substring(description FROM 'off:? (\d+)'))::tid,
+        tidin(textout(
+            format('(%s,%s)', substring(block_ref FROM 'blk (\d+)'), substring(description FROM 'off:? (\d+)')))),
         lazyrep_internal.parse_lock_kind(description, locker), nullif(full_id, own_id)
     FROM candidates
     -- FOR KEY SHARE locks the successor of a version, and then that version beside its updater. The
