@@ -189,6 +189,74 @@ class ChecksumSnapshotTest {
   }
 
   @Test
+  void commentsParametersAndExtensionMembersChangeTheChecksums() {
+    PAIR.commit(
+        "CREATE EXTENSION citext",
+        "CREATE EXTENSION btree_gist",
+        "CREATE TABLE fans (id serial PRIMARY KEY, email citext)",
+        "CREATE INDEX by_email ON fans (lower(email))",
+        "COMMENT ON CONSTRAINT fans_pkey ON fans IS 'logged'",
+        "CREATE STATISTICS pairs ON id, email FROM fans");
+    Map<String, String> previous = PAIR.second.computeChecksums();
+    assertThat(previous).isEqualTo(PAIR.first.computeChecksums());
+
+    for (String script :
+        List.of(
+            "COMMENT ON TABLE fans IS 'local'",
+            "COMMENT ON COLUMN fans.email IS 'local'",
+            "COMMENT ON INDEX by_email IS 'local'",
+            "COMMENT ON CONSTRAINT fans_pkey ON fans IS 'local'",
+            "COMMENT ON TYPE citext IS 'local'",
+            "ALTER TABLE fans SET (autovacuum_enabled = off)",
+            "ALTER TABLE fans SET (toast.autovacuum_enabled = off)",
+            "ALTER TABLE fans ALTER email SET STORAGE EXTERNAL",
+            "ALTER TABLE fans ALTER email SET COMPRESSION pglz",
+            "ALTER TABLE fans ALTER email SET STATISTICS 10",
+            "ALTER TABLE fans ALTER email SET (n_distinct = 10)",
+            "ALTER TABLE fans REPLICA IDENTITY FULL",
+            "ALTER INDEX by_email SET (fillfactor = 50)",
+            "ALTER INDEX by_email ALTER 1 SET STATISTICS 10",
+            "ALTER SEQUENCE fans_id_seq OWNED BY fans.email",
+            "ALTER STATISTICS pairs SET STATISTICS 10",
+            "DROP STATISTICS pairs",
+            "CREATE OPERATOR FAMILY ranks USING btree",
+            "CREATE OPERATOR CLASS ranks FOR TYPE int USING btree FAMILY ranks AS FUNCTION 1 btint4cmp(int, int)",
+            "ALTER OPERATOR FAMILY ranks USING btree ADD OPERATOR 1 < (int, int)",
+            "ALTER FUNCTION citext_eq COST 5",
+            "ALTER FUNCTION citext_eq CALLED ON NULL INPUT",
+            "ALTER TYPE citext SET (storage = main)")) {
+      BackendConnection session = changeSecondReplica(script);
+      PAIR.second.server.getEventLoop().execute(session::close);
+      Map<String, String> current = PAIR.second.computeChecksums();
+      assertThat(current).as(script).isNotEqualTo(previous);
+      previous = current;
+    }
+    PAIR.commit("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
+  }
+
+  @Test
+  void localMaintenanceAndTemporaryCommentsChangeNoChecksum() {
+    PAIR.commit(
+        "CREATE TABLE fans (id int PRIMARY KEY, email text) WITH (toast.autovacuum_enabled = off)",
+        "CREATE INDEX by_email ON fans (lower(email)) WITH (fillfactor = 50)",
+        "ALTER INDEX by_email ALTER 1 SET STATISTICS 10",
+        "COMMENT ON INDEX by_email IS 'logged'",
+        "COMMENT ON CONSTRAINT fans_pkey ON fans IS 'logged'",
+        "CREATE STATISTICS pairs ON id, email FROM fans");
+    BackendConnection session =
+        changeSecondReplica(
+            """
+            CREATE TEMP TABLE guests (LIKE fans INCLUDING ALL);
+            COMMENT ON COLUMN guests.id IS 'local';
+            ALTER TABLE fans SET (fillfactor = 70)""");
+    changeSecondReplica("VACUUM (FULL, ANALYZE) fans");
+    changeSecondReplica("REINDEX TABLE CONCURRENTLY fans");
+
+    assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
+    PAIR.second.server.await(() -> session.executeScript("DROP TABLE guests"));
+  }
+
+  @Test
   void rowWhoseTextExceedsOneGigabyteHasAChecksum() {
     PAIR.commit(
         "CREATE TYPE note AS (body text, tags name[])",

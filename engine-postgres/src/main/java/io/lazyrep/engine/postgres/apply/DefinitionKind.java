@@ -2,7 +2,8 @@ package io.lazyrep.engine.postgres.apply;
 
 /**
  * The queries that describe each kind of object. They have names instead of OIDs, and omit what one
- * replica may have alone: temporary objects, pending indexes and storage parameters.
+ * replica may have alone: temporary objects, pending indexes and a table's fillfactor, whose default
+ * comes from the configuration at the time of the apply.
  */
 enum DefinitionKind {
   /**
@@ -15,7 +16,8 @@ enum DefinitionKind {
       WHERE relkind IN ('r', 'p', 'm', 'v', 'S', 'c') ORDER BY nspname, relname""",
       """
       SELECT 'columns', concat(ROW(rank() OVER (ORDER BY attnum), attname, format_type(atttypid, atttypmod),
-        attcollation::regcollation, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid)))
+        attcollation::regcollation, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid),
+        attislocal, attstorage, attcompression, attstattarget, attoptions))
       FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
       WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped
       UNION ALL
@@ -25,6 +27,8 @@ enum DefinitionKind {
       FROM pg_constraint WHERE conrelid = $1::oid
       UNION ALL
       SELECT 'indexes', concat(ROW(relname, amname, indisunique, indnullsnotdistinct, indnkeyatts, indoption,
+        indisreplident, reloptions, obj_description(indexrelid, 'pg_class'),
+        ARRAY(SELECT ROW(attstattarget, attoptions) FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum),
         pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid), ARRAY(
           SELECT ROW((SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[field]),
             (SELECT opcname FROM pg_opclass o WHERE o.oid = indclass[field]), indcollation[field]::regcollation)
@@ -51,24 +55,36 @@ enum DefinitionKind {
       UNION ALL
       SELECT 'rules', concat(ROW(ev_enabled, pg_get_ruledef(oid))) FROM pg_rewrite WHERE ev_class = $1::oid
       UNION ALL
-      SELECT 'options', concat(ROW(relkind, reloftype::regtype, CASE relkind WHEN 'v' THEN reloptions END,
+      SELECT 'options', concat(ROW(relkind, reloftype::regtype, relreplident, relispopulated,
+        (SELECT amname FROM pg_am a WHERE a.oid = relam),
         pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid),
         ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = oid ORDER BY inhseqno)))
       FROM pg_class WHERE oid = $1::oid
       UNION ALL
       SELECT 'options', concat(ROW(seqtypid::regtype, seqstart, seqincrement, seqmin, seqmax, seqcache, seqcycle))
-      FROM pg_sequence WHERE seqrelid = $1::oid"""),
+      FROM pg_sequence WHERE seqrelid = $1::oid
+      UNION ALL
+      SELECT 'options', concat(ROW(refobjid::regclass, attname))
+      FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+      WHERE classid = 'pg_class'::regclass AND objid = $1::oid AND refclassid = classid AND deptype = 'a'
+      UNION ALL
+      SELECT 'storage parameters', concat(ROW(relkind, parameter)) FROM pg_class, unnest(reloptions) parameter
+      WHERE oid = ANY (ARRAY[$1::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = $1::oid)])
+        AND NOT (relkind = 'r' AND starts_with(parameter, 'fillfactor='))
+      UNION ALL
+      SELECT 'statistics', concat(ROW(pg_get_statisticsobjdef(oid), stxstattarget, stxowner::regrole))
+      FROM pg_statistic_ext
+      WHERE stxrelid = $1::oid AND stxnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)"""),
 
   ROUTINE(
       """
       SELECT p.oid::int8, concat('routine ', nspname, '.', proname)
       FROM pg_proc p JOIN lazyrep_internal.user_schemas n ON n.oid = pronamespace
-      WHERE NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')
       ORDER BY nspname, proname, oidvectortypes(proargtypes) COLLATE "C"
       """,
       """
       SELECT 'signature', concat(ROW(pg_get_function_arguments(oid), pg_get_function_result(oid), prokind,
-        prosecdef, proleakproof, proisstrict, provolatile, proparallel, proconfig))
+        prosecdef, proleakproof, proisstrict, provolatile, proparallel, proconfig, procost, prorows, prosupport))
       FROM pg_proc WHERE oid = $1::oid
       UNION ALL
       SELECT 'body', concat(ROW(lanname, prosrc, probin, pg_get_function_sqlbody(p.oid)))
@@ -86,11 +102,12 @@ enum DefinitionKind {
       """
       SELECT t.oid::int8, concat('type ', nspname, '.', typname)
       FROM pg_type t JOIN lazyrep_internal.user_schemas n ON n.oid = typnamespace
-      WHERE typtype IN ('d', 'e', 'r') OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')
+      WHERE typtype IN ('d', 'e', 'r', 'm') OR typtype = 'b' AND typelem = '0'
+        OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')
       ORDER BY nspname, typname""",
       """
       SELECT 'options', concat(ROW(typtype, format_type(typbasetype, typtypmod), typnotnull,
-        typcollation::regcollation, pg_get_expr(typdefaultbin, '0')))
+        typcollation::regcollation, pg_get_expr(typdefaultbin, '0'), typinput, typoutput, typreceive, typsend, typstorage))
       FROM pg_type WHERE oid = $1::oid
       UNION ALL
       SELECT 'options', concat(ROW(rngsubtype::regtype, rngcollation::regcollation, opcname, rngcanonical, rngsubdiff))
@@ -111,6 +128,20 @@ enum DefinitionKind {
       SELECT 'operators', concat(ROW(oid::regoperator, oprcode::oid::regprocedure, oprcom::regoperator,
         oprnegate::regoperator, oprcanmerge, oprcanhash, oprowner::regrole))
       FROM pg_operator WHERE oprnamespace = $1::oid
+      UNION ALL
+      SELECT 'operator classes', concat(ROW(opcname, (pg_identify_object('pg_opfamily'::regclass, opcfamily, '0')).identity,
+        opcintype::regtype, opcdefault, opckeytype::regtype, opcowner::regrole))
+      FROM pg_opclass WHERE opcnamespace = $1::oid
+      UNION ALL
+      SELECT 'operator classes', concat(ROW(opfname, amname, opfowner::regrole, member))
+      FROM pg_opfamily f JOIN pg_am a ON a.oid = opfmethod LEFT JOIN LATERAL (
+        SELECT concat(ROW(amopstrategy, amoppurpose, amopopr::regoperator)) FROM pg_amop WHERE amopfamily = f.oid
+        UNION ALL SELECT concat(ROW(amprocnum, amproclefttype::regtype, amprocrighttype::regtype, amproc::oid::regprocedure))
+        FROM pg_amproc WHERE amprocfamily = f.oid) members (member) ON true
+      WHERE opfnamespace = $1::oid
+      UNION ALL
+      SELECT 'conversions', concat(ROW(conname, conforencoding, contoencoding, conproc, condefault, conowner::regrole))
+      FROM pg_conversion WHERE connamespace = $1::oid
       UNION ALL
       SELECT 'collations', concat(ROW(to_jsonb(c) - '{oid,collnamespace,collowner,collversion}'::text[],
         collowner::regrole))
@@ -133,7 +164,7 @@ enum DefinitionKind {
           .formatted(DefinitionKind.UNLOGGED_ROLES),
       """
       SELECT 'options', concat(ROW(rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
-        rolbypassrls, rolconnlimit, rolvaliduntil))
+        rolbypassrls, rolconnlimit, rolvaliduntil, shobj_description(oid, 'pg_authid')))
       FROM pg_roles WHERE oid = $1::oid
       UNION ALL
       SELECT 'password', concat(rolpassword) FROM pg_authid
@@ -150,11 +181,17 @@ enum DefinitionKind {
       FROM pg_db_role_setting, unnest(setconfig) setting
       WHERE setdatabase IN ('0', $1::oid) AND (setrole = '0' OR setrole >= '16384') AND setrole NOT IN (%1$s)
       UNION ALL
-      SELECT 'extensions', concat(ROW(extname, extnamespace::regnamespace)) FROM pg_extension
+      SELECT 'extensions', concat(ROW(extname, extnamespace::regnamespace, extversion)) FROM pg_extension
+      UNION ALL
+      SELECT 'comments', concat(shobj_description($1::oid, 'pg_database'))
+      UNION ALL
+      SELECT 'comments', concat(ROW(object.type, object.identity, description))
+      FROM pg_description, pg_identify_object(classoid, objoid, objsubid) object
+      WHERE (objoid >= '16384' OR classoid = 'pg_namespace'::regclass) AND object.identity !~ '[[:<:]]pg_temp(_[0-9]+)?[.]'
+        AND NOT (classoid = 'pg_class'::regclass AND objoid IN (SELECT indexrelid FROM pg_index))
       UNION ALL
       SELECT 'casts', concat(ROW(castsource::regtype, casttarget::regtype, castfunc::regprocedure, castcontext, castmethod))
-      FROM pg_cast WHERE oid >= '16384' AND NOT EXISTS (SELECT FROM pg_depend
-        WHERE classid = pg_cast.tableoid AND objid = pg_cast.oid AND deptype = 'e')
+      FROM pg_cast WHERE oid >= '16384'
       UNION ALL
       SELECT 'default privileges', concat(ROW(defaclrole::regrole, defaclnamespace::regnamespace, defaclobjtype, item))
       FROM pg_default_acl LEFT JOIN unnest(defaclacl) item ON true
