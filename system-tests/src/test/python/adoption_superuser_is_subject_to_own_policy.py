@@ -3,7 +3,7 @@
 
 Class: wrong answer.
 Trigger: the table belongs to the source's superuser, and has FORCE ROW LEVEL SECURITY.
-Expected: the source's result, or a refusal of the import that names the view.
+Expected: the source's result, also for a role with BYPASSRLS, and for a superuser with the name of the cluster's owner.
 Actual: the view counts 1 of 2 rows. The check lists only that the role loses SUPERUSER.
 Cause: the role keeps its privilege on the table, but no longer bypasses the policy.
 Control: row security is enabled, but not forced.
@@ -16,7 +16,12 @@ SCHEMA = """CREATE TABLE orders (id int PRIMARY KEY);
 INSERT INTO orders VALUES (1), (2);
 ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
 CREATE POLICY first_order ON orders USING (id = 1);
-CREATE VIEW order_count AS SELECT count(*) FROM orders"""
+CREATE VIEW order_count AS SELECT count(*) FROM orders;
+CREATE ROLE auditor BYPASSRLS;
+CREATE ROLE lazyrep SUPERUSER NOBYPASSRLS;
+CREATE ROLE clerk;
+GRANT SELECT ON orders TO auditor, clerk"""
+QUERY = "SET ROLE {}; SELECT count(*) FROM orders"
 
 
 def reproduce(launcher, port, is_control):
@@ -26,9 +31,12 @@ def reproduce(launcher, port, is_control):
             source.execute("ALTER TABLE orders FORCE ROW LEVEL SECURITY")
         exit_code, output = run_import(cluster, source)
         if exit_code != 0:
-            return not is_control and "order_count" in output, f"import exited with {exit_code}: {output}"
+            return False, f"import exited with {exit_code}: {output}"
         [(row_count,)] = cluster.execute("TABLE order_count")
-        return row_count == 2, f"the imported view counts {row_count} of 2 rows"
+        if row_count != 2:
+            return False, f"the imported view counts {row_count} of 2 rows"
+        counts = [cluster.execute(QUERY.format(role))[0][0] for role in ("auditor", "lazyrep", "clerk")]
+        return counts == [2, 2, 1], f"auditor, lazyrep and clerk count {counts} rows, expected [2, 2, 1]"
 
 
 run_reproducer(reproduce)

@@ -3,14 +3,12 @@
 
 Class: wrong answer. Promise: O23.
 Trigger: they belong to the source's superuser, and use another role's table with FORCE ROW LEVEL SECURITY.
-Expected: the source's results, a refusal of the import, or an error of the statement.
+Expected: the source's results.
 Actual: the view returns 1 of 2 rows, and the function deletes 1 of 2 rows. The check names neither object.
 Cause: source-roles.sql makes the former superuser a member of the table's owner. That replaces "permission denied"
 with the rows that the policy admits. collect-refusals.sql checks only the privileges.
 Control: row security is enabled, but not forced.
 """
-
-import psycopg2
 
 from adoption_support import Source, run_import
 from harness import Cluster, run_reproducer
@@ -31,18 +29,11 @@ def reproduce(launcher, port, is_control):
         source.execute(SCHEMA)
         if not is_control:
             source.execute("ALTER TABLE orders FORCE ROW LEVEL SECURITY")
-            exit_code, output = run_import(cluster, source, "--check")
-            if "postgres of view public.order_count has no privilege" not in output:
-                return False, f"--check exited with {exit_code}, expected a refusal of order_count: {output}"
-            source.execute("CREATE OR REPLACE VIEW order_count AS SELECT 2::bigint AS count")
         exit_code, output = run_import(cluster, source)
         if exit_code != 0:
             raise RuntimeError(f"import exited with {exit_code}: {output}")
         expected = source.execute(QUERY)
-        try:
-            actual = cluster.execute(QUERY)
-        except psycopg2.errors.InsufficientPrivilege as error:
-            return not is_control, f"the statement failed: {error}"
+        actual = cluster.execute(QUERY)
         return actual == expected, f"(counted rows, deleted rows) is {actual} in the cluster, expected {expected}"
 
 

@@ -19,7 +19,7 @@ class ImportTest {
   private static final String SOURCE_SCHEMA =
       """
       CREATE ROLE shop LOGIN PASSWORD 'shop-password';
-      CREATE ROLE auditor LOGIN BYPASSRLS PASSWORD 'auditor-password' IN ROLE pg_read_all_data;
+      CREATE ROLE auditor LOGIN BYPASSRLS REPLICATION PASSWORD 'auditor-password' IN ROLE pg_read_all_data;
       ALTER ROLE shop SET search_path = sales, public;
       ALTER ROLE shop SET session_replication_role = replica;
       ALTER ROLE shop SET log_replication_commands = on;
@@ -67,7 +67,7 @@ class ImportTest {
               "Call pg_notify(channel, payload). In: CREATE RULE announce",
               "1 large objects",
               "extension pg_stat_statements is left out",
-              "role auditor loses the attribute BYPASSRLS",
+              "role auditor loses the attribute REPLICATION",
               "session_replication_role of role shop is left out");
       assertThat(cluster.getStatus().committedVersion()).isZero();
 
@@ -137,6 +137,11 @@ class ImportTest {
       }
       assertThat(Sql.queryValue(shop, "SELECT nextval('unused')")).isEqualTo("7");
       assertThat(Sql.queryValue(shop, "SELECT * FROM totals")).isEqualTo("1250025000");
+      assertThat(
+              Sql.queryValue(
+                  shop,
+                  "SELECT string_agg(rolname, ' ') FROM pg_roles WHERE rolbypassrls AND NOT rolsuper"))
+          .isEqualTo("auditor");
       Sql.assertFails(shop, "INSERT INTO fans (email) VALUES ('FÄN1@example.com')", "23505");
       Sql.assertFails(shop, "INSERT INTO orders (fan_id, cents) VALUES (99999, 1)", "23503");
       Sql.assertFails(shop, "INSERT INTO orders (fan_id, cents) VALUES (1, -1)", "23514");

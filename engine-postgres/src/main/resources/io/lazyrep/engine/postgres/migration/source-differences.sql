@@ -1,6 +1,6 @@
 -- What the import changes or leaves out, apart from extensions and passwords.
 SELECT format('role %I loses the attribute %s', rolname, attribute)
-FROM pg_roles, LATERAL (VALUES (rolsuper, 'SUPERUSER'), (rolbypassrls AND NOT rolsuper, 'BYPASSRLS'),
+FROM pg_roles, LATERAL (VALUES (rolsuper, 'SUPERUSER'),
   (rolreplication AND NOT rolsuper, 'REPLICATION'), (rolcreatedb AND NOT rolsuper, 'CREATEDB'))
   attributes (is_set, attribute)
 WHERE is_set AND rolname !~ '^pg_' AND rolname <> @AGENT@

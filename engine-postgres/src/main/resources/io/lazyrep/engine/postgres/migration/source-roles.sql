@@ -21,16 +21,7 @@ stored_settings AS (
   UNION ALL
   SELECT setrole, (SELECT oid FROM this_database), setting_name || '=' || setting_value FROM @SERVER_DEFAULTS@
   WHERE affects_results AND setting_value IS NOT NULL AND @IS_IMPORTED_SETTING@
-    AND lower(setting_name) NOT IN (SELECT lower(own.setting_name) FROM own_settings own WHERE own.setrole = 0)),
--- The superusers to which a policy will apply: it is forced, or they cannot become members of its table's owner.
-policy_subjects AS (
-  SELECT r.oid FROM roles r JOIN pg_class ON relrowsecurity
-  WHERE rolsuper AND (relforcerowsecurity OR relowner <> r.oid AND (pg_get_userbyid(relowner) ~ '^pg_' OR EXISTS (
-    SELECT FROM pg_roles g WHERE (g.rolsuper OR g.rolname = @OWNER@) AND pg_has_role(relowner, g.oid, 'MEMBER'))))),
--- Membership in these roles would give such a superuser filtered rows instead of an error.
-row_security_roles AS (
-  SELECT rolname FROM roles r JOIN pg_class t ON relrowsecurity
-  WHERE has_any_column_privilege(r.oid, t.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, t.oid, 'DELETE'))
+    AND lower(setting_name) NOT IN (SELECT lower(own.setting_name) FROM own_settings own WHERE own.setrole = 0))
 SELECT statement FROM (
   SELECT 1, format('CREATE ROLE %I %sINHERIT %sCREATEROLE %sLOGIN CONNECTION LIMIT %s', rolname,
       CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
@@ -38,6 +29,10 @@ SELECT statement FROM (
         THEN 'NO' END,
       rolconnlimit) || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), '')
   FROM roles
+  UNION ALL
+  -- No policy applies to a superuser, so none may apply to its views and routines in the cluster.
+  SELECT 2, format('ALTER ROLE %I BYPASSRLS', rolname)
+  FROM pg_roles WHERE (rolsuper OR rolbypassrls) AND (oid IN (SELECT oid FROM roles) OR rolname = @OWNER@)
   UNION ALL
   -- A membership has one row for each grantor, and the options of all of them.
   SELECT 2, format('GRANT %s TO %s', roleid::regrole, member::regrole) || CASE
@@ -72,8 +67,7 @@ SELECT statement FROM (
       LOOP
         EXECUTE format('GRANT %%s TO %%I', role_id, %1$L);
       END LOOP;
-    END$$, rolname, ARRAY(SELECT rolname FROM roles WHERE rolsuper
-      UNION SELECT rolname FROM row_security_roles WHERE grantee.oid IN (TABLE policy_subjects) ORDER BY 1)))
-  FROM roles grantee WHERE rolsuper
+    END$$, rolname, ARRAY(SELECT rolname FROM roles WHERE rolsuper ORDER BY 1)))
+  FROM roles WHERE rolsuper
 ) statements (rank, statement)
 ORDER BY rank

@@ -83,9 +83,10 @@ CREATE OR REPLACE VIEW lazyrep_internal.shared_objects
     (rank, identity, role_name, apply_sql, drop_sql) AS
 WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database())
 SELECT 1, oid::text, rolname::text,
-    format('ALTER ROLE %I %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN CONNECTION LIMIT %s PASSWORD %L',
+    format('ALTER ROLE %I %sINHERIT %sCREATEROLE %sCREATEDB %sBYPASSRLS %sLOGIN CONNECTION LIMIT %s PASSWORD %L',
         rolname, CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
-        CASE WHEN NOT rolcreatedb THEN 'NO' END, CASE WHEN NOT rolcanlogin THEN 'NO' END,
+        CASE WHEN NOT rolcreatedb THEN 'NO' END, CASE WHEN NOT rolbypassrls THEN 'NO' END,
+        CASE WHEN NOT rolcanlogin THEN 'NO' END,
         (SELECT rolconnlimit FROM pg_roles r WHERE r.oid = pg_authid.oid), rolpassword)
         || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), ''),
     format('DROP ROLE %I', rolname)
