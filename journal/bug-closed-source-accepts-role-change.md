@@ -1,8 +1,18 @@
 # A closed source accepts a superuser's changes of roles and sequences
 
-**Found** by a model that tested the import. **Open,** and no fix was built.
+**Found** by a model that tested the import. **Open.**
 
 **Cause.** After the cutover, a superuser can still start a `READ WRITE` transaction in the source. Triggers refuse its rows and
 DDL, but role commands, `nextval` and `lo_create` fire none. Roles belong to the whole server, whose other databases must stay usable.
 
-**Test.** `adoption_closed_source_accepts_role_change.py`, an expected failure.
+**Failed attempts,** on a plain PostgreSQL 15 server:
+
+| setting of the source's database | result |
+|---|---|
+| `SET role = pg_read_all_data` | `CREATE ROLE` and `nextval` get `42501`, but `lo_create` succeeds. A superuser's query of a table with row security silently returns no rows, which is worse. |
+| `ALLOW_CONNECTIONS false` | Nobody can read the source, also not the final comparison. `CREATE ROLE` still succeeds in the database `postgres`. |
+
+**Partial fix.** The final comparison reports roles and large objects that were changed before it ends, and exits with 1.
+It already did so for sequences.
+
+**Tests.** `adoption_closed_source_accepts_role_change.py`, an expected failure, and `OnlineImportTest` for the report.

@@ -161,11 +161,12 @@ class OnlineImportTest {
                   ALTER TABLE log DISABLE TRIGGER lazyrep_cutover;
                   INSERT INTO log VALUES (1);
                   DELETE FROM log;
+                  CREATE ROLE late_auditor;
                 END $$""");
         BackgroundProgram late = startImport("--cutover")) {
       String output = late.waitForExit(1);
       assertThat(output)
-          .contains("the source has made 2 changes to table public.log", "differs from the source");
+          .contains("the source has made 2 changes to table public.log", "the source has changed the roles", "differs from the source");
       queryAsAdmin(
           output.lines().filter(line -> line.contains("BEGIN READ")).findFirst().orElseThrow());
       queryAsAdmin("DELETE FROM seats");

@@ -4,10 +4,12 @@ import io.lazyrep.cli.admin.ChecksumComparison;
 import io.lazyrep.cli.admin.ClusterClient;
 import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.engine.postgres.migration.ContentSummary;
+import io.lazyrep.engine.postgres.migration.SchemaFingerprint;
 import io.lazyrep.engine.postgres.migration.SourceDatabase;
 import io.lazyrep.engine.postgres.migration.SourcePublication;
 import io.lazyrep.engine.postgres.migration.StagingDatabase;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +46,22 @@ record FinalComparison(ImportOptions options, SourcePublication publication) {
         replicas = ReplicaVerifier.compare(client, ReplicaComparison.VERIFY_TIMEOUT);
       }
       ReplicaComparison.checkReplicas(replicas, version, expected);
+    }
+  }
+
+  /**
+   * Reports the definitions that the source has changed since the cutover, and returns whether
+   * there are none. No trigger can refuse a superuser's change of a role or a large object.
+   */
+  boolean checkLaterDefinitions(SchemaFingerprint fingerprint) throws IOException {
+    try (SourceDatabase source = options.openSnapshot()) {
+      List<String> objects =
+          fingerprint.listChangedObjects(source.fetchFingerprint(options.excludesLargeObjects()));
+      objects.forEach(
+          object ->
+              System.out.printf(
+                  "  NOT IMPORTED: the source has changed %s after the cutover%n", object));
+      return objects.isEmpty();
     }
   }
 

@@ -268,6 +268,7 @@ public final class OnlineImport {
         FinalComparison comparison = new FinalComparison(options, publication);
         boolean isEqual = comparison.compareWithSource(state.schema().check(), database);
         comparison.compareReplicas(client, engine, committer.getVersion(), checksums);
+        isEqual &= comparison.checkLaterDefinitions(state.schema().fingerprint());
         return comparison.checkLaterWrites(stream) && isEqual;
       }
     }

@@ -2,6 +2,7 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.engine.postgres.migration.SourcePublication;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,16 @@ final class SourceClosure implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+  /** How long after the timeout the source opens itself, if this process is unreachable. */
+  private static final Duration WATCHDOG_DELAY = Duration.ofSeconds(5);
+
   private final SourcePublication publication;
   private final Duration timeout;
   private final RequestCheck request;
   private final long startNanos = System.nanoTime();
   private final Thread shutdownHook = new Thread(() -> cancelClosure("the import was stopped"));
   private @Nullable String cancellationCause;
+  private @Nullable Closeable closingSession;
   private boolean isPermanent;
   private boolean isReopened;
 
@@ -39,13 +44,12 @@ final class SourceClosure implements AutoCloseable {
   }
 
   void closeSource() throws IOException {
-    System.out.println(
-        "Closing the source. If this process is killed, it stays closed until you repeat the command or use --abort");
+    System.out.println("Closing the source");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     Thread monitor = new Thread(this::monitorClosure, "source-closure");
     monitor.setDaemon(true);
     monitor.start();
-    publication.closeDatabase();
+    closingSession = publication.closeDatabase(timeout.plus(WATCHDOG_DELAY));
     synchronized (this) {
       if (cancellationCause != null) {
         cancelClosure(cancellationCause);
@@ -56,8 +60,10 @@ final class SourceClosure implements AutoCloseable {
   /** Returns null on success, and otherwise why the source is opened again. */
   synchronized @Nullable String makePermanent() throws IOException {
     if (checkClosure()) {
-      publication.markCutOver();
-      isPermanent = true;
+      isPermanent = publication.markCutOver();
+      if (!isPermanent) {
+        cancelClosure("the source has opened itself, because it lost contact with the import");
+      }
     }
     return cancellationCause;
   }
@@ -116,10 +122,13 @@ final class SourceClosure implements AutoCloseable {
 
   /** Waits until the source is open, because the cluster admits no client either. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     // Also after a cancellation, which can have preceded the closing.
     while (!cancelClosure("it has failed")) {
       Polling.sleep(RETRY_INTERVAL);
+    }
+    if (closingSession != null) {
+      closingSession.close();
     }
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }

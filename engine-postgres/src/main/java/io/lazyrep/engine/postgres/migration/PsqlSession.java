@@ -108,6 +108,13 @@ final class PsqlSession implements AutoCloseable {
     throw new IOException(messages.toString().strip());
   }
 
+  /** Starts {@code script} without waiting for it, and discards its result. psql then exits. */
+  void startLastScript(String script) throws IOException {
+    try (input) {
+      input.write(script + "\n;\n");
+    }
+  }
+
   private void sendText(String text) {
     try {
       input.write(text);

@@ -7,9 +7,11 @@ import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.engine.postgres.server.ClientPrograms;
 import io.lazyrep.sql.SqlText;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class SourcePublication implements AutoCloseable {
   static final String SLOT_NAME_QUERY =
       "SELECT 'lazyrep_import_' || oid FROM pg_database WHERE datname = current_database()";
 
+  private static final String PROCESS_ID_QUERY = "SELECT pg_backend_pid()::text";
   private static final int MIN_SERVER_VERSION = 140000;
   private static final String PROBE_SETTING = "lazyrep_import.has_options";
 
@@ -177,9 +180,41 @@ public final class SourcePublication implements AutoCloseable {
     return content;
   }
 
-  /** Refuses new sessions, and waits until it has ended the existing ones. */
-  public void closeDatabase() throws IOException {
-    executeScript(PsqlSession.readScript("close-source.sql"));
+  /**
+   * Refuses new sessions, and waits until it has ended the existing ones. Unless {@link
+   * #markCutOver} comes first, a backend of the source reverts that when the result is closed, when
+   * this process dies, or after {@code timeout}.
+   */
+  public Closeable closeDatabase(Duration timeout) throws IOException {
+    // The script would terminate the backend of the shared session.
+    close();
+    PsqlSession session = openSession();
+    try {
+      String watchdogPid = startWatchdog(session.queryValue(PROCESS_ID_QUERY), timeout);
+      session.executeScript(
+          PsqlSession.readScript("close-source.sql").replace("@WATCHDOG_PID@", watchdogPid));
+      return session::close;
+    } catch (IOException failure) {
+      session.close();
+      throw failure;
+    }
+  }
+
+  /** Returns the process id of the backend that runs watch-closure.sql. */
+  private String startWatchdog(String importPid, Duration timeout) throws IOException {
+    String script =
+        PsqlSession.readScript("watch-closure.sql")
+            .replace("@TIMEOUT_MS@", Long.toString(timeout.toMillis()))
+            .replace("@IMPORT_PID@", importPid)
+            .replace(
+                "@END_READ_ONLY_SESSIONS@",
+                SqlText.quoteLiteral(PsqlSession.readScript("end-read-only-sessions.sql")));
+    PsqlSession watchdog = openSession();
+    String processId =
+        watchdog.queryValue(
+            PROCESS_ID_QUERY + " FROM set_config('client_connection_check_interval', '0', false)");
+    watchdog.startLastScript(script);
+    return processId;
   }
 
   /** Returns what could still write after {@link #closeDatabase}. */
@@ -191,12 +226,17 @@ public final class SourcePublication implements AutoCloseable {
         WHERE subenabled AND datname = current_database()""");
   }
 
-  /** From now on, {@link #isCutOver} holds until {@link #reopenDatabase}. */
-  public void markCutOver() throws IOException {
+  /**
+   * From now on, {@link #isCutOver} holds until {@link #reopenDatabase}. Returns false, and changes
+   * nothing, if the database is already open again.
+   */
+  public boolean markCutOver() throws IOException {
     executeScript(
         """
         SELECT lazyrep_import.update_state('is_cut_over', 'true'), lazyrep_import.update_state('reopening_sql',
-          (lazyrep_import.get_state() ->> 'reopening_sql') || ' DROP SCHEMA lazyrep_cutover CASCADE;')""");
+          (lazyrep_import.get_state() ->> 'reopening_sql') || ' DROP SCHEMA lazyrep_cutover CASCADE;')
+        WHERE lazyrep_import.lock_state() ? 'reopening_sql'""");
+    return isCutOver();
   }
 
   /**
@@ -214,7 +254,8 @@ public final class SourcePublication implements AutoCloseable {
     try (PsqlSession session = openSession()) {
       boolean isClosed = readState(session, "reopening_sql").isPresent();
       if (isClosed) {
-        session.executeScript(PsqlSession.readScript("reopen-source.sql"));
+        session.executeScript("SELECT lazyrep_import.reopen_database()");
+        session.executeScript(PsqlSession.readScript("end-read-only-sessions.sql"));
       }
       return isClosed;
     }

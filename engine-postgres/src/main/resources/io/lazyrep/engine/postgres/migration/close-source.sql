@@ -1,8 +1,12 @@
--- The connection limit stops every role but superusers, whose transactions become read-only.
+-- The connection limit stops every role but superusers, whose transactions become read-only. The
+-- backend of watch-closure.sql must have received its statement first.
 DO $$
 DECLARE
   prefix text := format('ALTER DATABASE %I ', current_database());
 BEGIN
+  WHILE EXISTS (SELECT FROM pg_stat_activity WHERE pid = @WATCHDOG_PID@ AND state = 'idle') LOOP
+    PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
+  END LOOP;
   PERFORM lazyrep_import.update_state('reopening_sql', concat(prefix, 'CONNECTION LIMIT ', datconnlimit, '; ', prefix,
     coalesce((
       SELECT 'SET ' || setting FROM pg_db_role_setting, unnest(setconfig) setting
@@ -24,6 +28,7 @@ BEGIN
   process_ids := array_remove(process_ids || ARRAY(
     SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'),
     pg_backend_pid());
+  process_ids := array_remove(process_ids, @WATCHDOG_PID@);
   -- The function returns false once the process has exited.
   WHILE process_ids <> '{}' LOOP
     process_ids := ARRAY(SELECT pid FROM unnest(process_ids) pid WHERE pg_terminate_backend(pid));

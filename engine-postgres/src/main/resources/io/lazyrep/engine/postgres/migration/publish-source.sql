@@ -7,6 +7,12 @@ CREATE FUNCTION lazyrep_import.get_state() RETURNS jsonb LANGUAGE sql AS $$
   SELECT coalesce(obj_description('lazyrep_import'::regnamespace, 'pg_namespace'), '{}')::jsonb
 $$;
 
+-- Like get_state. Other callers wait until this transaction ends.
+CREATE FUNCTION lazyrep_import.lock_state() RETURNS jsonb LANGUAGE sql AS $$
+  SELECT FROM pg_namespace WHERE nspname = 'lazyrep_import' FOR UPDATE;
+  SELECT lazyrep_import.get_state()
+$$;
+
 -- A null value removes the key.
 CREATE FUNCTION lazyrep_import.update_state(key text, value text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -16,7 +22,7 @@ END $$;
 
 CREATE FUNCTION lazyrep_import.reopen_database() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF lazyrep_import.get_state() ? 'reopening_sql' THEN
+  IF lazyrep_import.lock_state() ? 'reopening_sql' THEN
     EXECUTE lazyrep_import.get_state() ->> 'reopening_sql';
     PERFORM lazyrep_import.update_state(key, NULL) FROM unnest('{reopening_sql,is_cut_over}'::text[]) key;
   END IF;

@@ -1,5 +1,3 @@
-SELECT lazyrep_import.reopen_database();
-
 -- A superuser's session that began while the database was closed stays read-only, so it is ended. One
 -- that is starting holds a lock on the database until it appears in pg_stat_activity.
 DO $$
