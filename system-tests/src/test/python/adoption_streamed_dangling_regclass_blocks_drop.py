@@ -4,7 +4,7 @@
 Class: other broken promise. Promises: O23, S1.
 Trigger: during an online import, the source logs the regclass of a table that was dropped before the import.
   In the control that table still exists.
-Expected: the import reports the value, or DROP TABLE of an unrelated table succeeds afterwards.
+Expected: the import reports the value and resumes without it, and DROP TABLE of an unrelated table succeeds.
 Actual: the import exits with 0, and DROP TABLE of an unrelated table gets 0A000.
 Cause: activate-import.sql checks only the first copy.
 """
@@ -29,7 +29,12 @@ def reproduce(launcher, port, is_control):
             run_import(cluster, source, "--cutover")
             if importer.wait_for_exit() != 0:
                 output = importer.read_output()
-                return "audit cannot be replicated" in output, f"the import was refused: {output}"
+                if is_control or "audit cannot be replicated" not in output or source.is_closed():
+                    return False, f"the import was refused: {output}"
+                source.execute("UPDATE audit SET relation = 'audit'")
+                exit_code, output = run_import(cluster, source, "--cutover", "--cutover-timeout=60")
+                if exit_code != 0:
+                    return False, f"the import did not resume after the row was corrected: {output}"
         try:
             cluster.execute("DROP TABLE unrelated")
         except psycopg2.Error as error:

@@ -166,7 +166,10 @@ class OnlineImportTest {
         BackgroundProgram late = startImport("--cutover")) {
       String output = late.waitForExit(1);
       assertThat(output)
-          .contains("the source has made 2 changes to table public.log", "the source has changed the roles", "differs from the source");
+          .contains(
+              "the source has made 2 changes to table public.log",
+              "the source has changed the roles",
+              "differs from the source");
       queryAsAdmin(
           output.lines().filter(line -> line.contains("BEGIN READ")).findFirst().orElseThrow());
       queryAsAdmin("DELETE FROM seats");

@@ -7,6 +7,7 @@ import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.engine.postgres.migration.ChangeTranslator;
 import io.lazyrep.engine.postgres.migration.SequenceStates;
 import io.lazyrep.engine.postgres.migration.SourceDatabase;
 import io.lazyrep.engine.postgres.migration.SourcePublication;
@@ -32,6 +33,7 @@ record Cutover(
     BlockingReactor loop,
     ClusterClient client,
     ChangeFollower follower,
+    ChangeTranslator translator,
     OnlineComparison comparison,
     ViewRefresher views,
     ImportCommitter committer,
@@ -85,6 +87,7 @@ record Cutover(
     OnlineComparison.Result compared = comparison.compareOpenSource();
     requireNoDifferences(compared.differences());
     views.refreshChangedViews();
+    translator.checkObjectReferences();
     prepareCutover(timeout);
     if (!requestCheck.isPending()) {
       throw new CancelledException(SourceClosure.REQUEST_ENDED);
@@ -99,6 +102,7 @@ record Cutover(
       follower.catchUp();
       requireNoDifferences(comparison.compareClosedSource(compared.uncomparedNames()));
       views.refreshChangedViews();
+      translator.checkObjectReferences();
       long version = loop.fetchCommittedVersion() + 1;
       checksums =
           CompletableFuture.supplyAsync(

@@ -251,6 +251,7 @@ public final class OnlineImport {
                       loop,
                       client,
                       follower,
+                      translator,
                       new OnlineComparison(
                           options,
                           publication,

@@ -2,8 +2,8 @@ package io.lazyrep.engine.postgres.apply;
 
 /**
  * The queries that describe each kind of object. They have names instead of OIDs, and omit what one
- * replica may have alone: temporary objects, pending indexes and a table's fillfactor, whose default
- * comes from the configuration at the time of the apply.
+ * replica may have alone: temporary objects, pending indexes and a table's fillfactor, whose
+ * default comes from the configuration at the time of the apply.
  */
 enum DefinitionKind {
   /**

@@ -26,10 +26,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -69,6 +71,10 @@ public final class ChangeTranslator implements AutoCloseable {
   private final BackendConnection connection;
   private final Catalog catalog;
   private final Map<Long, String> imageQueries = new HashMap<>();
+
+  /** The OIDs of the relations in which a row may refer to a missing object. */
+  private final Set<Long> uncheckedOids = new HashSet<>();
+
   private long imageBytes;
 
   /** The engine in {@code engineDirectory} must run. */
@@ -90,11 +96,32 @@ public final class ChangeTranslator implements AutoCloseable {
                         cluster.database())
                     .connectAsSuperuser(settings));
     catalog = runStep(() -> CatalogLoader.load(connection));
+    // An earlier run of the import may have applied such a row.
+    runStep(() -> connection.query("SELECT lazyrep_internal.list_referencing_relations()::int8"))
+        .rows()
+        .forEach(row -> uncheckedOids.add(row.getLong(0)));
   }
 
   /** Returns every table, under its name in {@code TableAccess}. */
   public List<String> listRootNames() {
     return catalog.getTables().stream().map(Table::rootName).distinct().toList();
+  }
+
+  /**
+   * Throws if a row of the engine refers to a missing object, which would prevent every DROP in the
+   * cluster. After its first success, it reads only the relations that have received such a row.
+   */
+  public void checkObjectReferences() throws IOException {
+    for (long oid : uncheckedOids) {
+      runStep(
+          () ->
+              connection.query(
+                  """
+                  SELECT lazyrep_internal.check_object_references(oid, NULL::integer)
+                  FROM pg_class WHERE oid = $1::int8::oid AND relispopulated""",
+                  oid));
+    }
+    uncheckedOids.clear();
   }
 
   /** Makes everything durable that the engine has applied, which it commits asynchronously. */
@@ -143,6 +170,7 @@ public final class ChangeTranslator implements AutoCloseable {
             .getOnlyRow();
     TableName name = new TableName(description.getString(0), description.getString(1));
     Table table = Objects.requireNonNull(catalog.findTable(name), view);
+    uncheckedOids.add(table.oid());
     // A held cursor keeps its rows while the engine applies the batches.
     runStep(
         () ->
@@ -230,6 +258,9 @@ public final class ChangeTranslator implements AutoCloseable {
         throw new UnresumableImportException(
             "the source has changed a row of table " + table.name() + " that the copy lacks");
       }
+      if (row.getBoolean(3)) {
+        uncheckedOids.add(table.oid());
+      }
       addImages(table, row, step);
     }
     return step;
@@ -272,12 +303,17 @@ public final class ChangeTranslator implements AutoCloseable {
     if (sql == null) {
       long oid = getTable(source).oid();
       List<Row> columns = runStep(() -> connection.query(ImageQuery.COLUMNS_QUERY, oid)).rows();
-      QueryResult expression =
+      Row expressions =
           runStep(
-              () ->
-                  connection.query(
-                      "SELECT lazyrep_internal.get_image_expression($1::int8::oid)", oid));
-      sql = new ImageQuery(source, columns, expression.getOnlyRow().getString(0)).buildSql();
+                  () ->
+                      connection.query(
+                          "SELECT lazyrep_internal.get_image_expression($1::int8::oid), lazyrep_internal.build_dangling_condition($1::int8::oid)",
+                          oid))
+              .getOnlyRow();
+      sql =
+          new ImageQuery(
+                  source, columns, expressions.getString(0), expressions.getNullableString(1))
+              .buildSql();
       imageQueries.put(source.oid(), sql);
     }
     return sql;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The query that turns the {@link NetRow}s of one table into row images. It reads the copy for what
  * pgoutput omits: the old rows and the unchanged out-of-line values. It returns the old and the new
- * image of each row, and whether an old row is missing.
+ * image of each row, whether an old row is missing, and whether the new row refers to a missing
+ * object.
  */
 final class ImageQuery {
   /**
@@ -71,11 +72,20 @@ final class ImageQuery {
   private final SourceTable table;
   private final List<Column> columns = new ArrayList<>();
   private final String imageExpression;
+  private final @Nullable String danglingCondition;
 
-  /** {@code imageExpression} is that of {@code lazyrep_internal.get_image_expression}. */
-  ImageQuery(SourceTable table, List<Row> columnRows, String imageExpression) {
+  /**
+   * {@code imageExpression} is that of {@code lazyrep_internal.get_image_expression}, and {@code
+   * danglingCondition} that of {@code lazyrep_internal.build_dangling_condition}.
+   */
+  ImageQuery(
+      SourceTable table,
+      List<Row> columnRows,
+      String imageExpression,
+      @Nullable String danglingCondition) {
     this.table = table;
     this.imageExpression = imageExpression;
+    this.danglingCondition = danglingCondition;
     for (Row row : columnRows) {
       columns.add(
           new Column(
@@ -94,9 +104,12 @@ final class ImageQuery {
         "(SELECT pair -> 0 AS old_values, pair -> 1 AS new_values"
             + " FROM jsonb_array_elements(jsonb_in(textout($1::text))) pair OFFSET 0) input";
     if (table.keyFields().isEmpty()) {
-      return "SELECT %s, %s, false FROM %s"
+      return "SELECT %s, %s, false, %s FROM %s"
           .formatted(
-              buildImage("old_values", field -> ""), buildImage("new_values", field -> ""), input);
+              buildRowExpression(imageExpression, "old_values", field -> ""),
+              buildRowExpression(imageExpression, "new_values", field -> ""),
+              buildDanglingTest(field -> ""),
+              input);
     }
     List<String> conditions = new ArrayList<>();
     for (int field : table.keyFields()) {
@@ -108,14 +121,17 @@ final class ImageQuery {
                   column.comparison(),
                   column.formatInput("input.old_values", conditions.size())));
     }
+    IntFunction<String> storedValues = field -> "stored.c" + columns.indexOf(findColumn(field));
     return """
         SELECT stored.image, CASE WHEN input.old_values = 'null' OR stored.image IS NOT NULL THEN %s END,
-          input.old_values <> 'null' AND stored.image IS NULL
+          input.old_values <> 'null' AND stored.image IS NULL,
+          CASE WHEN input.old_values = 'null' OR stored.image IS NOT NULL THEN %s ELSE false END
         FROM %s LEFT JOIN LATERAL (
           SELECT %s AS image, t.* FROM (SELECT k.* FROM ONLY %s k WHERE input.old_values <> 'null' AND %s) t
           OFFSET 0) stored (image, %s) ON true"""
         .formatted(
-            buildImage("new_values", field -> "stored.c" + columns.indexOf(findColumn(field))),
+            buildRowExpression(imageExpression, "new_values", storedValues),
+            buildDanglingTest(storedValues),
             input,
             imageExpression,
             table.name().toSql(),
@@ -124,8 +140,18 @@ final class ImageQuery {
                 ", ", columns.stream().map(column -> "c" + columns.indexOf(column)).toList()));
   }
 
-  /** {@code storedValues} gives the SQL for an unchanged field, or nothing if there is none. */
-  private String buildImage(String valuesColumn, IntFunction<String> storedValues) {
+  private String buildDanglingTest(IntFunction<String> storedValues) {
+    return danglingCondition == null
+        ? "false"
+        : buildRowExpression(danglingCondition, "new_values", storedValues) + " IS TRUE";
+  }
+
+  /**
+   * Evaluates {@code expression} with the row of {@code valuesColumn} as {@code t}. {@code
+   * storedValues} gives the SQL for an unchanged field, or nothing if there is none.
+   */
+  private String buildRowExpression(
+      String expression, String valuesColumn, IntFunction<String> storedValues) {
     String values = "input." + valuesColumn;
     List<String> sourceNames = table.listColumnNames();
     List<String> plainColumns = new ArrayList<>();
@@ -149,10 +175,7 @@ final class ImageQuery {
     }
     return "CASE WHEN %s <> 'null' THEN (SELECT %s FROM (SELECT %s FROM (SELECT %s) plain) t) END"
         .formatted(
-            values,
-            imageExpression,
-            String.join(", ", allColumns),
-            String.join(", ", plainColumns));
+            values, expression, String.join(", ", allColumns), String.join(", ", plainColumns));
   }
 
   private Column findColumn(int field) {
