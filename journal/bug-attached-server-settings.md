@@ -10,9 +10,15 @@ Found by a model that tested the operator's tools.
 **Fix.** Every changed parameter is refused, unless its category or name is known to change no result. That includes
 custom parameters and preloaded libraries. `ReloadMonitor` repeats the check after each reload.
 
-**Not covered.** Transactions between a reload and its check, which polls every 100 ms.
+**Second fix.** Transactions between a reload and the next poll still committed with the setting. Now each run that
+has succeeded ends by reading its backend's `pg_conf_load_time()`, and its outcome waits until a check has started after
+that. A query on another connection would not do, because the server signals its backends one by one.
 
-**Cost (reasoned).** One connection and ten short queries per second on an attached server.
+**Not covered.** An error, or a `SHOW` before the transaction's first query, can reflect the setting until the next poll.
+A setting that a second reload removes before the check starts is not seen.
 
-**Tests.** `operator_attached_event_triggers_lose_commit.py`, `operator_attached_settings_change_results.py` and
-`AttachedServerTest`.
+**Cost (reasoned).** One connection and ten short queries per second on an attached server, and one more round
+trip for each run there. Other servers are not affected.
+
+**Tests.** `operator_attached_event_triggers_lose_commit.py`, `operator_attached_settings_change_results.py`,
+`operator_attached_reload_changes_results.py` and `AttachedServerTest`.

@@ -6,7 +6,7 @@ Trigger: the operator adds array_nulls = off and reloads the server, while a cli
   fault. The control reloads work_mem.
 Expected: each INSERT stores a null element, or fails.
 Actual: the first ones store the string "NULL" on every replica.
-Cause: ReloadMonitor polls every 100 ms and then runs psql, but a backend uses the setting from its next statement.
+Cause: ReloadMonitor only polled every 100 ms and then ran psql, but a backend uses the setting from its next statement.
 """
 
 import contextlib

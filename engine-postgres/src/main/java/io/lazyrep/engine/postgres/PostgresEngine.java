@@ -170,13 +170,16 @@ public final class PostgresEngine implements Engine {
             started.close();
           }
         };
-    if (server instanceof AttachedServer attached) {
-      new ReloadMonitor(
-              attached,
-              new DiskQueue(serverThread, context.reactor()),
-              context.reactor(),
-              failureHandler)
-          .startPolling(connector);
+    ReloadMonitor reloadMonitor =
+        server instanceof AttachedServer attached
+            ? new ReloadMonitor(
+                attached,
+                new DiskQueue(serverThread, context.reactor()),
+                context.reactor(),
+                failureHandler)
+            : null;
+    if (reloadMonitor != null) {
+      reloadMonitor.startPolling(connector);
     }
     return ReplicatedDatabase.open(
             connector, context.cluster(), context.metrics(), LargeContext.create(context))
@@ -190,6 +193,7 @@ public final class PostgresEngine implements Engine {
                           TransactionExecutor.open(context, connector, database, failureHandler))
                   .thenApply(
                       executor -> {
+                        executor.setReloadMonitor(reloadMonitor);
                         started.executor = executor;
                         if (!started.isClosed) {
                           started.postmasterMonitor =

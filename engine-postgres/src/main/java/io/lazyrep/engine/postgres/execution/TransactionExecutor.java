@@ -36,6 +36,7 @@ import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.pool.ServerMonitor;
 import io.lazyrep.engine.postgres.readgroup.GroupableTransaction;
 import io.lazyrep.engine.postgres.readgroup.ReadGrouper;
+import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import io.lazyrep.engine.postgres.session.UserTypes;
@@ -51,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs client transactions beside the applier, during one run of the server. */
 public final class TransactionExecutor {
@@ -98,6 +100,7 @@ public final class TransactionExecutor {
   private final UserTypes userTypes = new UserTypes();
   private SchemaFacts schemaFacts;
   private RoleDefaults roleDefaults = RoleDefaults.NONE;
+  private @Nullable ReloadMonitor reloadMonitor;
 
   private TransactionExecutor(
       EngineContext context,
@@ -172,6 +175,15 @@ public final class TransactionExecutor {
         .reload(catalogConnection, getAppliedVersion())
         .thenCompose(ignored -> RoleDefaults.load(catalogConnection))
         .thenAccept(defaults -> roleDefaults = defaults);
+  }
+
+  public void setReloadMonitor(@Nullable ReloadMonitor monitor) {
+    reloadMonitor = monitor;
+  }
+
+  /** Returns null unless the server is attached. */
+  public @Nullable ReloadMonitor getReloadMonitor() {
+    return reloadMonitor;
   }
 
   public AgentCalls getAgentCalls() {

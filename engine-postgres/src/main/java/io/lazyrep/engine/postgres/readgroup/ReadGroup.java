@@ -10,6 +10,7 @@ import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.SessionVariables;
 import io.lazyrep.engine.postgres.session.SettingTracker;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Short plain reads of several sessions in one pipeline segment: one write, one snapshot and one
  * reply. Each member's required version was applied before the group was sent.
  *
- * <p>After an error, a notice, a large result or a timeout, all members run again alone, which
- * gives each its own outcome.
+ * <p>After an error, a notice, a large result, a timeout or a reload of the configuration, all
+ * members run again alone, which gives each its own outcome.
  */
 final class ReadGroup implements Borrower, ReplyCollector.Listener {
   /** A statement that is usually short can be slow for other parameters. */
@@ -45,6 +46,7 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   private @Nullable SnapshotGuard snapshotGuard;
   private long snapshotVersion;
   private boolean isEnded;
+  private boolean isConfigurationChecked;
 
   ReadGroup(
       TransactionExecutor executor,
@@ -117,6 +119,14 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
         executions.add(new Execution(read, writer, replies));
       }
     }
+    ReloadMonitor reloadMonitor = executor.getReloadMonitor();
+    isConfigurationChecked = reloadMonitor == null;
+    if (reloadMonitor != null) {
+      acquired
+          .connection
+          .enqueue(ReloadMonitor.LOAD_TIME_QUERY)
+          .thenAccept(loadTime -> isConfigurationChecked = reloadMonitor.isChecked(loadTime));
+    }
     ReplyHandler syncHandler = (type, message) -> completeMembers();
     acquired.connection.writeSync(syncHandler);
     acquired.connection.flush();
@@ -127,7 +137,8 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
       return;
     }
     for (Execution execution : executions) {
-      if (execution.replies().getError() == null
+      if (isConfigurationChecked
+          && execution.replies().getError() == null
           && !execution.writer().hasTypeMismatch()
           && execution.writer().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
         execution.read().complete(execution.replies().takeOutput(), snapshotVersion);

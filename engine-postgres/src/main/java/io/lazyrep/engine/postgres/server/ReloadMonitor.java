@@ -5,21 +5,33 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.QueryResult;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the settings of an attached server again whenever it has reloaded its configuration. */
+/**
+ * Checks the settings of an attached server again whenever it has reloaded its configuration. Each
+ * backend records its own time of that reload, and its results count only once a check has started
+ * after that time was read.
+ */
 public final class ReloadMonitor {
+  public static final String LOAD_TIME_QUERY = "SELECT pg_catalog.pg_conf_load_time()";
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_CHECKED_LOAD_TIMES = 1 << 14;
 
   private final AttachedServer server;
   private final DiskQueue serverQueue;
   private final Scheduler scheduler;
   private final Consumer<Throwable> failureHandler;
-  private String checkedLoadTime = "";
+  private final Set<Long> checkedLoadTimes = new HashSet<>();
+  private CompletableFuture<Void> lastCheck = CompletableFuture.completedFuture(null);
+  private boolean hasLastCheckStarted = true;
 
   /** {@code serverQueue} runs the blocking calls of {@code server}. */
   public ReloadMonitor(
@@ -43,18 +55,39 @@ public final class ReloadMonitor {
 
   private void pollLoadTime(BackendConnection connection) {
     connection
-        .query("SELECT concat(pg_conf_load_time())")
-        .thenCompose(result -> checkAfterReload(result.getOnlyRow().getString(0)))
+        .query(LOAD_TIME_QUERY)
+        .thenCompose(this::checkLoadTime)
         .thenRun(() -> scheduler.schedule(POLL_INTERVAL, () -> pollLoadTime(connection)))
         .exceptionally(this::reportFailure);
   }
 
-  private CompletableFuture<Void> checkAfterReload(String loadTime) {
-    if (loadTime.equals(checkedLoadTime)) {
+  /** {@code loadTime} is a result of {@link #LOAD_TIME_QUERY}. */
+  public boolean isChecked(QueryResult loadTime) {
+    return checkedLoadTimes.contains(loadTime.getOnlyRow().getLong(0));
+  }
+
+  /** Completes once {@link #isChecked} holds. After a refused setting, every call fails. */
+  public CompletableFuture<Void> checkLoadTime(QueryResult loadTime) {
+    if (isChecked(loadTime)) {
       return CompletableFuture.completedFuture(null);
     }
-    checkedLoadTime = loadTime;
-    return serverQueue.perform(server::checkSettings);
+    if (hasLastCheckStarted) {
+      hasLastCheckStarted = false;
+      lastCheck =
+          lastCheck.thenCompose(
+              done -> {
+                hasLastCheckStarted = true;
+                return serverQueue.perform(server::checkSettings);
+              });
+      lastCheck.exceptionally(this::reportFailure);
+    }
+    return lastCheck.thenRun(
+        () -> {
+          if (checkedLoadTimes.size() == MAX_CHECKED_LOAD_TIMES) {
+            checkedLoadTimes.clear();
+          }
+          checkedLoadTimes.add(loadTime.getOnlyRow().getLong(0));
+        });
   }
 
   private @Nullable Void reportFailure(Throwable failure) {

@@ -24,6 +24,7 @@ import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.ParameterChanges;
 import io.lazyrep.engine.postgres.session.SessionVariables;
@@ -81,6 +82,9 @@ public final class PostgresTransaction
   private boolean isInteractive;
   private boolean isMaintenance;
   private boolean hasStreamedOutput;
+
+  /** Whether the backend has run nothing since {@link #checkConfiguration}. */
+  private boolean isConfigurationChecked;
 
   /** False once a run has ended, or has made a call that must not be repeated. */
   private boolean isRestartable = true;
@@ -249,6 +253,7 @@ public final class PostgresTransaction
 
   private void sendOperations() {
     state = State.RUNNING;
+    isConfigurationChecked = false;
     getBackend().busySinceNanos = executor.getScheduler().getNanoTime();
     boolean wasCopying = getWriter().isCopying();
     if (replies.getError() != null) {
@@ -397,6 +402,11 @@ public final class PostgresTransaction
       continueAfter(replacedRowCheck.readLocks(), read -> onSegmentEnd());
       return;
     }
+    ReloadMonitor reloadMonitor = executor.getReloadMonitor();
+    if (reloadMonitor != null && needsConfigurationCheck()) {
+      checkConfiguration(reloadMonitor);
+      return;
+    }
     BackendConnection connection = getBackend().connection;
     recordCost();
     PostgresException error = replies.getError();
@@ -434,6 +444,31 @@ public final class PostgresTransaction
         completeOpenRun(null);
       }
     }
+  }
+
+  private boolean needsConfigurationCheck() {
+    return !isConfigurationChecked
+        && replies.getError() == null
+        && getBackend().connection.getTransactionStatus() != 'E'
+        && (finishes || (snapshotGuard != null && snapshotGuard.hasTakenSnapshot()));
+  }
+
+  /** Withholds the outcome of the run until the configuration that it has used is checked. */
+  private void checkConfiguration(ReloadMonitor monitor) {
+    isConfigurationChecked = true;
+    continueAfter(
+        getBackend()
+            .connection
+            .query(ReloadMonitor.LOAD_TIME_QUERY)
+            .thenCompose(monitor::checkLoadTime)
+            .handle((checked, failure) -> failure == null),
+        isAccepted -> {
+          if (isAccepted) {
+            onSegmentEnd();
+          } else {
+            abortWith(ExecutionErrors.ENGINE_FAILED);
+          }
+        });
   }
 
   private void completeOpenRun(@Nullable String idleTimeout) {

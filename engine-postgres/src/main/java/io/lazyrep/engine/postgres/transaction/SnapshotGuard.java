@@ -50,6 +50,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
   private final long appliedVersion;
   private State state = State.UNUSED;
   private int runCount;
+  private boolean hasSentQuery;
   private Cancellable epochExclusion = () -> {};
   private Cancellable commitDelay = () -> {};
 
@@ -83,10 +84,13 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
       ProfileCache.@Nullable Entry[] entries,
       ReplyCollector replies) {
     ProfileCache.Entry entry = entries[index];
-    if (state != State.UNUSED
-        || entry == null
+    if (entry == null
         || !(operation instanceof Operation.Bind || operation instanceof Operation.Query)
         || KINDS_WITHOUT_SNAPSHOT.contains(entry.profile.kind())) {
+      return;
+    }
+    hasSentQuery = true;
+    if (state != State.UNUSED) {
       return;
     }
     protectStatements(
@@ -150,6 +154,11 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
   /** Whether the next run can take the snapshot, and so should wait while the gate is closed. */
   boolean isUnused() {
     return state == State.UNUSED;
+  }
+
+  /** Whether a statement has needed a snapshot, so that a query of the agent changes nothing. */
+  boolean hasTakenSnapshot() {
+    return hasSentQuery && state != State.UNUSED;
   }
 
   /** Whether the check has failed, so that no statement has read a row. */
