@@ -8,8 +8,11 @@ Found by a model that tested the operator's tools.
 
 **Fix.** The dispatcher follows it with a hidden `ALTER TABLE ... CLUSTER ON` (`ClusteredIndex`).
 
-**Not covered.** A read-only transaction, or a role with only `MAINTAIN`, cannot run that DDL.
+**Second fix.** A read-only transaction, or a role with only `MAINTAIN`, cannot run that DDL, so its choice was still lost.
+A hidden check now precedes the statement, because one outside a transaction block commits at once. It gives `0A000` if
+such a session names another index than the stored one.
 
 **Cost.** The statement is now also a schema change.
 
-**Tests.** `operator_restore_loses_clustered_index.py`. `PostgresCornerCasesTest` checks that the other forms still work.
+**Tests.** `operator_restore_loses_clustered_index.py` and `operator_replay_loses_read_only_cluster.py`.
+`PostgresCornerCasesTest` checks that the other forms still work.

@@ -98,6 +98,22 @@ class PostgresCornerCasesTest {
   }
 
   @Test
+  void refusesAClusteredIndexThatTheLogWouldLack() throws SQLException {
+    execute(
+        first,
+        "CREATE TABLE \"Ranked\" (id int CONSTRAINT upward PRIMARY KEY); CREATE INDEX downward ON \"Ranked\" (id DESC)");
+    execute(first, "CLUSTER \"Ranked\" USING upward");
+    execute(first, "SET default_transaction_read_only = on");
+    execute(first, "CLUSTER \"Ranked\" USING upward");
+    Sql.assertFails(first, "CLUSTER public.\"Ranked\" USING Downward", "0A000");
+    Sql.assertFails(first, "SELECT 1; CLUSTER downward ON \"Ranked\"", "0A000");
+    Sql.assertFails(first, "CLUSTER \"Ranked\" USING missing", "42704");
+    assertOnBothReplicas(
+        "SELECT indexrelid::regclass FROM pg_index WHERE indisclustered AND indrelid = '\"Ranked\"'::regclass",
+        "upward");
+  }
+
+  @Test
   void refusesWritesWhileAUniqueIndexIsInvalid() throws SQLException {
     execute(
         first,

@@ -106,14 +106,18 @@ final class ExtendedProtocol {
     PreparedStatement prepared = statements.get(readName(body));
     byte[] arguments = ByteBufUtil.getBytes(body);
     if (prepared.needsParseResult(contextChangeCount)) {
-      pipeline.runBatch(() -> bindPortal(name, prepared, arguments));
+      pipeline.runBatch(() -> checkAndBindPortal(name, prepared, arguments));
     } else {
-      bindPortal(name, prepared, arguments);
+      checkAndBindPortal(name, prepared, arguments);
     }
   }
 
-  private void bindPortal(String name, PreparedStatement prepared, byte[] arguments) {
+  private void checkAndBindPortal(String name, PreparedStatement prepared, byte[] arguments) {
     ParsedStatement statement = prepared.getStatement(cache);
+    runner.checkClusteredIndex(statement, () -> bindPortal(name, prepared, statement, arguments));
+  }
+
+  private void bindPortal(String name, PreparedStatement prepared, ParsedStatement statement, byte[] arguments) {
     monitor.onQuery(statement.statement().text());
     prepared.recordBind();
     Portal portal = new Portal(statement, prepared.mayChangeContext());

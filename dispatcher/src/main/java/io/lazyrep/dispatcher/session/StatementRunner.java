@@ -100,7 +100,7 @@ final class StatementRunner {
       portals.replace("", null);
     }
     if (statement.command() == null) {
-      runAtEngine(new Operation.Query(statement.statement()), statement, true);
+      checkClusteredIndex(statement, () -> runAtEngine(new Operation.Query(statement.statement()), statement, true));
       return;
     }
     if (statement.command() instanceof Command.ReturnsValue query) {
@@ -150,6 +150,25 @@ final class StatementRunner {
     } else if (statement.kind() == StatementKind.MAINTENANCE) {
       finishMaintenance(statement);
     }
+  }
+
+  /** Runs {@code next}, which adds {@code statement}, after {@link ClusteredIndex#createCheck}. */
+  void checkClusteredIndex(ParsedStatement statement, Runnable next) {
+    ParsedStatement check =
+        statement.kind() == StatementKind.MAINTENANCE && cluster.homes().isEnabled()
+            ? ClusteredIndex.createCheck(statement.statement())
+            : null;
+    if (check == null) {
+      next.run();
+      return;
+    }
+    checkRunnable(statement);
+    pipeline.runBatch(
+        () -> {
+          // A CLUSTER that starts its transaction must still run outside a transaction block.
+          boolean isFirst = !pipeline.isInBlock() && !pipeline.getTransaction().hasStarted();
+          pipeline.runHidden(check, isFirst ? () -> pipeline.commit(next) : next);
+        });
   }
 
   private void finishMaintenance(ParsedStatement statement) {

@@ -2,9 +2,11 @@ package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import io.lazyrep.sql.TokenCursor;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** {@code CLUSTER} bypasses the log, so DDL must replicate the choice of index that it stores. */
@@ -13,7 +15,7 @@ public final class ClusteredIndex {
 
   /**
    * A partitioned table stores no choice. Unlike DDL, CLUSTER also runs in a read-only transaction,
-   * and for a role that has only the MAINTAIN privilege.
+   * and for a role that has only the MAINTAIN privilege. {@link #CHECK_CHOICE} lets those keep the stored choice.
    */
   private static final String MARK_INDEX =
       "BEGIN IF %s THEN ALTER TABLE %s CLUSTER ON %s; END IF; EXCEPTION WHEN feature_not_supported"
@@ -23,6 +25,26 @@ public final class ClusteredIndex {
   private static final String HAS_NEW_MARK =
       "EXISTS (SELECT FROM pg_catalog.pg_index"
           + " WHERE indisclustered AND pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0)";
+
+  /** Fails if CLUSTER would store a new choice, and {@link #MARK_INDEX} could not repeat it. */
+  private static final String CHECK_CHOICE =
+      """
+      BEGIN IF EXISTS (
+        SELECT FROM pg_catalog.pg_class t, pg_catalog.pg_index, pg_catalog.pg_class i
+        WHERE t.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%s) AND t.relkind OPERATOR(pg_catalog.<>) 'p'
+          AND t.relpersistence OPERATOR(pg_catalog.=) 'p' AND indrelid OPERATOR(pg_catalog.=) t.oid
+          AND i.oid OPERATOR(pg_catalog.=) indexrelid AND i.relname OPERATOR(pg_catalog.=) %s AND NOT indisclustered
+          AND CASE WHEN pg_catalog.pg_has_role(t.relowner, 'USAGE')
+              THEN pg_catalog.current_setting('transaction_read_only')::boolean
+            WHEN pg_catalog.to_regrole('pg_maintain') IS NOT NULL
+              THEN pg_catalog.has_table_privilege(t.oid, 'MAINTAIN') END)
+      THEN RAISE feature_not_supported USING
+        MESSAGE = 'CLUSTER can choose another index only for the owner of the table, in a read-write transaction',
+        HINT = 'Have the owner run ALTER TABLE ... CLUSTER ON first.';
+      END IF; END""";
+
+  /** The tokens of the two names in a {@code CLUSTER} statement. */
+  private record Names(List<Token> table, List<Token> index) {}
 
   private ClusteredIndex() {}
 
@@ -34,6 +56,39 @@ public final class ClusteredIndex {
   public static @Nullable ParsedStatement createDdl(
       Statement statement, boolean isInSameTransaction) {
     String text = statement.text();
+    Names names = parseNames(text);
+    return names == null
+        ? null
+        : createBlock(
+            MARK_INDEX.formatted(
+                isInSameTransaction ? HAS_NEW_MARK : "true",
+                sliceText(text, names.table()),
+                sliceText(text, names.index())));
+  }
+
+  /**
+   * Returns what must precede {@code statement}, or null unless it is a {@code CLUSTER} that names
+   * an index. It refuses a choice that the log would lack.
+   */
+  public static @Nullable ParsedStatement createCheck(Statement statement) {
+    Names names = parseNames(statement.text());
+    if (names == null) {
+      return null;
+    }
+    String tableName =
+        names.table().stream()
+            .filter(Token::isIdentifier)
+            .map(token -> SqlText.quoteIdentifier(token.value()))
+            .collect(Collectors.joining("."));
+    return tableName.isEmpty()
+        ? null
+        : createBlock(
+            CHECK_CHOICE.formatted(
+                SqlText.quoteLiteral(tableName),
+                SqlText.quoteLiteral(names.index().get(0).value())));
+  }
+
+  private static @Nullable Names parseNames(String text) {
     TokenCursor cursor = new TokenCursor(SqlLexer.tokenize(text, MAX_TOKENS));
     if (!cursor.accept("cluster")) {
       return null;
@@ -42,18 +97,17 @@ public final class ClusteredIndex {
       cursor.readUntil(")");
     }
     cursor.acceptAny(")", "verbose");
-    String firstName = sliceText(text, cursor.readUntil("using", "on"));
+    List<Token> firstName = cursor.readUntil("using", "on");
     boolean startsWithIndex = cursor.isAt("on");
     cursor.acceptToken();
-    String secondName = sliceText(text, cursor.readUntil(";"));
-    if (secondName.isEmpty()) {
+    List<Token> secondName = cursor.readUntil(";");
+    if (firstName.isEmpty() || secondName.isEmpty()) {
       return null;
     }
-    String condition = isInSameTransaction ? HAS_NEW_MARK : "true";
-    String body =
-        startsWithIndex
-            ? MARK_INDEX.formatted(condition, secondName, firstName)
-            : MARK_INDEX.formatted(condition, firstName, secondName);
+    return startsWithIndex ? new Names(secondName, firstName) : new Names(firstName, secondName);
+  }
+
+  private static ParsedStatement createBlock(String body) {
     String quote = "$$";
     for (int tagNumber = 0; body.contains(quote); tagNumber++) {
       quote = "$body" + tagNumber + "$";
@@ -62,8 +116,6 @@ public final class ClusteredIndex {
   }
 
   private static String sliceText(String text, List<Token> tokens) {
-    return tokens.isEmpty()
-        ? ""
-        : text.substring(tokens.get(0).start(), tokens.get(tokens.size() - 1).end());
+    return text.substring(tokens.get(0).start(), tokens.get(tokens.size() - 1).end());
   }
 }
