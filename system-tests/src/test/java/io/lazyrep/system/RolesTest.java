@@ -56,6 +56,39 @@ class RolesTest {
   }
 
   @Test
+  void onlyTheOwnerGrantsBypassRls() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE hidden_sales AS SELECT 1 AS id",
+        "ALTER TABLE hidden_sales ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+        "CREATE ROLE bypassrls",
+        "CREATE USER \"Exporter\" WITH BYPASSRLS PASSWORD 'secret' IN ROLE bypassrls",
+        "CREATE USER recruiter CREATEROLE NOBYPASSRLS PASSWORD 'secret' IN ROLE bypassrls",
+        "GRANT SELECT ON hidden_sales TO bypassrls");
+    String query = "SELECT count(*) FROM hidden_sales";
+    try (Connection owner = cluster.connect();
+        Connection exporter = connectAs("Exporter");
+        Connection recruiter = connectAs("recruiter")) {
+      for (String replicaId : List.of("replica-1", "replica-2")) {
+        execute(exporter, "SET lazyrep.replica = '" + replicaId + "'");
+        assertThat(queryValue(exporter, query)).isEqualTo("1");
+      }
+      assertFails(recruiter, "CREATE ROLE intruder BYPASSRLS", "42501");
+      assertFails(recruiter, "ALTER ROLE CURRENT_USER BYPASSRLS", "42501");
+      assertFails(owner, "ALTER ROLE lazyrep_agent NOBYPASSRLS", "42501");
+      assertThat(queryValue(owner, "SELECT to_regrole('intruder') IS NULL")).isEqualTo("t");
+      assertThat(queryValue(recruiter, query)).isEqualTo("0");
+
+      execute(owner, "BEGIN; ALTER ROLE CURRENT_USER BYPASSRLS");
+      assertThat(queryValue(owner, query)).isEqualTo("1");
+      execute(owner, "ROLLBACK");
+      assertThat(queryValue(owner, query)).isEqualTo("0");
+      execute(owner, "ALTER ROLE \"Exporter\" NOBYPASSRLS");
+      assertThat(queryValue(exporter, query)).isEqualTo("0");
+    }
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
   void refusesALoginAfterRevokeConnect() throws SQLException {
     for (String user : List.of("team_lead", "direct", "cascaded")) {
       cluster.execute("CREATE USER " + user + " PASSWORD 'secret'");

@@ -117,7 +117,8 @@ final class ExtendedProtocol {
     runner.checkClusteredIndex(statement, () -> bindPortal(name, prepared, statement, arguments));
   }
 
-  private void bindPortal(String name, PreparedStatement prepared, ParsedStatement statement, byte[] arguments) {
+  private void bindPortal(
+      String name, PreparedStatement prepared, ParsedStatement statement, byte[] arguments) {
     monitor.onQuery(statement.statement().text());
     prepared.recordBind();
     Portal portal = new Portal(statement, prepared.mayChangeContext());

@@ -100,7 +100,9 @@ final class StatementRunner {
       portals.replace("", null);
     }
     if (statement.command() == null) {
-      checkClusteredIndex(statement, () -> runAtEngine(new Operation.Query(statement.statement()), statement, true));
+      checkClusteredIndex(
+          statement,
+          () -> runAtEngine(new Operation.Query(statement.statement()), statement, true));
       return;
     }
     if (statement.command() instanceof Command.ReturnsValue query) {

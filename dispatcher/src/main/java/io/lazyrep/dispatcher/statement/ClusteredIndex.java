@@ -15,7 +15,8 @@ public final class ClusteredIndex {
 
   /**
    * A partitioned table stores no choice. Unlike DDL, CLUSTER also runs in a read-only transaction,
-   * and for a role that has only the MAINTAIN privilege. {@link #CHECK_CHOICE} lets those keep the stored choice.
+   * and for a role that has only the MAINTAIN privilege. {@link #CHECK_CHOICE} lets those keep the
+   * stored choice.
    */
   private static final String MARK_INDEX =
       "BEGIN IF %s THEN ALTER TABLE %s CLUSTER ON %s; END IF; EXCEPTION WHEN feature_not_supported"

@@ -18,6 +18,7 @@ import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.ddl.BypassRlsOption;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
 import io.lazyrep.engine.postgres.execution.AnalysisContext;
 import io.lazyrep.engine.postgres.execution.LaterDefaults;
@@ -421,12 +422,14 @@ public final class OperationWriter {
                   && !start.isExplicit()
               ? DdlRewriter.removeConcurrently(statement.text())
               : statement.text();
+      String parsedText =
+          entry.profile.kind() == StatementKind.DDL ? BypassRlsOption.removeOption(text) : text;
       signatures.writeParse(
           index,
           statement,
           () ->
               connection.writeParse(
-                  "", text, statement.parameterTypes(), createHiddenHandler(index)));
+                  "", parsedText, statement.parameterTypes(), createHiddenHandler(index)));
     }
     return "";
   }
@@ -510,6 +513,11 @@ public final class OperationWriter {
       afterRollbackToSavepoint(index);
     } else if (profile.kind() == StatementKind.DECLARE) {
       BinaryCursors.recordDeclaration(profile.statement().text(), variables, index);
+    } else if (profile.kind() == StatementKind.DDL) {
+      BypassRlsOption option = BypassRlsOption.findOption(profile.statement().text());
+      if (option != null) {
+        option.writeCall(connection, createHiddenHandler(index));
+      }
     } else if (profile.kind() == StatementKind.NOTIFY) {
       NotifyStatements.writeCapture(
           profile.statement().text(), connection, createHiddenHandler(index));

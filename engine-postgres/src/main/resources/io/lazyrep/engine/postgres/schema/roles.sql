@@ -49,6 +49,19 @@ BEGIN
     WHERE role_id >= 16384 AND role_id <> target.datdba;
 END $$;
 
+-- For BypassRlsOption.java. Without the attribute, no role could dump a table with forced row security.
+CREATE OR REPLACE FUNCTION lazyrep_internal.set_bypassrls(role_name name, is_granted boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF quote_ident(role_name)::regrole::oid < 16384 THEN
+        RAISE insufficient_privilege USING MESSAGE = format('role %I is reserved', role_name);
+    END IF;
+    EXECUTE format('ALTER ROLE %I %sBYPASSRLS', role_name, CASE WHEN NOT is_granted THEN 'NO' END);
+END $$;
+
+REVOKE ALL ON FUNCTION lazyrep_internal.set_bypassrls FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION lazyrep_internal.set_bypassrls TO pg_database_owner;
+
 -- A session identifies its role by a key, which is the same on every replica and is never reused. A
 -- role that was not created through the log has its first name as its key.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.assigned_role_keys (role_id oid PRIMARY KEY, role_key text NOT NULL);
