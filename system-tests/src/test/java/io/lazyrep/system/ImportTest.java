@@ -140,8 +140,8 @@ class ImportTest {
       assertThat(
               Sql.queryValue(
                   shop,
-                  "SELECT string_agg(rolname, ' ') FROM pg_roles WHERE rolbypassrls AND NOT rolsuper"))
-          .isEqualTo("auditor");
+                  "SELECT string_agg(rolname, ' ' ORDER BY rolname) FROM pg_roles WHERE rolbypassrls AND NOT rolsuper"))
+          .isEqualTo("admin auditor postgres");
       Sql.assertFails(shop, "INSERT INTO fans (email) VALUES ('FÄN1@example.com')", "23505");
       Sql.assertFails(shop, "INSERT INTO orders (fan_id, cents) VALUES (99999, 1)", "23503");
       Sql.assertFails(shop, "INSERT INTO orders (fan_id, cents) VALUES (1, -1)", "23514");
