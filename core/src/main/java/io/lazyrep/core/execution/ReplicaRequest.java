@@ -43,10 +43,11 @@ public sealed interface ReplicaRequest {
   record Abort(long attemptId) implements ReplicaRequest {}
 
   /**
-   * Aborts an attempt that has no Run in flight. The reply is a Done, after which no new statement
-   * at home sees the attempt's locks.
+   * Aborts an attempt that has no Run in flight, once the replica has applied {@code
+   * requiredVersion}. A later {@link Abort} has no effect. The reply is a Done, after which no new
+   * statement at home sees the attempt's locks.
    */
-  record RollBack(long attemptId) implements ReplicaRequest {}
+  record RollBack(long attemptId, long requiredVersion) implements ReplicaRequest {}
 
   /**
    * Cancels the Run in flight, which then ends with 57014 unless it was about to complete. A COPY

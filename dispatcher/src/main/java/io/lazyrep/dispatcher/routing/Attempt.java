@@ -214,7 +214,7 @@ public final class Attempt {
 
   /**
    * While {@code submitted}, {@link #abort} has no effect. The next waiter for the attempt's locks
-   * would otherwise overtake a writeset that may commit.
+   * would otherwise overtake a writeset that may commit, or the barrier of a rollback.
    */
   public void setSubmitted(boolean submitted) {
     isSubmitted = submitted;
@@ -227,10 +227,15 @@ public final class Attempt {
   }
 
   /**
-   * Aborts an attempt that has no request in flight, and runs {@code callback} once its replica has
-   * confirmed that or has failed, or after {@code timeout}.
+   * Has the replica abort an attempt without a request in flight once it has applied {@code
+   * version}. Runs {@code callback} once it has confirmed that or has failed, or after {@code
+   * timeout}.
    */
-  public void rollBack(Duration timeout, Runnable callback) {
+  public void rollBack(long version, Duration timeout, Runnable callback) {
+    if (hasEnded) {
+      callback.run();
+      return;
+    }
     Cancellable timer =
         replica
             .getScheduler()
@@ -242,7 +247,7 @@ public final class Attempt {
                 });
     requiredVersion = 0;
     sendRequest(
-        new ReplicaRequest.RollBack(id),
+        new ReplicaRequest.RollBack(id, version),
         new Listener() {
           @Override
           public void onOutput(Attempt attempt, byte[] messages) {}

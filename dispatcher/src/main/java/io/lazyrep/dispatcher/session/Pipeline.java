@@ -6,7 +6,6 @@ import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.session.PipelineState.AwaitingReply;
 import io.lazyrep.dispatcher.session.PipelineState.ChangingIndex;
@@ -20,6 +19,7 @@ import io.lazyrep.dispatcher.transaction.BatchExecution;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.ClusterErrors;
 import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
+import io.lazyrep.dispatcher.transaction.HolderRollback;
 import io.lazyrep.dispatcher.transaction.IndexChangeCoordinator;
 import io.lazyrep.dispatcher.transaction.MaintenanceBroadcast;
 import io.lazyrep.dispatcher.transaction.ReadCommitted;
@@ -232,12 +232,10 @@ final class Pipeline implements ResultListener {
   /** Rolls back, and waits for the release of row locks at home. The batch must be empty. */
   void rollBack(Runnable next) {
     Runnable end = () -> endTransaction(DispatcherMetrics.TransactionOutcome.ROLLED_BACK, next);
-    Attempt holder = transaction.findLockHolder();
-    if (holder == null) {
+    if (transaction.findLockHolder() == null) {
       end.run();
     } else {
-      Duration timeout = Duration.ofNanos(cluster.timeouts().replicaNanos());
-      awaitRelease(callback -> holder.rollBack(timeout, callback), end);
+      awaitRelease(callback -> HolderRollback.start(cluster, transaction, callback), end);
     }
   }
 
@@ -331,6 +329,8 @@ final class Pipeline implements ResultListener {
       awaiting.request().cancel();
     } else if (previous instanceof ChangingIndex changing) {
       changing.coordinator().cancel();
+    } else if (previous == Simple.READY && transaction.findLockHolder() != null) {
+      HolderRollback.start(cluster, transaction, Pipeline::doNothing);
     }
     transaction.abortAttempt();
     context.reset();

@@ -133,7 +133,8 @@ final class Preconditions {
       acquireFence(table.get());
     } else if (transaction.hasStarted()
         && !SnapshotRenewal.isApplicable(transaction, batch)
-        && !needsStatementBarrier()) {
+        && !needsStatementBarrier()
+        && !releasesLocks()) {
       proceed(readyCallback);
     } else if (transaction.hasStarted() || !queueHook.getAsBoolean()) {
       awaitBarrier();
@@ -211,6 +212,13 @@ final class Preconditions {
         || !batch.getStatements().stream().allMatch(ParsedStatement::touchesNoTable);
   }
 
+  /** Whether its {@code ROLLBACK TO} needs a barrier, for the reason in {@link HolderRollback}. */
+  private boolean releasesLocks() {
+    return transaction.findLockHolder() != null
+        && batch.getStatements().stream()
+            .anyMatch(statement -> statement.kind() == StatementKind.ROLLBACK_TO);
+  }
+
   private void awaitBarrier() {
     hasEarlyBarrier = false;
     machine.transitionTo(Phase.AWAITING_BARRIER);
@@ -222,7 +230,8 @@ final class Preconditions {
 
   private void onBarrier() {
     if ((!hasDeferredFences && !batch.getFences().tables().isEmpty())
-        || !fencedVersions.isEmpty()) {
+        || !fencedVersions.isEmpty()
+        || releasesLocks()) {
       // DDL must see the latest rows of its tables, and can lock more of them than it names.
       raiseMinimumVersion(cluster.versions().getCommittedVersion());
     }

@@ -56,6 +56,30 @@ class HomeReplicaTest {
   }
 
   @Test
+  void aRollbackSucceedsWithoutAQuorum() {
+    client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
+    cluster.certifier.hasQuorum = false;
+    client.startQuery("ROLLBACK");
+    assertThat(client.receiveForMillis(100)).isEmpty();
+    assertThat(client.receiveForMillis(10_000)).isEqualTo("C:ROLLBACK Z:I");
+    assertThat(cluster.countOpenAttempts()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ COMMITTED", "REPEATABLE READ"})
+  void aHoldersRollbackToASavepointWaitsForAllCommits(String level) {
+    client.query(
+        "BEGIN ISOLATION LEVEL " + level + "; SAVEPOINT s; SELECT seats FOR UPDATE; UPDATE seats");
+    FakeReplica home = cluster.getLastReplica(client);
+    home.holdApply();
+    cluster.certifier.commitForeignWrite("fans");
+    client.startQuery("ROLLBACK TO s");
+    assertThat(client.receiveForMillis(100)).isEmpty();
+    home.resumeApply();
+    assertThat(client.awaitReady()).isEqualTo("C:ROLLBACK Z:T");
+  }
+
+  @Test
   void aRollbackSucceedsWhileTheHomeIsSilent() {
     client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
     cluster.getLastReplica(client).reactor.setPaused(true);

@@ -80,8 +80,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
       responses.discard(abort.attemptId());
       withAttempt(abort.attemptId(), AgentAttempt::abort);
     } else if (message instanceof ReplicaRequest.RollBack rollBack) {
-      withAttempt(rollBack.attemptId(), AgentAttempt::abort);
-      sendOutcome(rollBack.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
+      onRollBack(rollBack);
     } else if (message instanceof ReplicaRequest.KeepLocks keep) {
       withAttempt(keep.attemptId(), AgentAttempt::keepLocks);
     } else if (message instanceof ReplicaRequest.SubmitPreview submit) {
@@ -306,6 +305,20 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
   /** As {@link ResponseSender#sendPeriodicHeartbeat}. */
   public void sendPeriodicHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
     Objects.requireNonNull(sender).sendPeriodicHeartbeat(heartbeat);
+  }
+
+  private void onRollBack(ReplicaRequest.RollBack request) {
+    AgentAttempt attempt = attempts.remove(request.attemptId());
+    agent
+        .getAppliedVersion()
+        .runAt(
+            attempt == null ? 0 : request.requiredVersion(),
+            () -> {
+              if (attempt != null) {
+                attempt.abort();
+              }
+              sendOutcome(request.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
+            });
   }
 
   void sendOutcome(long attemptId, Outcome outcome) {
