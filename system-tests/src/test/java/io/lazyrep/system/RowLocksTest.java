@@ -286,6 +286,38 @@ class RowLocksTest {
     assertThat(Sql.queryValue(first, READ_FIRST)).isEqualTo("2");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "READ COMMITTED, 1, ALTER TABLE stock ADD name text",
+    "REPEATABLE READ, 2, ALTER TABLE stock ADD name text",
+    "READ COMMITTED, 2, TRUNCATE stock",
+    "REPEATABLE READ, 2, CREATE INDEX ON stock (sold)"
+  })
+  void aSchemaChangeWithALockTimeoutAbortsNoOpenWriter(String level, int replica, String ddl)
+      throws Exception {
+    executeEach(first, "SET lazyrep.replica = 'replica-1'");
+    executeEach(second, "SET lazyrep.replica = 'replica-" + replica + "'");
+    executeEach(first, "BEGIN ISOLATION LEVEL " + level, "SELECT clock_timestamp()", SELL_FIRST);
+    executeEach(second, "SET lock_timeout = 100");
+    Sql.assertFails(second, ddl, "55P03");
+    executeEach(second, "BEGIN", "SAVEPOINT attempt");
+    Sql.assertFails(second, ddl, "55P03");
+    executeEach(second, "ROLLBACK TO attempt", "COMMIT", "SET lock_timeout = '1min'");
+    Future<String> change = Sql.startStatement(second, ddl);
+    assertWaits(change);
+
+    executeEach(first, "COMMIT");
+
+    assertThat(change.get()).isEmpty();
+  }
+
+  @Test
+  void aSchemaChangeWithALockTimeoutDoesNotWaitForItsOwnWrites() throws SQLException {
+    executeEach(first, "BEGIN", "SET LOCAL lock_timeout = '20s'", SELL_FIRST);
+    executeEach(first, "ALTER TABLE stock ADD name text", "COMMIT");
+    assertThat(Sql.queryValue(second, READ_FIRST)).isEqualTo("1");
+  }
+
   @Test
   void aRollbackToASavepointReleasesOnlyTheLaterTableLocks() throws SQLException {
     cluster.execute("CREATE TABLE IF NOT EXISTS venues (id int)");
