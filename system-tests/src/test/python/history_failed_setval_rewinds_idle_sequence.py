@@ -13,7 +13,7 @@ The bug: the sequence restarted, and repeated the numbers of committed rows, bec
 import concurrent.futures
 import time
 
-from harness import Cluster, execute, run_reproducer
+from harness import Cluster, execute, retry_transaction, run_reproducer
 from history_support import run_node_behind_proxies
 from isolation_support import try_execute
 
@@ -29,8 +29,8 @@ def reproduce(launcher, port, is_control):
         with run_node_behind_proxies(cluster, "replica-1", "certifier") as proxies:
             # An attempt misses the trigger if the partition begins before the counter is reserved.
             for _ in range(5):
-                connection = cluster.connect(replica=1)
-                execute(connection, "BEGIN; SELECT setval('tickets_number_seq', max(number)) FROM tickets")
+                connection = cluster.connect_with_retry(replica=1)
+                retry_transaction(connection, "BEGIN; SELECT setval('tickets_number_seq', max(number)) FROM tickets")
                 execute(connection, "DELETE FROM tickets")
                 execute(connection, "SET LOCAL statement_timeout = '2s'")
                 with concurrent.futures.ThreadPoolExecutor(1) as executor:
@@ -43,11 +43,11 @@ def reproduce(launcher, port, is_control):
                 connection.close()
                 if sql_state is None:
                     raise RuntimeError("the statement succeeded during the partition")
-                [(last_value,)] = cluster.execute("SELECT last_value FROM tickets_number_seq", replica=2)
+                [(last_value,)] = cluster.retry_transaction("SELECT last_value FROM tickets_number_seq", replica=2)
                 proxies.resume_traffic()
                 time.sleep(4)
-                [(number,)] = cluster.execute(INSERT, replica=2)
-                numbers = [row[0] for row in cluster.execute("SELECT number FROM tickets ORDER BY number")]
+                [(number,)] = cluster.retry_transaction(INSERT, replica=2)
+                numbers = [row[0] for row in cluster.retry_transaction("SELECT number FROM tickets ORDER BY number")]
                 if number < last_value:
                     break
     return (number >= last_value,

@@ -26,7 +26,7 @@ TICKET_COUNT = 3
 
 def sell_tickets(cluster):
     for _ in range(TICKET_COUNT):
-        cluster.execute("INSERT INTO tickets DEFAULT VALUES", replica=2)
+        cluster.retry_transaction("INSERT INTO tickets DEFAULT VALUES", replica=2)
 
 
 def reproduce(launcher, port, is_control):
@@ -39,7 +39,7 @@ def reproduce(launcher, port, is_control):
                 _, sql_state = try_execute(connection, "SELECT pg_sleep(3)" if is_control else SET_VALUE)
             if sql_state is None:
                 raise RuntimeError("the statement succeeded during the partition")
-            cluster.execute(SET_VALUE, replica=2)
+            cluster.retry_transaction(SET_VALUE, replica=2)
             sell_tickets(cluster)
             proxies.resume_traffic()
             # This query waits until replica-1 has reconnected and caught up.
