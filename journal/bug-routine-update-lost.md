@@ -19,4 +19,5 @@ had added. The captured events now tell whether images are text, and after any D
 migrations, these rules apply only to a table whose step replaces a row that the step has not inserted. In a large
 transaction, any update or deletion counts.
 
+An [exact check](bug-trigger-order-check-refuses-valid-writes.md) has since replaced these rules.
 Such a transaction gets `0A000`. The tests are `TriggerOrderTest` and `apply_k5_routine_update_lost.py`.

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""A migration function gets 0A000 if an INSERT into another table calls it.
+"""A migration function must not get 0A000 if an INSERT into another table calls it.
 
 Promise: DDL in a routine is refused only after the routine changed a row that its statement also wrote.
 Trigger: INSERT INTO migrations SELECT migrate(). The function adds a column of a domain, fills it, sets NOT NULL
   and inserts another row. The control calls the function with SELECT.
 Expected: the migration commits.
-Cause: TriggerOrderCheck refuses every later row of a table with text images, although the INSERT writes another table.
+Cause of the bug: the check refused every later row of a table with text images. See check_capture_order.
 """
 
 from harness import Cluster, execute, run_reproducer

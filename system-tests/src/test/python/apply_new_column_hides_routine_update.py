@@ -4,7 +4,7 @@
 Class: lost data. Promises: S1, B1.
 Trigger: a function in RETURNING updates its statement's row, and runs ALTER TABLE ... ADD COLUMN.
 Expected: the replicas store the function's update, or the statement gets 0A000.
-Cause: TriggerOrderCheck compares the bytes of images. Those before and after the command have different fields.
+Cause of the bug: the check compared images, whose fields differ before and after the command.
 Control: the routine alters an unrelated table.
 """
 

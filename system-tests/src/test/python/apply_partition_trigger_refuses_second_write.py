@@ -4,7 +4,7 @@
 Class: other (a regression). Promise: S1. docs/sql.md refuses only a routine that changes a row of its own statement.
 Trigger: a table has an enum array column, and its trigger creates the partitions of an audit table on demand.
 One transaction inserts two rows with two statements.
-Cause: TriggerOrderCheck.recordInterruptingDdl assumes that any ALTER or DROP changes the fields of each
+Cause of the bug: the check assumed that any ALTER or DROP changes the fields of each
 written table with text images, and then refuses every later row of that table.
 Control: the column is a text array.
 """

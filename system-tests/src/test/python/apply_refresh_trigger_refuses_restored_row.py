@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""A transaction that restores a row's earlier values gets 0A000 if a trigger refreshes a materialized view.
+"""A transaction that restores a row's earlier values must not get 0A000 if a trigger refreshes a materialized view.
 
 Class: other. Promise: S1. docs/sql.md refuses only a routine that changes a row of its own statement.
 Trigger: an AFTER statement trigger runs REFRESH MATERIALIZED VIEW. One transaction deletes a post's
 tags and inserts the new list, in which one tag is unchanged.
-Cause: TriggerOrderCheck keeps `replacedImages` for the whole transaction, so it takes the row of a later
-statement for a late event of the interrupted one.
+Cause of the bug: the check compared images, so it took the row of a later statement for a late event of the
+interrupted one. See check_capture_order.
 Control: no tag is unchanged.
 """
 

@@ -87,6 +87,42 @@ class TriggerOrderTest {
     assertThat(PAIR.queryRows("TABLE t")).containsExactly("1|6");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t; INSERT INTO t VALUES (1, 6)",
+        "UPDATE t SET v = 7; UPDATE t SET v = 6",
+        "DELETE FROM t; TRUNCATE t; INSERT INTO t VALUES (1, 6)",
+        "UPDATE t SET v = 7; DELETE FROM t; ALTER TABLE t ALTER id TYPE bigint; INSERT INTO t VALUES (1, 5); UPDATE t SET v = 6"
+      })
+  void acceptsRestoredRowBesideTriggerThatRefreshesView(String script) {
+    PAIR.commit(
+        "CREATE TABLE t (id int PRIMARY KEY, v int)",
+        "INSERT INTO t VALUES (1, 6)",
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM t",
+        FUNCTION.formatted("REFRESH MATERIALIZED VIEW total"),
+        "CREATE TRIGGER a AFTER INSERT OR UPDATE OR DELETE ON t EXECUTE FUNCTION fire()");
+    PAIR.commit(script.split("; "));
+    assertThat(PAIR.queryRows("SELECT * FROM t, total")).containsExactly("1|6|6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int", "quantity", "xml", "int[]"})
+  void refusesOnlyRoutineThatChangesRowOfItsStatement(String type) {
+    PAIR.commit(
+        "CREATE DOMAIN quantity AS int",
+        "CREATE TABLE t (id int PRIMARY KEY, v int, detail " + type + ") PARTITION BY LIST (id)",
+        "CREATE TABLE t_default PARTITION OF t DEFAULT",
+        "CREATE TABLE migrations (version int)",
+        "CREATE TABLE notes ()",
+        "INSERT INTO t VALUES (1, 6)",
+        "CREATE FUNCTION migrate() RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE t SET v = 8;"
+            + " ALTER TABLE notes ADD body text; INSERT INTO t VALUES (2, 9); RETURN 1; END'");
+    assertThat(PAIR.getSqlState("UPDATE t SET v = 7 RETURNING migrate()")).isEqualTo("0A000");
+    PAIR.commit("INSERT INTO migrations SELECT migrate()");
+    assertThat(PAIR.queryRows("SELECT id, v FROM t ORDER BY id")).containsExactly("1|8", "2|9");
+  }
+
   @Test
   void refusesRenameOfLabelBetweenChangesOfOneRow() {
     PAIR.commit(

@@ -18,12 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /** Turns the events of a transaction into the steps that replicas apply. */
 final class StepBuilder {
@@ -43,22 +40,10 @@ final class StepBuilder {
   private final IdentityHashMap<Step, List<CaptureEvent>> eventsByStep = new IdentityHashMap<>();
 
   private final List<CaptureEvent> events;
-  private final Predicate<CaptureEvent> isDeletionPlaceholder;
   private final IndexSettingsHistory indexSettings;
-  private final TriggerOrderCheck orderCheck = new TriggerOrderCheck();
-
-  /** Whether a command may have run inside a DML statement, by the ids of its start and end. */
-  private final NavigableMap<Integer, Boolean> interruptions = new TreeMap<>();
 
   /** The {@code events} are in command order. */
   StepBuilder(Catalog catalog, List<CaptureEvent> events) {
-    this(catalog, events, event -> false);
-  }
-
-  /** {@code isDeletionPlaceholder} selects the insertions that stand for events with old images. */
-  StepBuilder(
-      Catalog catalog, List<CaptureEvent> events, Predicate<CaptureEvent> isDeletionPlaceholder) {
-    this.isDeletionPlaceholder = isDeletionPlaceholder;
     this.catalog = catalog;
     this.events = events;
     indexSettings = new IndexSettingsHistory(events);
@@ -67,7 +52,6 @@ final class StepBuilder {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.DDL_START) {
         start = event;
-        interruptions.put(event.commandId(), Boolean.parseBoolean(event.getText(2)));
       } else if (event.kind() == CaptureEvent.AGENT_STATEMENT) {
         ddlSteps.put(event, new Step.AgentStatement(event.getText(0)));
       } else if (event.kind() == CaptureEvent.DDL_END) {
@@ -78,7 +62,6 @@ final class StepBuilder {
                 List.of(
                     new String(Objects.requireNonNull(event.first()), StandardCharsets.UTF_8)
                         .split("\0", -1)));
-        interruptions.put(event.commandId(), Boolean.parseBoolean(start.getText(2)));
         if (sql != null) {
           ddlSteps.put(event, new Step.Ddl(start.getText(0), sql));
         }
@@ -90,12 +73,6 @@ final class StepBuilder {
 
   boolean changesSchema() {
     return changesSchema;
-  }
-
-  /** Whether the DDL that contains or follows {@code event} may have run inside a DML statement. */
-  boolean mayInterruptDml(CaptureEvent event) {
-    Map.Entry<Integer, Boolean> next = interruptions.ceilingEntry(event.commandId());
-    return changesSchema && next != null && next.getValue();
   }
 
   /** Like {@link #build}, with the {@link Step.KeyChange} steps. */
@@ -129,10 +106,7 @@ final class StepBuilder {
             names.put(oid, new TableName(event.getText(0), event.getText(1)));
         case CaptureEvent.DDL_START, CaptureEvent.DDL_END, CaptureEvent.AGENT_STATEMENT -> {
           if (changesSchema) {
-            flushPendingSteps(mayInterruptDml(event));
-            if (ddlSteps.get(event) instanceof Step.Ddl ddl) {
-              orderCheck.recordDdl(ddl.sql(), mayInterruptDml(event), catalog);
-            }
+            flushPendingSteps();
             Optional.ofNullable(ddlSteps.get(event)).ifPresent(steps::add);
           }
         }
@@ -141,11 +115,11 @@ final class StepBuilder {
         default -> {}
       }
     }
-    flushPendingSteps(false);
+    flushPendingSteps();
     return new Changes(steps);
   }
 
-  private void flushPendingSteps(boolean mayInterruptDml) {
+  private void flushPendingSteps() {
     if (!pendingTruncations.isEmpty()) {
       steps.add(new Step.Truncate(pendingTruncations.stream().map(this::getName).toList()));
       pendingTruncations.clear();
@@ -153,15 +127,6 @@ final class StepBuilder {
     pendingRows.forEach(
         (oid, rowEvents) -> {
           Step.Rows rows = buildRowStep(oid, rowEvents);
-          if (changesSchema) {
-            orderCheck.checkStep(oid, rows, mayInterruptDml);
-            if (mayInterruptDml
-                && (!rows.deleted().isEmpty()
-                    || rowEvents.stream().anyMatch(isDeletionPlaceholder))) {
-              orderCheck.recordInterruptedTable(
-                  oid, rowEvents.stream().anyMatch(CaptureEvent::hasTextImages));
-            }
-          }
           // An empty step remains, so that the certifier still checks the schema version of SET v =
           // v.
           indexSettings

@@ -1,11 +1,9 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.Hashing;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.Step;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * {@link StepBuilder} would build, and keep the order of the rows. It blocks.
  */
 final class StepStreamer {
-  private static final int MAX_REPLACED_IMAGES = 2_000_000;
-
   private interface ChangeVisitor {
     void visitChange(CaptureEvent event, byte @Nullable [] oldImage, byte @Nullable [] newImage);
   }
@@ -32,9 +28,6 @@ final class StepStreamer {
   private final Consumer<Step> output;
   private final List<CaptureEvent> events;
   private final IdentityHashMap<byte[], RowLayout.Run> runsByPlaceholder = new IdentityHashMap<>();
-
-  /** The hashes with which this class does the work of {@link TriggerOrderCheck}. */
-  private final LongOpenHashSet replacedImages = new LongOpenHashSet(0);
 
   private final StepBuilder builder;
   private final IndexSettingsHistory indexSettings;
@@ -68,12 +61,7 @@ final class StepStreamer {
       }
     }
     events.sort(Comparator.comparingInt(CaptureEvent::commandId));
-    builder = new StepBuilder(catalog, events, this::isDeletionPlaceholder);
-  }
-
-  private boolean isDeletionPlaceholder(CaptureEvent event) {
-    RowLayout.Run run = runsByPlaceholder.get(event.second());
-    return run != null && run.blocks().stream().anyMatch(RowBlock::hasOldImages);
+    builder = new StepBuilder(catalog, events);
   }
 
   void streamSteps() {
@@ -96,7 +84,7 @@ final class StepStreamer {
       }
     }
     if (!unordered.isEmpty()) {
-      streamUnordered(name, unordered, runs.get(runs.size() - 1).sample());
+      streamUnordered(name, unordered, runs.get(runs.size() - 1).sample().relationOid());
     }
   }
 
@@ -109,8 +97,7 @@ final class StepStreamer {
   }
 
   /** All deletions precede all insertions, so a unique value can move between any two rows. */
-  private void streamUnordered(TableName name, List<RowBlock> blocks, CaptureEvent sample) {
-    long oid = sample.relationOid();
+  private void streamUnordered(TableName name, List<RowBlock> blocks, long oid) {
     Table table = builder.changesSchema() ? null : catalog.findTable(oid);
     BiPredicate<byte[], byte[]> isUpdate =
         (oldImage, newImage) ->
@@ -121,25 +108,14 @@ final class StepStreamer {
     boolean hasOldImages = blocks.stream().anyMatch(RowBlock::hasOldImages);
     boolean hasNewImages = blocks.stream().anyMatch(RowBlock::hasNewImages);
     BitSet cancelled = hasOldImages && hasNewImages ? findCancelled(blocks) : new BitSet();
-    if (hasNewImages && !replacedImages.isEmpty()) {
-      visitChanges(
-          blocks,
-          cancelled,
-          (event, oldImage, newImage) -> checkOrder(name, oid, newImage),
-          () -> {});
-    }
     RowOutput rows = new RowOutput(name);
     if (hasOldImages) {
-      boolean mayBeRestored = precedesInterruptingDdl(sample);
       visitChanges(
           blocks,
           cancelled,
           (event, oldImage, newImage) -> {
             if (oldImage != null && (newImage == null || !isUpdate.test(oldImage, newImage))) {
               rows.step.deleted().add(oldImage);
-              if (mayBeRestored) {
-                recordReplacement(name, oid, oldImage);
-              }
             }
           },
           rows::flush);
@@ -191,30 +167,6 @@ final class StepStreamer {
         index++;
       }
       blockListener.run();
-    }
-  }
-
-  /** Whether DDL may have interrupted a statement, and the table has rows after the next step. */
-  private boolean precedesInterruptingDdl(CaptureEvent sample) {
-    return builder.mayInterruptDml(sample)
-        && events.stream()
-            .anyMatch(
-                event ->
-                    event.commandId() > sample.commandId()
-                        && event.isRowWrite()
-                        && event.relationOid() == sample.relationOid());
-  }
-
-  private void recordReplacement(TableName name, long oid, byte[] image) {
-    replacedImages.add(Hashing.hash(oid, image));
-    if (replacedImages.size() > MAX_REPLACED_IMAGES) {
-      throw TriggerOrderCheck.createRefusal(name);
-    }
-  }
-
-  private void checkOrder(TableName name, long oid, byte @Nullable [] newImage) {
-    if (newImage != null && replacedImages.contains(Hashing.hash(oid, newImage))) {
-      throw TriggerOrderCheck.createRefusal(name);
     }
   }
 

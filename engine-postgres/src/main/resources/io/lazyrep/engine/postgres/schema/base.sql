@@ -56,6 +56,8 @@ ALTER TABLE lazyrep_internal.events
 ALTER TABLE lazyrep_internal.events
     ADD IF NOT EXISTS time_zone text DEFAULT current_setting('TimeZone'),
     ADD IF NOT EXISTS abbreviations text DEFAULT current_setting('timezone_abbreviations');
+-- The row versions that a captured write has replaced and created.
+ALTER TABLE lazyrep_internal.events ADD IF NOT EXISTS old_row_id tid, ADD IF NOT EXISTS new_row_id tid;
 CREATE INDEX IF NOT EXISTS events_index ON lazyrep_internal.events (transaction_id, kind);
 
 -- The client transactions that commit on this replica, and so must write nothing more.
@@ -67,7 +69,7 @@ CREATE TABLE IF NOT EXISTS lazyrep_internal.name_generation_lock ();
 
 CREATE OR REPLACE VIEW lazyrep_internal.own_events AS
     SELECT kind, relation_id, cmin::text::bigint AS command_id, first_value, second_value,
-        time_zone, abbreviations
+        time_zone, abbreviations, old_row_id, new_row_id
     FROM lazyrep_internal.events
     WHERE transaction_id = pg_current_xact_id_if_assigned();
 

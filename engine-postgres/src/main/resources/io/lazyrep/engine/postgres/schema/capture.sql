@@ -83,12 +83,12 @@ BEGIN
         AND pg_catalog.pg_stat_get_xact_tuples_inserted(
             'lazyrep_internal.sealed_transactions'::pg_catalog.regclass) OPERATOR(pg_catalog.=) 0
     THEN
-        INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
-        VALUES ('b', TG_RELID, pg_catalog.record_send(OLD), pg_catalog.record_send(NEW));
+        INSERT INTO lazyrep_internal.events (kind, relation_id, old_row_id, new_row_id, first_value, second_value)
+        VALUES ('b', TG_RELID, OLD.ctid, NEW.ctid, pg_catalog.record_send(OLD), pg_catalog.record_send(NEW));
     ELSE
         PERFORM lazyrep_internal.require_agent_session();
-        INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
-        VALUES ('b', TG_RELID, lazyrep_internal.encode_binary_image(OLD),
+        INSERT INTO lazyrep_internal.events (kind, relation_id, old_row_id, new_row_id, first_value, second_value)
+        VALUES ('b', TG_RELID, OLD.ctid, NEW.ctid, lazyrep_internal.encode_binary_image(OLD),
             lazyrep_internal.encode_binary_image(NEW));
     END IF;
     RETURN NULL;
@@ -105,16 +105,17 @@ BEGIN
         WHERE attrelid = TG_RELID AND attnum > 0 AND lazyrep_internal.can_lose_information(atttypid))
     THEN
         EXECUTE format(
-            'INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value) '
-                'VALUES (''t'', $1, (SELECT %1$s FROM (SELECT ($2).*) t WHERE $4 <> ''INSERT''), '
+            'INSERT INTO lazyrep_internal.events '
+                '(kind, relation_id, old_row_id, new_row_id, first_value, second_value) '
+                'VALUES (''t'', $1, $5, $6, (SELECT %1$s FROM (SELECT ($2).*) t WHERE $4 <> ''INSERT''), '
                 '(SELECT %1$s FROM (SELECT ($3).*) t WHERE $4 <> ''DELETE''))',
             lazyrep_internal.get_image_expression(TG_RELID))
         USING TG_RELID, CASE TG_OP WHEN 'INSERT' THEN NEW ELSE OLD END,
-            CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END, TG_OP;
+            CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END, TG_OP, OLD.ctid, NEW.ctid;
         RETURN NULL;
     END IF;
-    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
-    VALUES ('t', TG_RELID, lazyrep_internal.encode_text_image(OLD),
+    INSERT INTO lazyrep_internal.events (kind, relation_id, old_row_id, new_row_id, first_value, second_value)
+    VALUES ('t', TG_RELID, OLD.ctid, NEW.ctid, lazyrep_internal.encode_text_image(OLD),
         lazyrep_internal.encode_text_image(NEW));
     RETURN NULL;
 END $$;
@@ -124,8 +125,8 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.capture_plain_text_row() RETURNS tri
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM lazyrep_internal.require_agent_session();
-    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
-    VALUES ('t', TG_RELID, lazyrep_internal.encode_text_image(OLD),
+    INSERT INTO lazyrep_internal.events (kind, relation_id, old_row_id, new_row_id, first_value, second_value)
+    VALUES ('t', TG_RELID, OLD.ctid, NEW.ctid, lazyrep_internal.encode_text_image(OLD),
         lazyrep_internal.encode_text_image(NEW));
     RETURN NULL;
 END $$;

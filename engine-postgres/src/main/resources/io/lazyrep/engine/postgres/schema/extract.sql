@@ -34,6 +34,40 @@ BEGIN
     END LOOP;
 END $$;
 
+-- A row is captured after the functions of its statement and earlier triggers, so a routine's change of
+-- that row can precede it among the events. Netting makes the order irrelevant, unless DDL puts the two
+-- into different steps. The later step would then restore the replaced row version.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_capture_order() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    boundary_kinds CONSTANT "char"[] := ARRAY['[', ']', 'Q'];
+    table_id oid;
+BEGIN
+    FOR table_id IN
+        SELECT relation_id FROM lazyrep_internal.own_events WHERE kind IN ('b', 't') GROUP BY relation_id
+        HAVING min(command_id) FILTER (WHERE old_row_id IS NOT NULL)
+            < max(command_id) FILTER (WHERE new_row_id IS NOT NULL)
+    LOOP
+        -- A transaction reuses the ctid of a version that it has replaced only after a truncation or a rewrite.
+        PERFORM FROM (
+            SELECT old_row_id, new_row_id,
+                count(*) FILTER (WHERE kind = ANY (boundary_kinds)) OVER commands AS step_number,
+                count(*) FILTER (WHERE kind IN ('T', 'W')) OVER commands AS file_number
+            FROM lazyrep_internal.own_events WHERE relation_id = table_id OR kind = ANY (boundary_kinds)
+            WINDOW commands AS (ORDER BY command_id)
+        ) writes, LATERAL (VALUES (old_row_id, true), (new_row_id, false)) versions (row_id, is_replaced)
+        WHERE row_id IS NOT NULL GROUP BY file_number, row_id
+        HAVING min(step_number) FILTER (WHERE is_replaced) < max(step_number) FILTER (WHERE NOT is_replaced)
+        LIMIT 1;
+        IF FOUND THEN
+            PERFORM lazyrep_internal.refuse(
+                format('a routine ran DDL after it changed a row of table %s that its statement also wrote',
+                    table_id::regclass),
+                'Run the DDL before the routine''s writes, or assign to NEW in a BEFORE trigger.');
+        END IF;
+    END LOOP;
+END $$;
+
 -- Returns the events of any transaction. Most that it computes have the highest command id.
 CREATE OR REPLACE FUNCTION lazyrep_internal.extract_all(secret bytea)
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
@@ -65,6 +99,7 @@ BEGIN
             PERFORM lazyrep_internal.drop_transaction_tables();
         END IF;
         PERFORM lazyrep_internal.check_dropped_references();
+        PERFORM lazyrep_internal.check_capture_order();
         -- The transaction can have become read-only, so these events are not stored.
         RETURN QUERY SELECT 'N'::"char", t.oid, last_command,
             lazyrep_internal.encode_fields(nspname, relname), NULL::bytea
