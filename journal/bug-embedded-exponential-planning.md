@@ -19,5 +19,7 @@ So do more than four remainders in the `numeric` divisor of another, which is ev
 **Tests.** `guards_nested_subqueries_stop_embedded.py`, `OperationsTest.servesOthersDuringExponentialPlanningAndInterruptsIt`
 and the test after it.
 
-**Not covered.** A chain of 27 `WITH` queries, each of which joins its predecessor with itself, still stalls the replica,
-and gets `57P03`. A chain of 22 got `57014`. The cause was not traced, and no script shows it yet.
+**A second cause.** A chain of 27 `WITH` queries, each of which joins its predecessor with itself, still stalled the replica.
+A thread dump showed `Select.isEverything`, which visits a nested query once per reference and checks no interruption.
+`NestedQueryLimit` counts the references in linear time, and refuses more than 10,000 with `54001`.
+`OperationsTest.limitsTheExpansionOfWithQueriesAndViews` fails without it.

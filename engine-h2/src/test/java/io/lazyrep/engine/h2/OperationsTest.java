@@ -172,6 +172,23 @@ class OperationsTest extends EngineTest {
   }
 
   @Test
+  void limitsTheExpansionOfWithQueriesAndViews() {
+    assertThat(database.execute(formatSelfJoinChain(10))).contains("| 1 |");
+    assertThat(database.execute(formatSelfJoinChain(14))).isEqualTo("ERROR 54001");
+    assertThat(database.execute(formatSelfJoinChain(40))).isEqualTo("ERROR 54001");
+    database.executeSuccessfully("CREATE VIEW v AS " + formatSelfJoinChain(12));
+    assertThat(database.execute("SELECT * FROM v")).contains("| 1 |");
+    assertThat(database.execute("SELECT * FROM v a, v b")).isEqualTo("ERROR 54001");
+  }
+
+  private static String formatSelfJoinChain(int length) {
+    return IntStream.range(0, length)
+        .mapToObj(
+            index -> ", w%d AS (SELECT a.n FROM w%d a, w%d b)".formatted(index + 1, index, index))
+        .collect(Collectors.joining("", "WITH w0 AS (SELECT 1 AS n)", " SELECT * FROM w" + length));
+  }
+
+  @Test
   void refusesAnExponentialTranslation() {
     assertThat(
             database.execute("SELECT " + "mod(n, ".repeat(12) + "1.5" + ")".repeat(12) + " FROM t"))

@@ -58,6 +58,7 @@ final class ExpressionAdapter {
   Prepared prepareStatement(String sql, boolean isReplaceable) {
     try {
       Prepared statement = H2Internals.parseStatement(session, sql, null, null);
+      NestedQueryLimit.checkStatement(statement);
       isStored = !isReplaceable;
       new Pass(statement, sql, statement, isReplaceable).adaptStatement();
       return statement;
