@@ -1,13 +1,16 @@
-# Five status figures are wrong
+# Five status figures were wrong
 
-**Found** by a model that watched the status page. **Open.** Another model traced the causes by reading, and built no fix.
+Found by a model that watched the status page.
 
-| symptom | cause | proposed fix |
-|---|---|---|
-| A conflict counts for another schema's table. | `VersionVector.qualifyName` and `ClusterTraffic.mergeUnqualifiedNames` guess the schema. | Take it from the session's analysis, and keep the bare name without one. |
-| A client's conflict also counts as retried. | `ConflictRecovery.tryRecovery` counts before the replay's outcome. | Count after it. |
-| 57P03 at login is not counted. | The timeout of `Handshake.fetchCredentials` records no metric. | Record a refusal. |
-| Conflicts show "None" after a dispatcher restarts. | `renderConflicts` ignores gaps in the history. | Show a notice for them. |
-| The headline is normal although every transaction fails. | `ClusterHealth.MIN_ERRORS_PER_SECOND` | Delete that threshold. |
+| symptom | cause | fix | test |
+|---|---|---|---|
+| A client's conflict also counted as retried. | `ConflictRecovery` counted before the retry's outcome. | It counts at the end of the batch. | `FailureTest.countsNoConflictAsRetriedIfTheClientGetsOne` |
+| 57P03 at login was not counted. | The timeout of `Handshake.fetchCredentials` recorded no metric. | It records a refusal. | `operator_failed_logins_are_not_counted.py` |
+| The headline was normal although every transaction failed. | An undocumented minimum of one error per second | It is deleted. | `ClusterHealthTest` |
+| Conflicts showed "None" after a dispatcher restarted. | `renderConflicts` ignored gaps in the history. | The page has a notice for them. | `StatusPageTest` |
 
-**Test.** `operator_failed_logins_are_not_counted.py`, an expected failure, covers the third.
+The first three tests were seen to fail without their fixes. The cost is one list for each batch that loses a conflict.
+
+**Open.** A conflict can count for an equally named table of another schema, because `VersionVector.qualifyName` and
+`ClusterTraffic.mergeUnqualifiedNames` guess the schema. A replica's error would have to name the table. No fix was attempted.
+`operator_conflict_counts_for_other_schema.py` is the expected failure.

@@ -114,6 +114,7 @@ class StatusPageTest {
         .isEqualTo(browser.getUrl("dispatcher-1"));
     browser.waitForText("partial", "partial: they lack dispatcher-2");
     assertThat(browser.countElements("#error-chart rect.partial")).isPositive();
+    browser.waitForText("partial-conflicts", "^Conflicts can be missing");
   }
 
   private static void checkLowDisk(TestCluster cluster, StatusBrowser browser) throws IOException {

@@ -17,7 +17,6 @@ import java.util.function.Predicate;
  */
 public record ClusterHealth(List<String> outages, List<String> warnings) {
   private static final double MAX_ERROR_SHARE = 0.1;
-  private static final double MIN_ERRORS_PER_SECOND = 1;
 
   public static ClusterHealth assess(ClusterStatus status, ClusterTraffic traffic) {
     ClusterHealth health = new ClusterHealth(new ArrayList<>(), new ArrayList<>());
@@ -61,7 +60,7 @@ public record ClusterHealth(List<String> outages, List<String> warnings) {
   private void assessErrors(Traffic.Rates rates) {
     double errors = rates.sumErrors();
     double share = errors / (errors + rates.commits());
-    if (errors >= MIN_ERRORS_PER_SECOND && share > MAX_ERROR_SHARE) {
+    if (share > MAX_ERROR_SHARE) {
       warnings.add(String.format(Locale.ROOT, "%.0f%% of transactions fail.", 100 * share));
     }
     if (rates.refused() > 0) {

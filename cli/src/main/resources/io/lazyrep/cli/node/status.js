@@ -132,7 +132,9 @@ function renderTraffic({ traffic, history, missing_dispatchers: missingIds }) {
   drawChart("p99-chart", history, "p99_ms", formatLatency);
 }
 
-function renderConflicts(conflicts) {
+function renderConflicts({ conflicts, history }) {
+  document.getElementById("partial-conflicts").hidden =
+    history.length >= BAR_COUNT && !history.some((interval) => interval.partial);
   const rows = conflicts.slice(0, MAX_CONFLICT_ROWS).map((row) => [
     [createElement("td", row.table || "No known table, such as after a replica's failure")],
     [row.last_minute, row.retried_last_minute, row.total].map(formatNumber),
@@ -163,7 +165,7 @@ function renderStatus(status) {
   const upCount = status.nodes.filter((node) => node.state === "up").length;
   renderHeader(status.health, `${HEADLINES[status.health]}: ${upCount} of ${status.nodes.length} nodes are up`, status.problems, []);
   renderTraffic(status);
-  renderConflicts(status.conflicts);
+  renderConflicts(status);
   renderNodes(status.nodes);
 }
 

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Credentials;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.DispatcherMetrics.TransactionOutcome;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.Scram;
@@ -143,11 +144,16 @@ final class Handshake implements Cancellable {
             .scheduler()
             .schedule(
                 Duration.ofNanos(cluster.timeouts().startNanos()),
-                () ->
-                    connection.close(
-                        SqlError.of(
-                            SqlError.CANNOT_CONNECT_NOW,
-                            "no quorum of certifiers or no fresh replica answered in time")));
+                () -> {
+                  cluster
+                      .metrics()
+                      .recordTransaction(
+                          TransactionOutcome.REFUSED, cluster.timeouts().startNanos());
+                  connection.close(
+                      SqlError.of(
+                          SqlError.CANNOT_CONNECT_NOW,
+                          "no quorum of certifiers or no fresh replica answered in time"));
+                });
     Cancellable lookup =
         cluster
             .verifiers()

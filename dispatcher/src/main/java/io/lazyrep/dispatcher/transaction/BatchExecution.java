@@ -1008,6 +1008,9 @@ public final class BatchExecution
     transaction.contention.stopWaiting();
     writesetMemory.cancel();
     machine.transitionTo(Phase.ENDED);
+    if (recovery != null) {
+      recovery.recordHiddenConflicts();
+    }
     cluster.watchdog().remove(this);
     session.getLocks().startFenceTimer();
   }

@@ -9,6 +9,7 @@ import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.routing.Attempt;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class ConflictRecovery {
   private final Preconditions preconditions;
   private final RetryPolicy retryPolicy;
   private final Caller caller;
+  private final List<String> retriedTables = new ArrayList<>();
   private int rowConflictCount;
 
   // These describe the last conflict.
@@ -140,6 +142,14 @@ final class ConflictRecovery {
   void recordFailure() {
     session.getContention().recordFailure(session, transaction, rowKey);
     transaction.meter.setReportedTable(table);
+    retriedTables.clear();
+  }
+
+  /**
+   * Follows the end of the batch, when it is known that the retries have hidden these conflicts.
+   */
+  void recordHiddenConflicts() {
+    retriedTables.forEach(cluster.metrics()::recordRetriedConflict);
   }
 
   private void recordRowConflict() {
@@ -153,7 +163,7 @@ final class ConflictRecovery {
       recordFailure();
       return false;
     }
-    cluster.metrics().recordRetriedConflict(table);
+    retriedTables.add(table);
     cluster.metrics().recordRetry();
     transaction.leaveOptimisticLevel(session);
     if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {

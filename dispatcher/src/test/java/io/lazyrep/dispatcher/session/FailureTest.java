@@ -27,6 +27,16 @@ class FailureTest {
   }
 
   @Test
+  void countsNoConflictAsRetriedIfTheClientGetsOne() {
+    client.query("BEGIN; SELECT events");
+    cluster.certifier.commitForeignWrite("events");
+    cluster.certifier.commitForeignWrite("seats");
+    assertThat(client.query("UPDATE seats; COMMIT")).contains("E:40001");
+    assertThat(cluster.getCount("retries")).isPositive();
+    assertThat(cluster.metrics.find("lazyrep.dispatcher.retried_conflicts").counters()).isEmpty();
+  }
+
+  @Test
   void reportsAConflictOnceTheClientHasSeenAResult() {
     client.query("BEGIN; SELECT seats; UPDATE seats");
     cluster.certifier.commitForeignWrite("seats");
