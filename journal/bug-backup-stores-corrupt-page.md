@@ -26,8 +26,8 @@ newer one is cached, and a zeroed index page that is not cached. The LSN compari
 For GiST, GIN, SP-GiST, BRIN and hash indexes, `IndexLinks` reads the links in the index's pages, and none may lead to a page
 of zeros (`durability_backup_stores_zeroed_gist_page.py`). It runs only for an index that has such a page.
 
-**Not covered.** Files without a checksum, such as `pg_xact`, and a lost write of an uncached index page. They
-need a server that starts on the copy, and certifiers have none. The only replica of
+**Not covered.** Files without a checksum, such as `pg_xact`, and a lost write of an uncached index page
+(`durability_backup_stores_outdated_index_page.py`, an expected failure). They need a server that starts on the copy, and certifiers have none. The only replica of
 a cluster has no witness, so a zeroed page that is not cached passes there.
 
 **Cost (reasoned).** One checksum for each copied page, and a second read of the image's WAL and of the cached pages.

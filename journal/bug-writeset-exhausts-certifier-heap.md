@@ -13,5 +13,7 @@ a larger one gets 53200, and others wait. The encoder frees its buffer while it 
 
 **Limit.** The leader does not know the heap of a certifier that has been down since its election, or that is later
 started with a smaller one. Such a node needs a heap as large as the others' to catch up. The majority is not affected.
+A fix would have to stream writesets through the state machine, and was not attempted.
+`durability_small_heap_certifier_cannot_catch_up.py` is the expected failure.
 
 **Tests.** `durability_k20_certifier_upload_heap.py`, `UploadAdmissionTest`.
