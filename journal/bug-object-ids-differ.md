@@ -13,11 +13,17 @@ A session kept to one replica only for a while, and a pool or a lock spans sessi
 
 ## Fix
 
-After each DDL step, the applier renumbers the new relations and types in the catalogs (`object-ids.sql`,
-`renumber.sql`). The step carries the first id, and each object, in the order of names, takes the next unused one.
+After each DDL step, the applier renumbers the new objects in the catalogs (`object-ids.sql`, `renumber.sql`): all
+kinds that have a type such as `regclass`. A role gets its id directly after `CREATE ROLE`. The step carries the first id, and
+each object, in the order of names, takes the next unused one. Indexes keep the origin's order instead, because it decides which of two
+violated constraints an error names.
 The trial apply runs the same code and compares the printed expressions with the origin's.
 
 No id is used twice: a table lists the assigned ones, and a trial takes its ids from the local counter.
+
+Relations and schemas from before format 4 get their ids when an operator calls `renumber_relations` (`old-object-ids.sql`).
+That is one logged schema change, which changes only catalog rows. Its trial refuses what a replica could not apply, so it cannot
+keep a database from opening. It is not automatic, because it locks every such relation.
 
 ## Failed attempts
 
@@ -34,26 +40,30 @@ A model that tested the first version found two faults of its design.
 |---|---|
 | Advance all counters to an agreed value | Older releases did this for types. A counter cannot go back, and other backends take ids in between. |
 | One replica for every statement that exposes an id | Not built. SQLAlchemy's cache outlives its connections, so a failover would still give wrong answers. A trigger can lock `TG_RELID` in any write. |
+| Translate a lock key that equals a local id | Not built. A constant key can equal such an id, and `(id << 32) + n` does not. |
+| Renumber a concurrently built index at its commit | Not built. Open transactions have it under its old id, so that needs an exclusive lock. Two ids for one file would have different extension locks. |
 | Translate ids in messages | Not built. Catalog queries pass them as ordinary numbers. |
 
 ## What remains
 
-- In an upgraded cluster, all three wrong answers remain possible for the objects from before the upgrade. An import into a
-  new cluster ends that.
+- In an upgraded cluster, the types, routines and roles from before the upgrade keep the ids of each replica, so a driver can
+  still decode wrongly after a failover. An import into a new cluster ends that.
 - Reasoned: if the applier repeats a transaction after an error, it uses the same ids again. A range type whose
   difference function that transaction has created can then fail in that backend, until the replica restarts.
-- Indexes, constraints, routines, schemas, roles and enum values still have the ids of one replica. An index that is
-  built concurrently could be renumbered only under an exclusive lock of its table.
+- Constraints, triggers, enum values and the routines and operators of extensions still have the ids of one replica.
+- So does an index after `CREATE INDEX CONCURRENTLY` or `REINDEX CONCURRENTLY`, until the next `renumber_relations`.
+  `apps_advisory_lock_on_concurrent_index_id.py` shows that, and is expected to fail. Its id is lower than those of the table's
+  other indexes, so a row that violates it and another one gets its error.
 - Inside the transaction that creates it, an object has a provisional id.
 - After 2^30 local ids, a server's counter enters the range of the assigned ones. If one of its own objects then
   holds exactly the id of a new one, that replica assigns another id, and nothing reports it.
 
 ## Cost
 
-Reasoned: a statement that creates a relation or a type scans the catalogs that it has written, on every replica.
+Reasoned: a statement that creates such an object scans the catalogs that it has written, on every replica.
 Each such object leaves one small row for ever. Ids follow the order of creation only within a
 cycle of 11.6 days. The settings of a DDL step have one more key.
 
 ## Tests
 
-`ObjectIdTest`, and the three scripts `apps_k12_*.py`.
+`ObjectIdTest`, `apps_advisory_lock_on_other_object_ids.py`, and the three scripts `apps_k12_*.py`.

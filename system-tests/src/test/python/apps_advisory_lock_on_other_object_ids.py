@@ -3,8 +3,8 @@
 
 Class: wrong answer.
 Trigger: sessions on two replicas lock such an id. `--control` uses one replica for both.
-Expected: the second session gets none of the locks. Actual: it gets them.
-Cause: object-ids.sql assigns equal ids only to types and to relations other than indexes.
+Expected: the second session gets none of the locks.
+The bug: it got them, because only types and relations other than indexes had equal ids.
 """
 
 from harness import Cluster, execute, run_reproducer

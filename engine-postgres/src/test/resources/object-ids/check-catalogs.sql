@@ -7,9 +7,9 @@ DECLARE
     dangling_count bigint;
 BEGIN
     FOR reference IN
-        SELECT * FROM pg_get_catalog_foreign_keys() WHERE pktable IN ('pg_class'::regclass, 'pg_type'::regclass)
+        SELECT * FROM pg_get_catalog_foreign_keys() WHERE pkcols = '{oid}'
     LOOP
-        EXECUTE format('SELECT count(*) FROM (SELECT %s(%I) FROM %s EXCEPT SELECT oid FROM %s EXCEPT SELECT 0) ids',
+        EXECUTE format('SELECT count(*) FROM (SELECT %s(%I)::oid FROM %s EXCEPT SELECT oid FROM %s EXCEPT SELECT 0) ids',
             CASE WHEN reference.is_array THEN 'unnest' END, reference.fkcols[1], reference.fktable, reference.pktable)
         INTO dangling_count;
         ASSERT dangling_count = 0, reference::text;
@@ -19,7 +19,7 @@ BEGIN
     ASSERT NOT EXISTS (SELECT FROM pg_shdepend WHERE pg_describe_object(classid, objid, objsubid) IS NULL), 'pg_shdepend';
     FOR reference IN
         SELECT match FROM pg_rewrite, regexp_matches(ev_action, '(:\w+) (\d{5,})', 'g') match
-        WHERE ev_class = 'public.summary'::regclass AND match[2]::oid NOT IN (
+        WHERE ev_class = to_regclass('public.summary') AND match[2]::oid NOT IN (
             SELECT oid FROM pg_class UNION SELECT oid FROM pg_type
             UNION SELECT oid FROM pg_proc UNION SELECT oid FROM pg_operator)
     LOOP

@@ -12,17 +12,20 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Relations and types have the same object ids on all replicas. */
+/** Objects have the same ids on all replicas. */
 class ObjectIdTest {
   @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
+
+  private static final String OLD_LOG_SETTING = "\"lazyrep_internal.unused\": \"\"";
 
   private static final String LIST_IDS =
       """
       SELECT relname, oid FROM pg_class
-      WHERE relnamespace = 'public'::regnamespace AND relkind NOT IN ('i', 'I')
+      WHERE relnamespace = 'public'::regnamespace
       UNION ALL SELECT typname, oid FROM pg_type WHERE typnamespace = 'public'::regnamespace
       ORDER BY 1, 2
       """;
@@ -37,7 +40,65 @@ class ObjectIdTest {
 
     PAIR.commit(schema);
 
+    assertThat(PAIR.queryRows(LIST_IDS)).hasSizeGreaterThan(50);
     assertIntactSchema(expected);
+  }
+
+  @Test
+  void assignsEqualIdsToOtherKindsOfObjects() throws IOException {
+    PAIR.commit(
+        "CREATE ROLE seller",
+        """
+        CREATE SCHEMA sales CREATE TABLE tickets (id int PRIMARY KEY)
+          CREATE VIEW ids AS SELECT 'sales'::regnamespace, '{sales}'::regnamespace[] AS schemas,
+            'tickets_pkey'::regclass""",
+        "GRANT USAGE ON SCHEMA sales TO seller",
+        "CREATE FUNCTION sales.sell(a int, b int DEFAULT 1) RETURNS int IMMUTABLE RETURN a + b",
+        "CREATE PROCEDURE sales.refund() LANGUAGE plpgsql AS 'BEGIN END'",
+        "CREATE AGGREGATE sales.total(int) (sfunc = sales.sell, stype = int, initcond = 0)",
+        "CREATE OPERATOR ### (leftarg = int, rightarg = int, function = sales.sell, commutator = ###)",
+        "CREATE TYPE sales.span AS RANGE (subtype = int)",
+        "CREATE COLLATION sales.bytewise (locale = 'C')",
+        "CREATE TEXT SEARCH DICTIONARY sales.words (template = simple)",
+        "CREATE TEXT SEARCH CONFIGURATION sales.titles (copy = simple)",
+        "INSERT INTO sales.tickets VALUES (1), (2)",
+        "CREATE UNIQUE INDEX by_price ON sales.tickets (sales.sell(id))");
+    PAIR.commit("CREATE INDEX by_id ON sales.tickets (id)", "INSERT INTO sales.tickets VALUES (3)");
+
+    assertThat(
+            PAIR.queryRows(
+                """
+                SELECT unnest(ARRAY['seller'::regrole::oid, 'sales'::regnamespace, 'sales.sell'::regproc,
+                  'sales.refund'::regproc, 'sales.total'::regproc, '###'::regoper, 'sales.span(int, int)'::regprocedure,
+                  'sales.bytewise'::regcollation, 'sales.words'::regdictionary, 'sales.titles'::regconfig,
+                  'sales.tickets_pkey'::regclass, 'sales.by_price'::regclass, 'sales.by_id'::regclass]::oid[])"""))
+        .allMatch(id -> Long.parseLong(id) >= 1 << 30);
+    assertThat(PAIR.queryRows("TABLE sales.ids"))
+        .containsExactly("sales|{sales}|sales.tickets_pkey");
+    assertThat(
+            PAIR.queryRows(
+                """
+                SELECT sales.total(id ### 1), sales.span(1, 2)::sales.span_multirange, to_tsvector('sales.titles', 'A'),
+                  has_schema_privilege('seller', 'sales', 'USAGE') FROM sales.tickets"""))
+        .containsExactly("9|{[1,2)}|'a':1|t");
+    checkCatalogs();
+    PAIR.commit("DROP SCHEMA sales CASCADE", "DROP ROLE seller");
+  }
+
+  @Test
+  void keepsIndexesInOrderOfCreation() {
+    String list =
+        "SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 't'::regclass ORDER BY indexrelid";
+    commitWithSetting(
+        "\"lazyrep_internal.first_object_id\": \"2110000000\"",
+        "CREATE TABLE t (z int UNIQUE, id int PRIMARY KEY, a int UNIQUE)");
+    PAIR.commit("CREATE UNIQUE INDEX later ON t (a, z)");
+    assertThat(PAIR.queryRows(list)).containsExactly("t_pkey", "t_z_key", "t_a_key", "later");
+
+    PAIR.commit("INSERT INTO t VALUES (1, 1, 1)", "ALTER TABLE t ALTER z TYPE bigint");
+    PAIR.commit("ALTER TABLE t ALTER a TYPE int", "CREATE TABLE copy (LIKE t INCLUDING ALL)");
+    assertThat(PAIR.queryRows(LIST_IDS)).isNotEmpty();
+    assertThat(PAIR.getSqlState("INSERT INTO t VALUES (2, 2, 1)")).isEqualTo("23505");
   }
 
   @Test
@@ -58,7 +119,7 @@ class ObjectIdTest {
             "CREATE TYPE mood AS ENUM ('sad')",
             "CREATE TABLE fans (id int PRIMARY KEY, moods mood[])",
             "INSERT INTO fans VALUES (1, '{sad}')")) {
-      commitWithSetting("\"lazyrep_internal.unused\": \"\"", statement);
+      commitWithSetting(OLD_LOG_SETTING, statement);
     }
     List<String> oldIds = PAIR.first.queryRows(LIST_IDS);
     PAIR.first.reopenDatabase();
@@ -71,6 +132,44 @@ class ObjectIdTest {
         .singleElement()
         .asString()
         .endsWith("|{sad}");
+  }
+
+  @Test
+  void renumbersRelationsOfOldLogOnRequest() throws IOException {
+    String call = "CALL lazyrep_internal.renumber_relations()";
+    String relationIds =
+        "SELECT relname, oid FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1";
+    commitWithSetting(
+        OLD_LOG_SETTING, "CREATE SCHEMA old", "CREATE TABLE old.audit (source regclass)");
+    assertThat(PAIR.getSqlState(call)).isEqualTo("0A000");
+    PAIR.commit("DROP TABLE old.audit");
+    // The rows of this schema must not store a regclass, but its constants can.
+    String[] schema =
+        Stream.of(readStatements("schema.sql"))
+            .map(
+                sql ->
+                    sql.replace("source regclass", "source text")
+                        .replace(
+                            "regclass[] DEFAULT '{venues}'",
+                            "text[] DEFAULT '{venues}'::regclass[]"))
+            .toArray(String[]::new);
+    commitWithSetting(OLD_LOG_SETTING, schema);
+    commitWithSetting(
+        OLD_LOG_SETTING,
+        "CREATE TYPE link AS (source regclass)",
+        "CREATE VIEW links AS SELECT '(fans)'::link, 'old'::regnamespace, 'fans_pkey'::regclass");
+    executeAsAgent(PAIR.first, "ANALYZE public.shows, public.artists");
+    List<String> expected = PAIR.first.queryRows(readScript("describe.sql"));
+    assertThat(PAIR.first.queryRows(relationIds)).isNotEqualTo(PAIR.second.queryRows(relationIds));
+
+    PAIR.commit(call);
+
+    List<String> ids = PAIR.queryRows(relationIds);
+    assertThat(PAIR.queryRows("SELECT l.*, regnamespace::oid > 1 << 30 FROM links l"))
+        .containsExactly("(fans)|old|fans_pkey|t");
+    assertIntactSchema(expected);
+    assertThat(PAIR.first.capture(call)).isNull();
+    assertThat(PAIR.queryRows(relationIds)).isEqualTo(ids);
   }
 
   @Test
@@ -133,10 +232,8 @@ class ObjectIdTest {
   }
 
   private static void assertIntactSchema(List<String> expected) throws IOException {
-    assertThat(PAIR.queryRows(LIST_IDS)).hasSizeGreaterThan(50);
     assertThat(PAIR.queryRows(readScript("describe.sql"))).containsExactlyElementsOf(expected);
-    executeAsAgent(PAIR.first, readScript("check-catalogs.sql"));
-    executeAsAgent(PAIR.second, readScript("check-catalogs.sql"));
+    checkCatalogs();
     assertThat(PAIR.getSqlState("INSERT INTO shows (id, moods) VALUES (9, '{sad,glad}')"))
         .isEqualTo("23505");
     assertThat(PAIR.getSqlState("INSERT INTO shows (id, good) VALUES (9, 'sad')"))
@@ -148,9 +245,14 @@ class ObjectIdTest {
     assertThat(PAIR.queryRows("TABLE secrets")).containsExactly("{sad}");
   }
 
-  /** Commits {@code statement} with {@code setting} in the place of its first object id. */
-  private static void commitWithSetting(String setting, String statement) {
-    Writeset captured = PAIR.first.capture(statement);
+  private static void checkCatalogs() throws IOException {
+    executeAsAgent(PAIR.first, readScript("check-catalogs.sql"));
+    executeAsAgent(PAIR.second, readScript("check-catalogs.sql"));
+  }
+
+  /** Commits {@code statements} with {@code setting} in the place of each first object id. */
+  private static void commitWithSetting(String setting, String... statements) {
+    Writeset captured = PAIR.first.capture(statements);
     List<Step> steps =
         Changes.decode(captured.changes()).steps().stream()
             .map(

@@ -47,6 +47,7 @@ public final class SchemaInstaller {
           "renumber-trees.sql",
           "renumber.sql",
           "object-ids.sql",
+          "old-object-ids.sql",
           "index-changes.sql",
           "lanes.sql",
           "parts.sql",

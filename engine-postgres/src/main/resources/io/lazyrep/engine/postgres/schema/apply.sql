@@ -366,6 +366,8 @@ DECLARE
     first_id oid := lazyrep_internal.take_oid();
     last_id oid;
     fillfactor integer := current_setting('lazyrep_internal.fillfactor');
+    -- From record_index_order. run_as resets the setting.
+    index_order jsonb := nullif(current_setting('lazyrep_internal.index_order', true), '');
     table_id regclass;
 BEGIN
     BEGIN
@@ -384,7 +386,7 @@ BEGIN
     LOOP
         EXECUTE format('ALTER TABLE %s SET (fillfactor = %s)', table_id, fillfactor);
     END LOOP;
-    PERFORM lazyrep_internal.assign_object_ids(settings, is_trial, first_id, last_id);
+    PERFORM lazyrep_internal.assign_object_ids(settings, is_trial, first_id, last_id, index_order);
 END $$;
 
 -- Empties a table before DDL whose rows the log carries. The foreign keys to it become NOT VALID,

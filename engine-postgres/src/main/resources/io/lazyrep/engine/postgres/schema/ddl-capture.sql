@@ -289,6 +289,9 @@ BEGIN
         PERFORM lazyrep_internal.record_validations(start_id);
     END IF;
     PERFORM lazyrep_internal.record_fallible_ddl(TG_TAG, start_id, source, relation_ids);
+    IF TG_TAG ~ '^(CREATE|ALTER) (TABLE|INDEX|SCHEMA|EXTENSION)$' THEN
+        PERFORM lazyrep_internal.record_index_order(start_id, relation_ids);
+    END IF;
     INSERT INTO lazyrep_internal.events (kind, first_value)
     VALUES (']', lazyrep_internal.encode_fields(VARIADIC ARRAY[
         CASE WHEN replacement IS NOT NULL THEN 'replace'

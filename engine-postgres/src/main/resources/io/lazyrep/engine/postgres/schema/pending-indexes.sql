@@ -87,6 +87,19 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Drops the pending indexes that a schema change affects.
+CREATE OR REPLACE FUNCTION lazyrep_internal.drop_affected_indexes(index_ids oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    -- The agent must end those claims first. It then repeats a committed change.
+    IF EXISTS (SELECT FROM lazyrep_internal.index_changes
+        WHERE state = 'enforcing' AND lazyrep_internal.find_built_index(change_id) = ANY (index_ids))
+    THEN
+        RAISE serialization_failure USING MESSAGE = 'an index that it affects is about to commit';
+    END IF;
+    PERFORM lazyrep_internal.drop_pending_indexes(index_ids);
+END $$;
+
 -- Runs DDL as a replica without pending indexes would. If it has used their tables, or fails, they are
 -- dropped and it runs again. The agent then builds them again.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_ddl_beside_pending_indexes(
@@ -125,13 +138,7 @@ BEGIN
         IF index_ids = '{}' THEN
             index_ids := ARRAY(SELECT indexrelid FROM unnest(pending));
         END IF;
-        -- The agent must end those claims first. It then repeats a committed change.
-        IF EXISTS (SELECT FROM lazyrep_internal.index_changes
-            WHERE state = 'enforcing' AND lazyrep_internal.find_built_index(change_id) = ANY (index_ids))
-        THEN
-            RAISE serialization_failure USING MESSAGE = 'an index that it affects is about to commit';
-        END IF;
-        PERFORM lazyrep_internal.drop_pending_indexes(index_ids);
+        PERFORM lazyrep_internal.drop_affected_indexes(index_ids);
     END IF;
     PERFORM lazyrep_internal.run_ddl_with_stable_names(settings, statement, is_trial, first_id);
 END $$;

@@ -1,5 +1,4 @@
--- Replaces object ids in stored expressions, for renumber.sql. An id map is a JSON object from old to
--- new ids.
+-- Replaces object ids in stored expressions, for renumber.sql. That file describes id_maps.
 
 -- byteasend returns a copy of any value of variable length.
 CREATE OR REPLACE FUNCTION lazyrep_internal.get_datum_bytes(anyelement) RETURNS bytea
@@ -33,7 +32,7 @@ END $$;
 -- A tree prints bytes as signed or unsigned numbers, depending on the platform.
 CREATE OR REPLACE FUNCTION lazyrep_internal.build_id_pattern(ids bigint[]) RETURNS text
 LANGUAGE sql STABLE AS $$
-    SELECT CASE WHEN count(*) > 50 THEN '\d{5}|:consttype 22'
+    SELECT CASE WHEN count(*) > 50 THEN '\d{5}|:consttype (22|40)'
         ELSE string_agg(format('%s|\[ (%s|%s) ', id, id & 255, (id & 255) - 256), '|') END
     FROM unnest(ids) id
 $$;
@@ -74,21 +73,23 @@ EXCEPTION WHEN SQLSTATE 'LZ200' THEN
 END $$;
 
 -- new_values has the values of the constants of variable length that hold an id, by their old nodes.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_tree(
-    tree text, relation_map jsonb, type_map jsonb, new_values jsonb)
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_tree(tree text, id_maps jsonb, new_values jsonb)
 RETURNS text LANGUAGE plpgsql STRICT AS $$
 DECLARE
     item record;
+    catalog_name text;
     old_id text;
     new_id bigint;
     new_value text;
 BEGIN
     FOR item IN SELECT * FROM lazyrep_internal.list_constants(tree) LOOP
         new_value := new_values ->> item.node;
-        IF item.type_id IN ('regclass'::regtype, 'regtype'::regtype) THEN
+        catalog_name := CASE item.type_id WHEN 'regclass'::regtype THEN 'pg_class' WHEN 'regtype'::regtype THEN 'pg_type'
+            WHEN 'regnamespace'::regtype THEN 'pg_namespace' END;
+        IF catalog_name IS NOT NULL THEN
             SELECT sum((byte::bigint & 255) << (8 * (byte_number::integer - 1))) INTO old_id
             FROM unnest(regexp_match(item.node, '\[ (\S+) (\S+) (\S+) (\S+)')) WITH ORDINALITY bytes (byte, byte_number);
-            new_id := CASE WHEN item.type_id = 'regclass'::regtype THEN relation_map ELSE type_map END ->> old_id;
+            new_id := id_maps -> catalog_name ->> old_id;
             new_value := CASE WHEN new_id IS NOT NULL
                 THEN format('4 [ %s 0 0 0 0 ]', lazyrep_internal.format_little_endian(new_id)) END;
         END IF;
@@ -103,6 +104,6 @@ BEGIN
             FROM regexp_matches(field, '\d+|\D+', 'g') WITH ORDINALITY tokens (token, token_number)
         ) END, ' :' ORDER BY field_number)
         FROM string_to_table(tree, ' :') WITH ORDINALITY fields (field, field_number),
-            LATERAL (SELECT CASE WHEN field ~ '^(relid|resorigtbl|seqid) \d' THEN relation_map
-                WHEN field ~ '^\w*[tT]yp(es?|e?[iI]d|eOid) (\d|\(o )' THEN type_map END) maps (id_map));
+            LATERAL (SELECT CASE WHEN field ~ '^(relid|resorigtbl|seqid) \d' THEN id_maps -> 'pg_class'
+                WHEN field ~ '^\w*[tT]yp(es?|e?[iI]d|eOid) (\d|\(o )' THEN id_maps -> 'pg_type' END) maps (id_map));
 END $$;

@@ -1,6 +1,10 @@
--- Changes the object ids of the relations and types that the last statement has created. PostgreSQL lets
--- only pg_upgrade choose them, so this updates every catalog row that holds one. Only rows of this
--- transaction can. An id map is a JSON object from old to new ids.
+-- Changes object ids. PostgreSQL lets only pg_upgrade choose them, so this updates every catalog row that
+-- holds one. With are_new, the last statement has created the objects, and only rows of this transaction
+-- can. An id map is a JSON object from old to new ids. id_maps has one for pg_class, and for each other
+-- catalog with such objects, under the catalog's name.
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_old_ids(id_map jsonb) RETURNS oid[]
+LANGUAGE sql IMMUTABLE RETURN ARRAY(SELECT jsonb_object_keys(id_map)::oid);
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.map_id(id oid, id_map jsonb) RETURNS oid
 LANGUAGE sql IMMUTABLE RETURN coalesce((id_map ->> id::text)::oid, id);
@@ -27,54 +31,75 @@ BEGIN
     END LOOP;
 END $$;
 
--- Returns an UPDATE for each catalog with ids of relations or types. $1 and $2 are the id maps of
--- relations and types, and $3 and $4 their keys. Each returns the relations that its rows describe.
-CREATE OR REPLACE FUNCTION lazyrep_internal.list_catalog_updates()
+-- Returns an UPDATE for each catalog that can hold an old id. $1 is id_maps. Each returns the relations
+-- that its rows describe.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_catalog_updates(id_maps jsonb)
 RETURNS TABLE (catalog_id regclass, statement text) LANGUAGE sql STABLE AS $$
-    WITH id_columns (catalog_id, column_name, target_id, row_filter) AS (
-        SELECT fktable, fkcols[1], pktable, 'true' FROM pg_get_catalog_foreign_keys()
-        WHERE pktable IN ('pg_class'::regclass, 'pg_type'::regclass) AND fkcols[1] !~ 'classo?id$'
-        UNION ALL VALUES ('pg_class'::regclass, 'oid', 'pg_class'::regclass, 'true'), ('pg_type', 'oid', 'pg_type', 'true')
+    WITH targets (target_id, target_name, old_ids) AS MATERIALIZED (
+        SELECT key::regclass, key, lazyrep_internal.list_old_ids(value) FROM jsonb_each(id_maps)
+    ), id_columns (catalog_id, column_name, target_id, row_filter) AS (
+        SELECT fktable, fkcols[1], pktable, 'true' FROM pg_get_catalog_foreign_keys() WHERE fkcols[1] !~ 'classo?id$'
+        UNION ALL SELECT target_id, 'oid', target_id, 'true' FROM targets
         UNION ALL SELECT catalog_id, column_name, target_id, format('%s = %s', class_column, target_id::oid)
         FROM (VALUES ('pg_depend'::regclass, 'objid', 'classid'), ('pg_depend', 'refobjid', 'refclassid'),
             ('pg_description', 'objoid', 'classoid'), ('pg_init_privs', 'objoid', 'classoid'),
             ('pg_seclabel', 'objoid', 'classoid'),
             ('pg_shdepend', 'objid', 'dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid')
-        ) addresses (catalog_id, column_name, class_column), unnest('{pg_class, pg_type}'::regclass[]) target_id)
+        ) addresses (catalog_id, column_name, class_column), targets)
     SELECT catalog_id, format('UPDATE %s SET %s WHERE %s RETURNING ARRAY[%s]::oid[]', catalog_id,
         string_agg(format('%1$I = CASE %2$s ELSE %1$I END', column_name, branches), ', '),
         string_agg(conditions, ' OR '), string_agg(column_name, ', ') FILTER (WHERE names_relation))
     FROM (
         SELECT catalog_id, column_name, string_agg(condition, ' OR ') AS conditions,
             string_agg(format('WHEN %s THEN %s', condition, new_value), ' ') AS branches,
-            bool_and(map_number = 1 AND atttypid = 'oid'::regtype) AS names_relation
-        FROM id_columns JOIN pg_attribute ON attrelid = catalog_id AND attname = column_name,
-            LATERAL (SELECT CASE WHEN target_id = 'pg_class'::regclass THEN 1 ELSE 2 END) maps (map_number),
-            format(CASE WHEN atttypid = 'oid'::regtype THEN '%s AND %I = ANY ($%s)' ELSE '%s AND %I::oid[] && $%s' END,
-                row_filter, column_name, map_number + 2) condition,
-            format(CASE WHEN atttypid = 'oid'::regtype THEN 'lazyrep_internal.map_id(%I, $%s)'
-                    WHEN atttypid = 'oid[]'::regtype THEN 'lazyrep_internal.map_ids(%I, $%s)'
-                    ELSE 'array_to_string(lazyrep_internal.map_ids(%I, $%s), '' '')::oidvector' END,
-                column_name, map_number) new_value
+            bool_and(target_name = 'pg_class' AND is_scalar) AS names_relation
+        FROM id_columns JOIN targets USING (target_id) JOIN pg_attribute ON attrelid = catalog_id AND attname = column_name,
+            LATERAL (SELECT atttypid IN ('oid'::regtype, 'regproc'::regtype)) types (is_scalar),
+            format(CASE WHEN is_scalar THEN '%s AND %I::oid = ANY (%L)' ELSE '%s AND %I::oid[] && %L' END,
+                row_filter, column_name, old_ids) condition,
+            format(CASE WHEN is_scalar THEN 'lazyrep_internal.map_id(%I, $1 -> %L)'
+                    WHEN atttypid = 'oid[]'::regtype THEN 'lazyrep_internal.map_ids(%I, $1 -> %L)'
+                    ELSE 'array_to_string(lazyrep_internal.map_ids(%I, $1 -> %L), '' '')::oidvector' END,
+                column_name, target_name) new_value
         GROUP BY catalog_id, column_name) assignments
     GROUP BY catalog_id
 $$;
+
+-- The server reloads only a part of the cache entry of a new index, unless its kind has changed. So this
+-- turns the indexes among relation_ids into views, and returns their rows for restore_indexes.
+CREATE OR REPLACE FUNCTION lazyrep_internal.mark_indexes_as_views(relation_ids oid[]) RETURNS pg_class[]
+LANGUAGE plpgsql AS $$
+DECLARE
+    indexes pg_class[] := ARRAY(SELECT c FROM pg_class c WHERE oid = ANY (relation_ids) AND relkind IN ('i', 'I'));
+BEGIN
+    UPDATE pg_class c SET relkind = 'v', relam = 0 FROM unnest(indexes) original WHERE c.oid = original.oid;
+    RETURN indexes;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.restore_indexes(indexes pg_class[], relation_map jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE pg_class c SET relkind = original.relkind, relam = original.relam
+    FROM unnest(indexes) original WHERE c.oid = lazyrep_internal.map_id(original.oid, relation_map);
+END $$;
 
 -- Replaces the ids in the catalogs' columns, and returns the relations whose rows have changed. It
 -- takes one statement, because the server reads the catalogs again after each.
 --
 -- The server keeps the cache entry of a relation that its transaction has created or truncated, and
 -- fails if that has no row in pg_class. So each old id passes to an empty view, which is then dropped.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_catalog_rows(
-    relation_map jsonb, type_map jsonb, relation_ids oid[], type_ids oid[])
-RETURNS oid[] LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_catalog_rows(id_maps jsonb, are_new boolean) RETURNS oid[]
+LANGUAGE plpgsql AS $$
 DECLARE
+    relation_map jsonb := id_maps -> 'pg_class';
+    relation_ids oid[] := lazyrep_internal.list_old_ids(relation_map);
+    indexes pg_class[] := lazyrep_internal.mark_indexes_as_views(relation_ids);
     changed_ids oid[];
 BEGIN
     EXECUTE (
         SELECT format($sql$
             WITH %s, placeholders AS (
-                INSERT INTO pg_class SELECT placeholder.* FROM pg_class template, unnest($3) old_id,
+                INSERT INTO pg_class SELECT placeholder.* FROM pg_class template, unnest($2) old_id,
                     jsonb_populate_record(template, jsonb_build_object('oid', old_id, 'relname', 'renumbered_' || old_id,
                         'reltype', 0, 'relnatts', 0, 'relhasrules', false, 'relacl', NULL)) placeholder
                 WHERE template.oid = 'lazyrep_internal.user_schemas'::regclass
@@ -82,9 +107,10 @@ BEGIN
             SELECT ARRAY(SELECT DISTINCT unnest(ids) FROM (%s) changed (ids))$sql$,
             string_agg(format('new_%s AS (%s)', catalog_id, statement), ', '),
             string_agg(format('TABLE new_%s', catalog_id), ' UNION ALL '))
-        FROM lazyrep_internal.list_catalog_updates()
-        WHERE catalog_id = 'pg_class'::regclass OR lazyrep_internal.may_have_written(catalog_id))
-    INTO changed_ids USING relation_map, type_map, relation_ids, type_ids;
+        FROM lazyrep_internal.list_catalog_updates(id_maps)
+        WHERE catalog_id = 'pg_class'::regclass OR NOT are_new OR lazyrep_internal.may_have_written(catalog_id))
+    INTO changed_ids USING id_maps, relation_ids;
+    PERFORM lazyrep_internal.restore_indexes(indexes, relation_map);
     IF relation_ids <> '{}' THEN
         EXECUTE 'DROP VIEW ' || array_to_string(relation_ids::regclass[], ', ');
     END IF;
@@ -96,66 +122,65 @@ END $$;
 -- Makes every backend read the relations and their indexes again.
 CREATE OR REPLACE FUNCTION lazyrep_internal.invalidate_relations(relation_ids oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
-DECLARE
-    index_ids oid[] := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (relation_ids));
-    indexes pg_class[] := ARRAY(
-        SELECT c FROM pg_class c JOIN pg_index i ON indexrelid = c.oid
-        WHERE c.oid = ANY (index_ids) AND lazyrep_internal.is_own_row(i.xmin));
 BEGIN
-    -- The server reloads only a part of the cache entry of a new index, unless its kind has changed.
-    UPDATE pg_class c SET relkind = 'v', relam = 0 FROM unnest(indexes) original WHERE c.oid = original.oid;
-    UPDATE pg_class c SET relkind = original.relkind, relam = original.relam
-    FROM unnest(indexes) original WHERE c.oid = original.oid;
+    PERFORM lazyrep_internal.restore_indexes(lazyrep_internal.mark_indexes_as_views(ARRAY(
+        SELECT indexrelid FROM pg_index WHERE indrelid = ANY (relation_ids) AND lazyrep_internal.is_own_row(xmin))), '{}');
     UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (relation_ids) AND relkind NOT IN ('i', 'I', 't');
 END $$;
 
 -- Whether a stored value can hold one of the ids, as a regclass, an array or a composite value does. Only a
 -- statement with subcommands, such as the script of an extension, can have stored one.
-CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_stored_ids(relation_ids oid[], type_ids oid[]) RETURNS boolean
-LANGUAGE sql AS $$
-    SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY (relation_ids)
+CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_stored_ids(id_maps jsonb) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    relation_ids oid[] := lazyrep_internal.list_old_ids(id_maps -> 'pg_class');
+    type_ids oid[] := lazyrep_internal.list_old_ids(id_maps -> 'pg_type');
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_class WHERE oid = ANY (relation_ids)
             AND CASE WHEN relkind IN ('r', 'm') AND oid = ANY (relation_ids) THEN pg_relation_size(oid) > 0 END)
         OR EXISTS (SELECT FROM pg_depend
             WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (type_ids) AND classid = 'pg_class'::regclass
-                AND objsubid > 0 AND (SELECT relkind FROM pg_class WHERE oid = objid) IN ('r', 'm'))
-$$;
+                AND objsubid > 0 AND (SELECT relkind FROM pg_class WHERE oid = objid) IN ('r', 'm'));
+END $$;
 
--- Gives relations and types the unused ids that the maps name, unless that would invalidate stored values.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_objects(relation_map jsonb, type_map jsonb)
+-- Gives objects the unused ids that the maps name. No stored value may hold an old one. referencing_type_ids
+-- are the other user-defined types whose constants can.
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_objects(id_maps jsonb, are_new boolean, referencing_type_ids oid[])
 RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_bitmapscan = on AS $$
 DECLARE
-    relation_ids oid[] := ARRAY(SELECT jsonb_object_keys(relation_map)::oid);
-    type_ids oid[] := ARRAY(SELECT jsonb_object_keys(type_map)::oid);
+    relation_map jsonb := id_maps -> 'pg_class';
+    relation_ids oid[] := lazyrep_internal.list_old_ids(relation_map);
     -- The constants of these types are read again from their text.
-    constant_type_ids oid[] := type_ids || '{regclass[], regtype[]}'::regtype[]::oid[];
-    pattern text := lazyrep_internal.build_id_pattern((relation_ids || constant_type_ids)::bigint[]);
+    constant_type_ids oid[] := lazyrep_internal.list_old_ids(id_maps -> 'pg_type') || referencing_type_ids
+        || '{regclass[], regtype[], regnamespace[]}'::regtype[]::oid[];
+    -- Only an extension's script could use any other object in the statement that creates it.
+    pattern text := lazyrep_internal.build_id_pattern(
+        (relation_ids || constant_type_ids || lazyrep_internal.list_old_ids(id_maps -> 'pg_namespace'))::bigint[]);
     tree_column record;
     literals jsonb;
     new_values jsonb;
     changed_ids oid[];
 BEGIN
-    IF lazyrep_internal.may_have_stored_ids(relation_ids, type_ids) THEN
-        RETURN;
-    END IF;
     EXECUTE (
         SELECT format($sql$
             SELECT jsonb_object_agg(node, pg_get_expr(lazyrep_internal.cast_to_tree(node), 0))
-            FROM (%s) trees (tree), lazyrep_internal.list_constants(tree) WHERE is_varlena AND type_id = ANY ($1)$sql$,
-            string_agg(format('SELECT %I::text FROM %s WHERE %s', column_name, catalog_id, row_filter), ' UNION ALL '))
-        FROM lazyrep_internal.list_tree_columns(pattern, true))
+            FROM (SELECT NULL::text %s) trees (tree), lazyrep_internal.list_constants(tree)
+            WHERE is_varlena AND type_id = ANY ($1)$sql$,
+            string_agg(format('UNION ALL SELECT %I::text FROM %s WHERE %s', column_name, catalog_id, row_filter), ' '))
+        FROM lazyrep_internal.list_tree_columns(pattern, are_new))
     INTO literals USING constant_type_ids;
-    changed_ids := lazyrep_internal.renumber_catalog_rows(relation_map, type_map, relation_ids, type_ids);
+    changed_ids := lazyrep_internal.renumber_catalog_rows(id_maps, are_new);
     SELECT coalesce(jsonb_object_agg(key, lazyrep_internal.encode_literal(value)), '{}') INTO new_values
     FROM jsonb_each_text(literals);
-    FOR tree_column IN SELECT * FROM lazyrep_internal.list_tree_columns(pattern, true) LOOP
+    FOR tree_column IN SELECT * FROM lazyrep_internal.list_tree_columns(pattern, are_new) LOOP
         EXECUTE format($sql$
             WITH changed AS (
-                UPDATE %1$s SET %2$I = lazyrep_internal.cast_to_tree(lazyrep_internal.renumber_tree(%2$I, $1, $2, $3))
-                WHERE CASE WHEN %3$s THEN %2$I::text <> lazyrep_internal.renumber_tree(%2$I, $1, $2, $3) END
+                UPDATE %1$s SET %2$I = lazyrep_internal.cast_to_tree(lazyrep_internal.renumber_tree(%2$I, $1, $2))
+                WHERE CASE WHEN %3$s THEN %2$I::text <> lazyrep_internal.renumber_tree(%2$I, $1, $2) END
                 RETURNING %4$s::oid)
-            SELECT $4 || ARRAY(TABLE changed)$sql$,
+            SELECT $3 || ARRAY(TABLE changed)$sql$,
             tree_column.catalog_id, tree_column.column_name, tree_column.row_filter, tree_column.relation_column)
-        INTO changed_ids USING relation_map, type_map, new_values, changed_ids;
+        INTO changed_ids USING id_maps, new_values, changed_ids;
     END LOOP;
     PERFORM lazyrep_internal.invalidate_relations(changed_ids);
     -- The agent reloads the relations that the transaction has locked.

@@ -231,8 +231,10 @@ BEGIN
             WHEN later.rank IS NULL THEN earlier.drop_sql
             -- The key is longer than any name.
             WHEN later.rank = 1 AND earlier.rank IS NULL
-                THEN format('CREATE ROLE %1$I; SELECT lazyrep_internal.assign_role_key(%1$L, %2$L); ',
-                    later.role_name, encode(sha256(uuid_send(gen_random_uuid())), 'hex')) || later.apply_sql
+                THEN format('CREATE ROLE %1$I; SELECT lazyrep_internal.assign_role_id(%1$L, %2$L);'
+                        ' SELECT lazyrep_internal.assign_role_key(%1$L, %3$L); ',
+                    later.role_name, lazyrep_internal.propose_first_id(),
+                    encode(sha256(uuid_send(gen_random_uuid())), 'hex')) || later.apply_sql
             WHEN releases_name
                 THEN format('SELECT lazyrep_internal.assign_role_key(%1$L, NULL); ALTER ROLE %1$I RENAME TO %2$I',
                     earlier.role_name, interim_prefix || earlier.identity)
