@@ -14,10 +14,21 @@ applications and clients. It concerns snapshot isolation only, and certification
 Waiting longer for the analysis itself was not built. It needs a backend and table locks, which the transaction or its
 waiters can hold.
 
-**Not fixed.** A plain write homes no table, so a later `NOWAIT` on another replica cannot see its lock. Homing every
-write would put all writers on one replica. `isolation_nowait_misses_lock_on_other_replica.py` shows that. The embedded engine
+**Not fixed.** A plain write homes no table, so a later `NOWAIT` on another replica cannot see its lock. `isolation_nowait_misses_lock_on_other_replica.py`
+shows that. See the attempt below. The embedded engine
 has no home. By reasoning, a probe misses the text behind a SQL `EXECUTE` and the names after the first 5,000, and an open
 transaction does not wait for one while its replica lacks the newest schema.
+
+**Failed attempt.** A prototype let every write of an interactive transaction claim its table, and the script passed. But it ends
+the spreading of writes: of 600 updates of distinct rows by 12 clients on three replicas, one replica ran all 600, against 285, 171
+and 144 before. It was discarded. These alternatives were only reasoned:
+
+| alternative | defect |
+|---|---|
+| Make the writer's replica the home. | Writers can be open on several replicas, and a home can exist already. |
+| Try the statement on the other replicas first. | The trials' own locks cause false `55P03`, and the results of `SKIP LOCKED` cannot be merged. |
+| Move the open writers home when their table is homed. | A writer that has seen `now()` or a generated id cannot move. |
+| Lock their rows at home on their behalf. | Exact, but the answer would depend on every replica, so a paused one would stall it. |
 
 **Cost (reasoned).** The first use of a statement takes one analysis longer. An autocommit call of a function that locks
 rows now homes all tables, as does a statement whose probe finds a lock.

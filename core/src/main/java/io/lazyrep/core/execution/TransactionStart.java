@@ -16,6 +16,7 @@ import java.util.Map;
  *     commits in place when the stream reaches that. The embedded engine ignores it.
  * @param readVersions at READ COMMITTED, the version at which the transaction has first read each
  *     table before this attempt, on any replica. {@code Homing.ALL_TABLES} stands for every table.
+ * @param hasAdvisoryLocks whether the session already holds one, so that others can wait for it
  */
 public record TransactionStart(
     SessionId session,
@@ -27,7 +28,8 @@ public record TransactionStart(
     Mode mode,
     boolean isReadCommitted,
     boolean isAtHome,
-    Map<String, Long> readVersions) {
+    Map<String, Long> readVersions,
+    boolean hasAdvisoryLocks) {
 
   /** Creates the start of a transaction at snapshot isolation that ends with a rollback. */
   public TransactionStart(
@@ -48,7 +50,8 @@ public record TransactionStart(
         mode,
         false,
         false,
-        Map.of());
+        Map.of(),
+        false);
   }
 
   /** The treatment of a transaction whose kind keeps conflicting. */

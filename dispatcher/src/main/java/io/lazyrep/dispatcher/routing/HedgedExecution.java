@@ -380,7 +380,8 @@ public final class HedgedExecution implements Attempt.Listener {
             transaction.contention.getMode(),
             transaction.runsAtReadCommitted(),
             transaction.home.isAtHome(),
-            Map.copyOf(transaction.detachedReadVersions));
+            Map.copyOf(transaction.detachedReadVersions),
+            !session.getLocks().getAdvisoryLocks().isEmpty());
     if (!finish && transaction.firstStart == null) {
       cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
     }

@@ -27,6 +27,11 @@ public interface Borrower {
     return false;
   }
 
+  /** Whether its session held an advisory lock when it started. */
+  default boolean hasAdvisoryLocks() {
+    return false;
+  }
+
   /** Releases its backend and joins the {@link LockWaiterQueue}, if it can start again. */
   default boolean trySuspend() {
     return false;

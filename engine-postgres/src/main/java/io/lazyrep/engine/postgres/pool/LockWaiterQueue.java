@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.pool;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,13 +81,21 @@ public final class LockWaiterQueue {
 
   private void suspendWaiters(List<Integer> processIds, long queryNanos) {
     int excessCount = pool.countInteractiveBackends() - suspensionThreshold;
+    List<Borrower> waiters = new ArrayList<>();
     for (int processId : processIds) {
       PooledBackend backend = pool.findBackend(processId);
-      if (excessCount > 0
-          && backend != null
+      if (backend != null
           && backend.ownerChangeNanos - queryNanos < 0
-          && backend.borrower != null
-          && backend.borrower.trySuspend()) {
+          && backend.borrower != null) {
+        waiters.add(backend.borrower);
+      }
+    }
+    // A holder of advisory locks can be in a deadlock, which is found only while it has a backend.
+    List<Borrower> holders = waiters.stream().filter(Borrower::hasAdvisoryLocks).toList();
+    waiters.removeAll(
+        holders.subList(Math.max(0, holders.size() - suspensionThreshold / 2), holders.size()));
+    for (Borrower waiter : waiters) {
+      if (excessCount > 0 && waiter.trySuspend()) {
         excessCount--;
       }
     }

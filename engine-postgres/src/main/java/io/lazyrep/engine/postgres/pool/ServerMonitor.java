@@ -10,9 +10,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Signals backends and detects a dead or paused server, on a superuser's connection. */
 public final class ServerMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerMonitor.class);
+
   /** Dispatchers keep sending transactions to a paused server for up to two of these. */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(25);
 
@@ -25,6 +30,7 @@ public final class ServerMonitor {
 
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
   private long missedProbeCount;
+  private boolean hasBlockerQueryFailed;
 
   public ServerMonitor(
       BackendConnection connection,
@@ -63,9 +69,17 @@ public final class ServerMonitor {
                   WHERE wait_event_type = 'Lock' AND wait_event <> 'extend') AS blockers
             """,
             processIds.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}")))
-        .thenApply(ServerMonitor::readProcessIds)
-        // The callers poll, and a closed connection is reported to the failure handler.
-        .exceptionally(failure -> List.of());
+        .handle(this::readBlockers);
+  }
+
+  /** The callers poll, and a closed connection is reported to the failure handler. */
+  private List<Integer> readBlockers(@Nullable QueryResult result, @Nullable Throwable failure) {
+    if (result == null && !hasBlockerQueryFailed && connection.isOpen()) {
+      LOG.warn(
+          "cannot list the blockers of a lock wait, and will retry: {}", String.valueOf(failure));
+    }
+    hasBlockerQueryFailed = result == null;
+    return result == null ? List.of() : readProcessIds(result);
   }
 
   /**

@@ -724,6 +724,11 @@ public final class PostgresTransaction
   }
 
   @Override
+  public boolean hasAdvisoryLocks() {
+    return start.hasAdvisoryLocks();
+  }
+
+  @Override
   public boolean trySuspend() {
     if (state != State.RUNNING
         || !isRestartable

@@ -111,7 +111,8 @@ final class TestSession {
               TransactionStart.Mode.NORMAL,
               isReadCommitted,
               isAtHome,
-              Map.of());
+              Map.of(),
+              false);
       transaction =
           replica.await(() -> CompletableFuture.completedFuture(replica.engine.begin(start, this)));
     }

@@ -1,0 +1,50 @@
+#!/usr/bin/python3
+"""A session with an advisory lock must stay visible to the deadlock search while it waits for a row.
+
+Class: hang. Promise: a cycle of advisory and row locks gives 40P01 within a few seconds.
+Trigger: with postgres.max_connections = 20, 30 statements wait for a row, and then one whose session has an advisory
+  lock. In the control, only that one waits.
+Expected: pg_blocking_pids keeps reporting a blocker for it, and the cycle ends with 40P01.
+Cause: LockWaiterQueue suspended it, so the search saw it only during its short turns.
+"""
+
+import concurrent.futures
+import time
+
+from guards_support import find_error
+from harness import Cluster, execute, run_reproducer, wait_until
+
+LOCK_QUERY = "TABLE shows FOR UPDATE"
+
+
+def has_uninterrupted_wait(observer, process_id):
+    """Returns whether 20 consecutive listings, which span several turns, show a blocker of `process_id`."""
+    for _ in range(20):
+        if not execute(observer, "SELECT pg_blocking_pids(%s)", [process_id])[0][0]:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1, settings={"postgres.max_connections": 20}) as cluster:
+        cluster.execute("CREATE TABLE shows (id int PRIMARY KEY); INSERT INTO shows VALUES (1)")
+        row_holder, advisory_holder, observer = cluster.connect(), cluster.connect(), cluster.connect()
+        process_id = execute(advisory_holder, "SELECT pg_backend_pid(), pg_advisory_lock(1)")[0][0]
+        execute(row_holder, f"BEGIN ISOLATION LEVEL READ COMMITTED; {LOCK_QUERY}")
+        with concurrent.futures.ThreadPoolExecutor(31) as executor:
+            try:
+                for _ in range(0 if is_control else 30):
+                    executor.submit(find_error, cluster.connect(), LOCK_QUERY)
+                time.sleep(1)
+                waiter = executor.submit(find_error, advisory_holder, LOCK_QUERY)
+                is_visible = wait_until(lambda: waiter.done() or has_uninterrupted_wait(observer, process_id), 30)
+                if waiter.done():
+                    raise RuntimeError(f"the wait for the row ended with {waiter.result()}")
+                error = find_error(row_holder, "SELECT pg_advisory_xact_lock(1)") if is_visible else None
+            finally:
+                row_holder.close()
+    return is_visible and str(error).startswith("40P01"), f"visible: {is_visible}; error of the cycle: {error}"
+
+
+run_reproducer(reproduce)

@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+"""A transaction loses its table lock while it waits for an advisory lock.
+
+Trigger: with dispatcher.deadlock_timeout_ms = 500, a transaction locks a table and then waits for an advisory lock whose
+  holder is idle. A writer of the table runs on another replica. The control raises the timeout to a minute.
+Expected: the writer waits, and the transaction commits.
+Actual: the writer commits, and the transaction gets 40001.
+Cause: no deadlock search sees a commit that waits for a fence, so LockCallHandler.awaitLock releases the fences.
+"""
+
+import concurrent.futures
+
+from harness import Cluster, execute, run_reproducer
+from isolation_support import try_execute
+
+
+def reproduce(launcher, port, is_control):
+    settings = {"dispatcher.deadlock_timeout_ms": 60_000 if is_control else 500}
+    with Cluster(launcher, port, dispatchers=1, settings=settings) as cluster:
+        cluster.execute("CREATE TABLE seats (id int PRIMARY KEY)")
+        holder, waiter, writer = cluster.connect(), cluster.connect(replica=1), cluster.connect(replica=2)
+        execute(holder, "SELECT pg_advisory_lock(1)")
+        execute(waiter, "BEGIN; LOCK TABLE seats; INSERT INTO seats VALUES (1)")
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            result = executor.submit(try_execute, waiter, "SELECT pg_advisory_xact_lock(1); COMMIT")
+            concurrent.futures.wait([executor.submit(try_execute, writer, "INSERT INTO seats VALUES (2)")], timeout=4)
+            holder.close()
+            _, error = result.result(30)
+    return error is None, f"SQLSTATE of the table lock's holder: {error}"
+
+
+run_reproducer(reproduce)
