@@ -40,12 +40,19 @@ RETURNS TABLE (kind "char", relation_id oid) LANGUAGE plpgsql AS $$
 DECLARE
     locked record;
     searched_tables oid[] := '{}';
+    written_tables oid[] := '{}';
+    used_sequences oid[] := '{}';
 BEGIN
     FOR locked IN
         SELECT l.*, (SELECT relkind FROM lazyrep_internal.user_relations WHERE oid = l.relation_id)
         FROM lazyrep_internal.own_locks l
     LOOP
         relation_id := locked.relation_id;
+        IF locked.may_write_rows AND locked.relkind = 'S' THEN
+            used_sequences := used_sequences || relation_id;
+        ELSIF locked.may_write_rows AND locked.relkind IN ('r', 'p') THEN
+            written_tables := written_tables || relation_id;
+        END IF;
         kind := CASE WHEN locked.blocks_writers THEN 'X'
             WHEN locked.relkind IS NULL OR locked.relkind NOT IN ('r', 'p', 'm') THEN NULL
             WHEN locked.blocks_maintenance THEN 'm' WHEN is_writer THEN 'x' END;
@@ -57,6 +64,12 @@ BEGIN
             searched_tables := searched_tables || relation_id;
         END IF;
     END LOOP;
+    -- Formats 1 to 3 have accepted any rule. With DO INSTEAD, only the lock of the sequence shows a draw.
+    IF is_writer AND used_sequences <> '{}' THEN
+        PERFORM lazyrep_internal.check_identity_rule(oid) FROM pg_rewrite
+        WHERE ev_class = ANY (written_tables) AND ev_type = '3' AND ev_enabled <> 'D' AND EXISTS (
+            SELECT FROM lazyrep_internal.list_identity_columns(ev_class) WHERE sequence = ANY (used_sequences));
+    END IF;
     PERFORM lazyrep_set_config('lazyrep_internal.row_lock_search',
         concat(searched_tables, ' ', pg_current_wal_insert_lsn()), true);
     IF searched_tables <> '{}' THEN
