@@ -11,5 +11,9 @@ test is `SessionStateTest.showsItsOwnMessageLevelToDynamicSql`.
 
 A model that retested the fix found that a dynamic `SHOW` still returned `log`. `SHOW` calls no function that could be
 replaced, so the trace now gives it the `0A000` of a static `SHOW`. The test is
-`SessionStateTest.refusesADynamicShowOfTheLoweredMessageLevel`. A routine's `SHOW ALL` still lists the trace's values,
-because a refusal would also fail the readers of its other rows. `apps_routine_shows_wrong_message_level.py` shows that.
+`SessionStateTest.refusesADynamicShowOfTheLoweredMessageLevel`.
+
+A routine's `SHOW ALL` listed the trace's values too. A statement that reaches a static `SHOW ALL`, or an `EXECUTE` of just that
+literal, now runs without the trace, and gets `0A000` only if it also runs dynamic SQL. A computed `SHOW ALL` gets `0A000`, because it
+is known only once the trace reports it. By the code, a trigger's static `SHOW ALL` can still list the trace's values. The tests are
+`apps_routine_shows_wrong_message_level.py` and `SessionStateTest.showAllInRoutineListsMessageLevelOfSessionOrIsRefused`.

@@ -35,7 +35,8 @@ of a statement in the order of their calls, and lists the tables that are querie
 routine as following a read was not built: a routine that locks first would get `40001` whenever it had waited.
 
 **Limit (reasoned).** Within one statement, it misses a read whose table name is computed, code in other languages, and a
-routine that locks only in its second call. Such a job loses the row, as on one server at this level.
+routine that locks only in its second call. Such a job loses the row, as on one server at this level. A model ran one with a
+computed name on a cluster and on a stock PostgreSQL 15: both committed it, and both lost the concurrent row.
 
 ## Cost and tests
 

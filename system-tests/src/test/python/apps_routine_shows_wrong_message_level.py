@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""A routine's SHOW ALL lists `log` for client_min_messages, whatever the session has set.
+"""A routine's SHOW ALL must list the client_min_messages that the session has set.
 
 Class: wrong answer. Promises: S1, C7.
 Trigger: a routine runs EXECUTE 'SHOW ALL'.
-Expected: `warning`, which the session has set. Actual: `log`.
-Cause: trace.sql hides the level of NestedStatementTrace in current_setting and pg_settings, but not in SHOW.
+Expected: `warning`, which the session has set. It was `log`.
+Cause of the bug: trace.sql hides the level of NestedStatementTrace in functions and views, but not in SHOW.
 Control: the dynamic statement reads pg_settings.
 """
 

@@ -39,6 +39,7 @@ public final class CodeIndex {
    * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
    * @param hasConstraintTrigger whether the schema has such a trigger, or it can create one
    * @param observesLocks whether it can run {@code NOWAIT} or {@code SKIP LOCKED}
+   * @param showsAllSettings whether it or a routine that it names has {@code SHOW ALL}
    */
   public record Reach(
       Set<Long> sequenceOids,
@@ -49,6 +50,7 @@ public final class CodeIndex {
       boolean setsNamedConstraints,
       boolean hasConstraintTrigger,
       boolean observesLocks,
+      boolean showsAllSettings,
       LockUse lockUse) {}
 
   /**
@@ -244,6 +246,7 @@ public final class CodeIndex {
     boolean observesLocks =
         search.traits.contains(CodeWords.Trait.OBSERVES_LOCKS)
             || (mayWrite && implicitCode.traits.contains(CodeWords.Trait.OBSERVES_LOCKS));
+    boolean showsAllSettings = search.traits.contains(CodeWords.Trait.SHOWS_ALL_SETTINGS);
     search.traits.addAll(implicitCode.traits);
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
       search.settingNames.addAll(implicitCode.settingNames);
@@ -257,6 +260,7 @@ public final class CodeIndex {
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
         search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER),
         observesLocks,
+        showsAllSettings,
         new LockUse(
             search.traits.contains(CodeWords.Trait.HAS_EXCEPTION_HANDLER),
             search.traits.contains(CodeWords.Trait.OPENS_CURSOR),

@@ -33,6 +33,7 @@ final class CodeWords {
     HAS_EXCEPTION_HANDLER,
     OPENS_CURSOR,
     LOCKS_TABLE,
+    SHOWS_ALL_SETTINGS,
     /** It can define code, or it has more than {@link CodeWords#MAX_TOKEN_COUNT} tokens. */
     HAS_UNINDEXED_CODE
   }
@@ -122,7 +123,14 @@ final class CodeWords {
       names.add(token.value());
       switch (token.value()) {
         case "execute" ->
-            addTrait(Trait.HAS_DYNAMIC_SQL, !next.equals("function") && !next.equals("procedure"));
+            addTrait(
+                ShowAll.isExecutedAt(tokens, index)
+                    ? Trait.SHOWS_ALL_SETTINGS
+                    : Trait.HAS_DYNAMIC_SQL,
+                !next.equals("function") && !next.equals("procedure"));
+        // In a string, the words can be data. The trace reports them if they run.
+        case "show" ->
+            addTrait(Trait.SHOWS_ALL_SETTINGS, depth == 0 && ShowAll.startsAt(tokens, index));
         case "insert", "update", "delete", "merge", "copy" -> traits.add(Trait.HAS_DML);
         case "query_to_xml", "table_to_xml" -> traits.add(Trait.HAS_DYNAMIC_SQL);
         case "pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data" ->

@@ -223,7 +223,11 @@ public final class SessionEffects {
       addFlag(Flag.AFFECTS_PARSING, DEFINITION_WORDS.contains(word));
       addFlag(Flag.HAS_EXCEPTION_HANDLER, word.equals("when") && previous.equals("exception"));
       addFlag(Flag.MAY_PREPARE, word.equals("prepare"));
-      addFlag(Flag.HAS_DYNAMIC_SQL, word.equals("execute") && !isStaticExecute(tokens, index));
+      addFlag(
+          Flag.HAS_DYNAMIC_SQL,
+          word.equals("execute")
+              && !isStaticExecute(tokens, index)
+              && !ShowAll.isExecutedAt(tokens, index));
     } else if (word.equals("into")) {
       // SELECT INTO creates a table.
       addFlag(Flag.AFFECTS_PARSING, !previous.equals("insert") && !previous.equals("merge"));

@@ -2,10 +2,12 @@ package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.RoutineFacts;
 import io.lazyrep.engine.postgres.analysis.RoutineRefusals;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
+import io.lazyrep.engine.postgres.analysis.ShowAll;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.analysis.TokenLimit;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
@@ -81,8 +83,11 @@ final class NestedStatementTrace {
 
   /**
    * Must precede each statement, so that no savepoint or {@code SHOW} sees the trace's settings.
+   *
+   * @param reach null unless the statement is opaque
    */
-  void beforeStatement(StatementProfile profile, Operation operation, boolean isOpaque) {
+  void beforeStatement(
+      StatementProfile profile, Operation operation, CodeIndex.@Nullable Reach reach) {
     if (routines == null) {
       return;
     }
@@ -95,7 +100,7 @@ final class NestedStatementTrace {
     boolean runsCode =
         profile.kind() == StatementKind.SET
             ? profile.settingChange() == null
-            : isOpaque && profile.kind() != StatementKind.MAINTENANCE && profile.canRunCode();
+            : reach != null && profile.kind() != StatementKind.MAINTENANCE && profile.canRunCode();
     // A definition does not run its body.
     SessionEffects effects =
         profile.kind() == StatementKind.DDL ? SessionEffects.NONE : profile.effects();
@@ -103,6 +108,7 @@ final class NestedStatementTrace {
       stop();
     } else if (effects.readsMessageLevel()
         || (profile.kind() == StatementKind.QUERY && effects.namesMessageLevel())
+        || (reach != null && reach.showsAllSettings())
         || bindsMessageLevel(operation)) {
       // It must read the client's own value.
       stop();
@@ -261,7 +267,8 @@ final class NestedStatementTrace {
     return minSeverityIndex > 0
         && startsWith(statement, "show")
         && statement.size() == 2
-        && statement.get(1).value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL);
+        && (ShowAll.startsAt(statement, 0)
+            || statement.get(1).value().equalsIgnoreCase(SettingChange.MESSAGE_LEVEL));
   }
 
   private static boolean startsWith(List<Token> statement, String keyword) {

@@ -306,7 +306,7 @@ public final class OperationWriter {
           .getReachableCode()
           .beforeStatement(profile, operation, reach, createHiddenHandler(index));
     }
-    effects.getTrace().beforeStatement(profile, operation, facts.isOpaque());
+    effects.getTrace().beforeStatement(profile, operation, reach);
     if (profile.kind() == StatementKind.COPY_IN) {
       // COPY FREEZE fails while any other portal is open.
       connection.writeClose('P', BackendConnection.INTERNAL_PORTAL, createHiddenHandler(index));

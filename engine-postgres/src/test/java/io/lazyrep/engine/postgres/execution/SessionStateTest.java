@@ -212,6 +212,29 @@ class SessionStateTest extends SharedReplica {
   }
 
   @Test
+  void showAllInRoutineListsMessageLevelOfSessionOrIsRefused() {
+    String function =
+        "CREATE FUNCTION %s RETURNS TABLE (name text, value text, description text)"
+            + " LANGUAGE plpgsql AS $$ BEGIN %s; END $$";
+    session.query(
+        function.formatted("list_static()", "RETURN QUERY SHOW ALL"),
+        function.formatted("list_literal()", "RETURN QUERY EXECUTE 'SHOW ALL'"),
+        function.formatted("list_computed(word text)", "RETURN QUERY EXECUTE 'SHOW ' || word"),
+        function.formatted("list_extended()", "EXECUTE 'SHOW ALL' || '; NOTIFY lost'"),
+        function.formatted("list_mixed()", "EXECUTE 'SHOW ALL'; EXECUTE 'NOTIFY ' || 'lost'"));
+    session.query("SET client_min_messages = warning");
+    String query = "SELECT value FROM %s WHERE name ~ '^client_min'";
+    for (String call : List.of("list_static()", "list_literal()")) {
+      assertThat(session.query(query.formatted(call))).as(call).containsExactly("warning");
+    }
+    for (String call : List.of("list_computed('ALL')", "list_extended()", "list_mixed()")) {
+      assertThat(session.run(query.formatted(call)).getSqlState()).as(call).isEqualTo("0A000");
+    }
+    session.query(
+        "DROP FUNCTION list_static, list_literal, list_computed, list_extended, list_mixed");
+  }
+
+  @Test
   void showsItsOwnMessageLevelToDynamicSql() {
     session.query(
         "CREATE TABLE audited AS SELECT 'client_min_' || 'messages' AS name",
