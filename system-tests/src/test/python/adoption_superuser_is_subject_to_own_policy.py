@@ -20,7 +20,11 @@ CREATE VIEW order_count AS SELECT count(*) FROM orders;
 CREATE ROLE auditor BYPASSRLS;
 CREATE ROLE lazyrep SUPERUSER NOBYPASSRLS;
 CREATE ROLE clerk;
-GRANT SELECT ON orders TO auditor, clerk"""
+GRANT SELECT ON orders TO auditor, clerk;
+CREATE VIEW audit_count AS SELECT count(*) FROM orders;
+CREATE FUNCTION count_orders() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM orders);
+ALTER VIEW audit_count OWNER TO auditor;
+ALTER FUNCTION count_orders OWNER TO auditor"""
 QUERY = "SET ROLE {}; SELECT count(*) FROM orders"
 
 
@@ -35,6 +39,9 @@ def reproduce(launcher, port, is_control):
         [(row_count,)] = cluster.execute("TABLE order_count")
         if row_count != 2:
             return False, f"the imported view counts {row_count} of 2 rows"
+        rows = cluster.execute("SELECT (TABLE audit_count), count_orders()")
+        if rows != [(2, 2)]:
+            return False, f"the view and the routine of auditor count {rows} rows, expected [(2, 2)]"
         counts = [cluster.execute(QUERY.format(role))[0][0] for role in ("auditor", "lazyrep", "clerk")]
         return counts == [2, 2, 1], f"auditor, lazyrep and clerk count {counts} rows, expected [2, 2, 1]"
 
