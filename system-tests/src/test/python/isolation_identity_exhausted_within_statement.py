@@ -5,8 +5,7 @@ Promise: setval affects all later transactions, and survives a rollback.
 Trigger: 8 of 10 values are drawn, and a transaction calls setval(1) and rolls back. Another replica then inserts 5 rows.
   In the control, that transaction commits.
 Expected: the ids 1 to 5.
-Actual: 2200H.
-Cause: align_exhausted_storage (identity.sql) moves a replica's storage only if it is exhausted before the statement.
+The bug: 2200H, because a replica's storage followed the counter only if it was exhausted before the statement.
 """
 
 from harness import Cluster, execute, run_reproducer

@@ -347,6 +347,29 @@ class SequenceValuesTest {
   }
 
   @Test
+  void continuesAnIdentityWhoseStorageAStatementExhausts() throws SQLException {
+    connect(EngineKind.POSTGRES);
+    List<String> inserts =
+        List.of(
+            "INSERT INTO %s (n) VALUES (1), (2), (3), (4), (5) RETURNING id",
+            "WITH added AS (INSERT INTO %s (n) SELECT generate_series(1, 5) RETURNING id) TABLE added");
+    for (int index = 0; index < inserts.size(); index++) {
+      String table = "nearly_full_" + index;
+      execute(
+          first,
+          "CREATE TABLE " + table + " (id int GENERATED ALWAYS AS IDENTITY (MAXVALUE 10), n int)");
+      execute(first, "INSERT INTO " + table + " (n) SELECT generate_series(1, 8)");
+      execute(second, "BEGIN; SELECT setval('" + table + "_id_seq', 1, false); ROLLBACK");
+      // It waits until the replica has applied every commit.
+      execute(first, "DO 'BEGIN END'");
+      String insert = inserts.get(index).formatted(table);
+      assertThat(Sql.queryColumn(first, insert)).containsExactly("1", "2", "3", "4", "5");
+      assertThat(Sql.queryColumn(first, insert)).containsExactly("6", "7", "8", "9", "10");
+      assertFails(first, insert, "2200H");
+    }
+  }
+
+  @Test
   void showsTheIdentityOfATemporaryTableInLastval() throws SQLException {
     connect(EngineKind.POSTGRES);
     execute(first, "CREATE SEQUENCE previous START 900");

@@ -224,6 +224,19 @@ BEGIN
   END IF;
 END $$;
 
+-- Follows the exchange of a row's native value, which can have been the last one. The first check reads no
+-- storage, because resolve_identity would take that for a draw.
+CREATE OR REPLACE FUNCTION lazyrep_internal.align_storage_after_row(sequence regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence AND NOT seqcycle
+    AND lazyrep_currval(sequence)::numeric + seqincrement NOT BETWEEN seqmin AND seqmax)
+  THEN
+    PERFORM lazyrep_internal.align_exhausted_storage(sequence);
+    PERFORM lazyrep_internal.skip_native_value(sequence);
+  END IF;
+END $$;
+
 -- A statement inherits the pending draws of its callers.
 CREATE OR REPLACE FUNCTION lazyrep_internal.begin_identity_statement(sequence regclass, depth int)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -364,6 +377,7 @@ BEGIN
     END IF;
     NEW := (SELECT jsonb_populate_record(
       NEW, jsonb_build_object(convert_from(decode(plan[2], 'hex'), 'UTF8'), value)));
+    PERFORM lazyrep_internal.align_storage_after_row(plan[1]::oid);
     RETURN NEW;
   END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;
@@ -389,6 +403,7 @@ BEGIN
       value := lazyrep_internal.fit_partition(TG_RELID, NEW, target.column_name, target.sequence, value);
     END IF;
     NEW := (SELECT jsonb_populate_record(NEW, jsonb_build_object(target.column_name, value)));
+    PERFORM lazyrep_internal.align_storage_after_row(target.sequence);
   END LOOP;
   RETURN NEW;
 END $$;
@@ -455,5 +470,6 @@ REVOKE ALL ON FUNCTION
   lazyrep_internal.store_identity_state, lazyrep_internal.exchange_value,
   lazyrep_internal.assign_pending_identities, lazyrep_internal.skip_native_value,
   lazyrep_internal.begin_identity_statement(regclass, int), lazyrep_internal.resolve_identity,
-  lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key, lazyrep_internal.align_exhausted_storage
+  lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key, lazyrep_internal.align_exhausted_storage,
+  lazyrep_internal.align_storage_after_row
 FROM PUBLIC;
