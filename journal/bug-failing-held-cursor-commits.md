@@ -18,6 +18,12 @@ query's text has another snapshot and no parameters.
 A third design was tried on plain PostgreSQL 15 only. A scrollable cursor over a materialized CTE would run the query
 once, before the submission. But `WHERE CURRENT OF` then fails, and `FOR UPDATE` is wrongly accepted.
 
+A fourth was also tried only on plain PostgreSQL 15. The agent would send `COMMIT` before the submission, with a held cursor of
+its own whose query queues a deferred trigger. That trigger fires after all cursors have run, once each, and not at all if one
+fails, so it could wait for the verdict and store the position. But the transaction must then stay writable, and
+`SET TRANSACTION READ ONLY` is what keeps a cursor's query from changing roles or sending notifications outside the writeset.
+It was not built, because a gap in a replacement for that guard would make replicas differ.
+
 **A stopped replica.** The same model found that such a lock call stopped the replica's applier: the dispatcher
 aborted the attempt without an answer, the agent ignored an abort during a commit, and the backend waited forever. An
 abort or a failed call now cancels the backend's commit, and the applier then applies the writeset itself.
