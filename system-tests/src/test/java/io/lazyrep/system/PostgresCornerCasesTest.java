@@ -73,6 +73,27 @@ class PostgresCornerCasesTest {
   }
 
   @Test
+  void ddlAfterAConcurrentRewriteGetsARetryableError() throws SQLException {
+    execute(first, "CREATE TABLE rewritten (id int); CREATE INDEX rewritten_id ON rewritten (id)");
+    try (Connection administrator = connectTo("replica-1")) {
+      for (String statement :
+          List.of(
+              "TRUNCATE rewritten",
+              "ALTER TABLE rewritten ADD draw float DEFAULT random()",
+              "GRANT SELECT ON rewritten TO PUBLIC",
+              "DROP INDEX rewritten_id",
+              "DROP TABLE rewritten")) {
+        // The call of now() keeps the transaction from moving to a newer snapshot.
+        execute(first, "BEGIN; SELECT now()");
+        execute(administrator, "VACUUM FULL rewritten");
+        assertFails(first, statement + "; COMMIT", "40001");
+        execute(first, "ROLLBACK");
+        execute(first, statement);
+      }
+    }
+  }
+
+  @Test
   void logsTheIndexThatClusterNames() throws SQLException {
     execute(
         first,

@@ -135,6 +135,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.capture_truncate() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM lazyrep_internal.require_agent_session();
+    PERFORM lazyrep_internal.check_relation_versions(ARRAY[TG_RELID]);
     INSERT INTO lazyrep_internal.events (kind, relation_id, first_value)
     VALUES ('T', TG_RELID, lazyrep_internal.encode_fields(md5(current_query())));
     -- The event supersedes the earlier ones of the table, which include the writes of the client's

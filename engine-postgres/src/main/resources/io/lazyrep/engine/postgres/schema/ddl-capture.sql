@@ -259,6 +259,7 @@ BEGIN
         PERFORM lazyrep_internal.record_granted_relations(source);
     END IF;
     relation_ids := lazyrep_internal.list_changed_relations(TG_TAG);
+    PERFORM lazyrep_internal.check_relation_versions(relation_ids);
     PERFORM lazyrep_internal.check_definitions(TG_TAG, relation_ids);
     IF source ~* 'lazyrep_pending_' THEN
         PERFORM lazyrep_internal.check_index_names(relation_ids);

@@ -17,6 +17,22 @@ RETURN CASE WHEN age(row_xmin) > 0 THEN false
             (row_xmin::text::bigint - lazyrep_internal.find_local_transaction_id()) << 32 >> 32)
         ) = 'in progress', false) END;
 
+-- DDL changes the newest catalog row of a relation. If another transaction has written that row after the
+-- snapshot, as REINDEX and GRANT do, the snapshot still shows the older row. Capture would then read two
+-- rows, or that of a dropped relation.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_relation_versions(relation_ids oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    relation_id regclass := (
+        SELECT oid FROM lazyrep_internal.user_relations WHERE oid = ANY (relation_ids)
+        GROUP BY oid HAVING count(*) > 1 OR pg_describe_object('pg_class'::regclass, oid, 0) IS NULL LIMIT 1);
+BEGIN
+    IF relation_id IS NOT NULL THEN
+        RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE =
+            format('could not serialize access due to a concurrent change of relation %s', relation_id);
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_called_functions(expression pg_node_tree)
 RETURNS SETOF oid LANGUAGE sql IMMUTABLE AS $$
     SELECT match[1]::oid FROM regexp_matches(expression::text, ':(?:op)?funcid (\d+)', 'g') match

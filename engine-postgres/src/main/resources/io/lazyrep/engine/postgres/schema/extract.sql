@@ -84,6 +84,12 @@ BEGIN
     IF is_writer THEN
         PERFORM lazyrep_internal.capture_shared_objects();
         IF lazyrep_internal.may_have_written('pg_class') THEN
+            -- GRANT locks nothing, and lists its relations only if they are named.
+            PERFORM lazyrep_internal.check_relation_versions(ARRAY(
+                SELECT l.relation_id FROM lazyrep_internal.own_locks l
+                UNION SELECT e.relation_id FROM lazyrep_internal.own_events e WHERE e.kind = 'g'
+                UNION SELECT oid FROM pg_class WHERE oid >= 16384 AND lazyrep_internal.is_own_row(xmin)
+                    AND EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind = 'G')));
             PERFORM lazyrep_internal.capture_private_sequences();
         END IF;
         has_ddl := EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('[', 'Q'));
