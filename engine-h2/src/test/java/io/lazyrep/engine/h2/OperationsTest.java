@@ -60,6 +60,54 @@ class OperationsTest extends EngineTest {
   }
 
   @Test
+  void acceptsATypedParameterAsLimitOrOffset() {
+    assertThat(runWithParameter("SELECT id FROM t ORDER BY id LIMIT $1", 23, "1"))
+        .isEqualTo("<2> | 1 | SELECT 1");
+    assertThat(runWithParameter("SELECT id FROM t ORDER BY id OFFSET $1 + 0", 21, "1"))
+        .isEqualTo("<2> | 2 | SELECT 1");
+    assertThat(runWithParameter("SELECT id FROM t LIMIT $1", 701, "1")).isEqualTo("refused");
+    assertThat(runWithParameter("SELECT id FROM t LIMIT $1", 25, "1")).isEqualTo("ERROR 42804");
+  }
+
+  @Test
+  void usesAParameterAsSeparator() {
+    String query = "SELECT string_agg(id::text, %s ORDER BY id) FROM t";
+    for (String separator : List.of("$1", "$1::text", "CAST($1 AS varchar)")) {
+      for (int oid : List.of(0, 25, 1043)) {
+        assertThat(runWithParameter(query.formatted(separator), oid, "+")).contains("| 1+2 |");
+        assertThat(runWithParameter(query.formatted(separator), oid, "-")).contains("| 1-2 |");
+      }
+    }
+    assertThat(runWithParameter(query.formatted("' ' || $1"), 25, "+")).isEqualTo("refused");
+    assertThat(database.execute(query.formatted("(SELECT max(id)::text FROM t)")))
+        .isEqualTo("refused");
+    assertThat(database.execute(query.formatted("'+' || '-'"))).contains("| 1+-2 |");
+  }
+
+  @Test
+  void refusesAPatternThatEndsWithItsEscapeCharacter() {
+    for (String source :
+        List.of(
+            "(SELECT id::text AS name FROM t) s WHERE name LIKE $1%s",
+            "(SELECT id FROM t WHERE id::text LIKE $1%s) s")) {
+      for (String escape : List.of("\\", "!")) {
+        String query =
+            "SELECT count(*) FROM " + source.formatted(escape.equals("!") ? " ESCAPE '!'" : "");
+        assertThat(runWithParameter(query, 25, "1" + escape)).as(query).endsWith("refused");
+        assertThat(runWithParameter(query, 25, "1" + escape + escape)).as(query).contains("| 0 |");
+        assertThat(runWithParameter(query, 25, "1%")).as(query).contains("| 1 |");
+      }
+    }
+  }
+
+  private String runWithParameter(String sql, int oid, String value) {
+    return run(
+        bind(
+            new Statement(sql, List.of(oid)), false, false, value.getBytes(StandardCharsets.UTF_8)),
+        new Operation.Execute("", 0));
+  }
+
+  @Test
   void suspendsAPortalAtItsRowLimit() {
     TestEngine.Client client = database.begin(false);
     List<Operation> first =

@@ -177,12 +177,11 @@ final class ClauseRules {
     SideEffectRule.checkQuery(query);
     for (Expression count : new Expression[] {query.getFetch(), query.getOffset()}) {
       if (count != null) {
+        // H2 does not optimize these expressions, which gives an operation its type.
+        Operand operand = Operand.createDetached(count.optimize(query.getSession()));
         types.requireCategory(
-            Operand.createDetached(count),
-            TypeInfo.TYPE_BIGINT,
-            TypeResolver.DATATYPE_MISMATCH,
-            "LIMIT or OFFSET");
-        if (Conversions.isFloat(count.getType().getValueType())) {
+            operand, TypeInfo.TYPE_BIGINT, TypeResolver.DATATYPE_MISMATCH, "LIMIT or OFFSET");
+        if (Conversions.isFloat(operand.getValueType())) {
           throw Refusals.create("a floating-point LIMIT or OFFSET", "Cast it to bigint.");
         }
       }

@@ -408,6 +408,12 @@ public final class ExpressionTranslator {
       String argument = translate(cursor.readGroup());
       String call = "(" + argument + ")" + translateAggregateClauses(cursor);
       return "(sum%s / CAST(count%s AS %s))".formatted(call, call, PgType.NUMERIC.getH2Name());
+    } else if (name.equals("string_agg")) {
+      DialectCursor arguments = new DialectCursor(cursor.readGroup());
+      String value = translate(arguments.readUntil(","));
+      arguments.expect(",");
+      String separator = translateSeparator(arguments.readUntil("order"));
+      return "string_agg(%s, %s %s)".formatted(value, separator, translate(arguments.readUntil()));
     } else if (name.equals("generate_series")) {
       // As the only item of a SELECT without FROM, it is the same as a scan of the series.
       boolean isSelectItem = cursor.peek(-2).isWord("select");
@@ -436,6 +442,33 @@ public final class ExpressionTranslator {
       return SqlFunctions.getH2Name(canonicalName);
     }
     return null;
+  }
+
+  /** H2 evaluates a separator while it parses, unless that is a parameter without a cast. */
+  private String translateSeparator(List<Token> tokens) {
+    String sql = translate(tokens);
+    List<Token> operands =
+        tokens.stream()
+            .filter(token -> Stream.of("(", ")", "::").noneMatch(token::isSymbol))
+            .filter(token -> Stream.of("cast", "as", "text", "varchar").noneMatch(token::isWord))
+            .toList();
+    if (operands.size() == 1 && operands.get(0).type() == Token.Type.PARAMETER) {
+      int number = Integer.parseInt(operands.get(0).value().substring(1));
+      PgType type = findDeclaredType(number - 1);
+      if (type == null || type == PgType.TEXT || type == PgType.VARCHAR) {
+        return "?" + number;
+      }
+    }
+    if (!operands.stream()
+        .allMatch(
+            token ->
+                token.type() == Token.Type.STRING
+                    || token.type() == Token.Type.NUMBER
+                    || token.type() == Token.Type.SYMBOL
+                    || token.isWord("null"))) {
+      throw Refusals.create("a separator of string_agg() that is no literal or text parameter");
+    }
+    return sql;
   }
 
   private String translateAggregateClauses(DialectCursor cursor) {

@@ -131,8 +131,9 @@ final class OperatorRules {
       }
       operands.forEach(OperatorRules::checkTextForm);
       operands.forEach(TypeResolver::checkNotPadded);
-    } else if (node instanceof CompareLike like) {
-      resolveLike(like, operands);
+    } else if (node instanceof CompareLike) {
+      operands.forEach(operand -> requireString(operand, "LIKE"));
+      LikeRule.checkOperands(operands, isReplaceable, parameterCheckListener);
     } else if (node instanceof TrimFunction || node instanceof StringFunction) {
       if (node instanceof StringFunction && operands.size() != 3) {
         throw new SqlErrorException(UNDEFINED, getName(node) + " takes three arguments");
@@ -418,58 +419,6 @@ final class OperatorRules {
           "string operations on type " + TypeCategory.formatType(operand.getType()),
           "Cast the operand to text.");
     }
-  }
-
-  /**
-   * In H2, an underscore matches one UTF-16 code unit. Other patterns keep their use of indexes.
-   */
-  private void resolveLike(CompareLike like, List<Operand> operands) {
-    operands.forEach(operand -> requireString(operand, "LIKE"));
-    Expression pattern = operands.get(1).getExpression();
-    if (!(pattern.isConstant()
-        && String.valueOf(pattern.getValue(null).getString()).matches("[^_ \\\\]*%"))) {
-      TypeResolver.checkNotPadded(operands.get(0));
-    }
-    if (pattern.isConstant()
-        && operands.size() == 2
-        && String.valueOf(pattern.getValue(null).getString()).replace("\\\\", "").endsWith("\\")) {
-      throw Refusals.create("a LIKE pattern that ends with the escape character");
-    } else if (!isReplaceable) {
-      checkNestedLike(pattern instanceof CastSpecification ? pattern.getSubexpression(0) : pattern);
-    } else if (!pattern.isConstant() || hasUnderscore(pattern.getValue(null))) {
-      Operand text = operands.get(0);
-      text.setExpression(
-          new CheckedValue(
-              text.getExpression(),
-              (value, session) -> {
-                String string = value.getString();
-                if (string.codePointCount(0, string.length()) != string.length()
-                    && hasUnderscore(like.getSubexpression(1).getValue(session))) {
-                  throw Refusals.create("the LIKE wildcard _ on characters above U+FFFF");
-                }
-              }));
-    }
-  }
-
-  /** The matched text cannot be checked here, so the pattern must have no underscore wildcard. */
-  private void checkNestedLike(Expression pattern) {
-    if (pattern instanceof Parameter parameter) {
-      parameterCheckListener.accept(() -> checkNestedPattern(parameter.getParamValue()));
-    } else if (pattern instanceof ValueExpression) {
-      checkNestedPattern(pattern.getValue(null));
-    } else {
-      throw TypeResolver.createNestedRefusal("LIKE with a computed pattern");
-    }
-  }
-
-  private static void checkNestedPattern(Value pattern) {
-    if (hasUnderscore(pattern)) {
-      throw TypeResolver.createNestedRefusal("a LIKE pattern with _");
-    }
-  }
-
-  private static boolean hasUnderscore(Value pattern) {
-    return String.valueOf(pattern.getString()).contains("_");
   }
 
   private void resolveMathFunction(String name, List<Operand> operands) {
