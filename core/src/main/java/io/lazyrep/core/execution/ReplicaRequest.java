@@ -99,6 +99,9 @@ public sealed interface ReplicaRequest {
   /** From its next Run on, an open attempt behaves as if it had started at home. No reply. */
   record KeepLocks(long attemptId) implements ReplicaRequest {}
 
+  /** Ends an attempt's wait for admission at home, if the engine has a connection. No reply. */
+  record Admit(long attemptId) implements ReplicaRequest {}
+
   /** Discards the state of a pinned session. */
   record CloseSession(SessionId session) implements ReplicaRequest {}
 

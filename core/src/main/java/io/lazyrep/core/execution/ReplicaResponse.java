@@ -69,10 +69,12 @@ public sealed interface ReplicaResponse {
   record Offer(long attemptId, long byteCount) implements ReplicaResponse {}
 
   /**
-   * Repeated while the attempt's first Run waits behind lock holders outside the engine. The
-   * dispatcher must enforce the session's timeouts.
+   * Repeated while the attempt's first Run waits outside the engine. The dispatcher must enforce
+   * the session's timeouts.
+   *
+   * @param awaitsLock false if it waits for admission, and so may conflict with no lock
    */
-  record Queued(long attemptId) implements ReplicaResponse {}
+  record Queued(long attemptId, boolean awaitsLock) implements ReplicaResponse {}
 
   /** The running statement waits for a LockResult. */
   record LockCalled(long attemptId, LockCall call) implements ReplicaResponse {}

@@ -24,7 +24,7 @@ public final class Attempt {
     void onLockCall(Attempt attempt, LockCall call);
 
     /** See {@code ReplicaResponse.Queued}. */
-    default void onQueued() {}
+    default void onQueued(Attempt attempt, boolean awaitsLock) {}
 
     /** Also reports the loss of the link, as an abort with 40001. */
     void onDone(Attempt attempt, byte[] messages, Completion completion);
@@ -190,6 +190,10 @@ public final class Attempt {
     return cause;
   }
 
+  public void requestAdmission() {
+    sendIfOpen(new ReplicaRequest.Admit(id));
+  }
+
   public void abortBlockers() {
     sendIfOpen(new ReplicaRequest.AbortBlockers(id));
   }
@@ -315,9 +319,10 @@ public final class Attempt {
     takeOfferedMemory().cancel();
   }
 
-  void deliverQueued() {
-    if (listener != null) {
-      guard.execute(listener::onQueued);
+  void deliverQueued(boolean awaitsLock) {
+    Listener receiver = listener;
+    if (receiver != null) {
+      guard.execute(() -> receiver.onQueued(this, awaitsLock));
     }
   }
 

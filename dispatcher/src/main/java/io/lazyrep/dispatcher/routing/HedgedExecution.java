@@ -227,8 +227,8 @@ public final class HedgedExecution implements Attempt.Listener {
   }
 
   @Override
-  public void onQueued() {
-    listener.onQueued();
+  public void onQueued(Attempt attempt, boolean awaitsLock) {
+    listener.onQueued(attempt, awaitsLock);
   }
 
   @Override

@@ -340,7 +340,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     } else if (message instanceof ReplicaResponse.Queued queued) {
       Attempt attempt = attempts.get(queued.attemptId());
       if (attempt != null) {
-        attempt.deliverQueued();
+        attempt.deliverQueued(queued.awaitsLock());
       }
     } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
       completeLookup(analyzed.requestId(), message);

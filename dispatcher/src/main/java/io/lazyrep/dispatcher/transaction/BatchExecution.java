@@ -584,8 +584,8 @@ public final class BatchExecution
   }
 
   @Override
-  public void onQueued() {
-    preconditions.limitQueueWait();
+  public void onQueued(Attempt source, boolean awaitsLock) {
+    preconditions.limitQueueWait(source, awaitsLock);
   }
 
   @Override

@@ -64,6 +64,11 @@ final class Preconditions {
   private long timeoutNanos;
   private boolean hasEarlyBarrier;
 
+  /** The last attempt that has waited for a lock without a backend, and since when. */
+  private @Nullable Attempt suspendedAttempt;
+
+  private long suspensionNanos;
+
   /** {@code queueHook} precedes the barrier, and returns true if it has taken the batch over. */
   Preconditions(
       ClusterAccess cluster,
@@ -292,14 +297,25 @@ final class Preconditions {
   }
 
   /** Applies the session's timeouts to a wait on the replica that no backend sees. */
-  void limitQueueWait() {
-    WaitLimit limit = LockLimits.create(session, session.getTimeoutSettings(), arrivalNanos);
-    if (limit != null && limit.hasExpired(cluster.getNanoTime())) {
+  void limitQueueWait(Attempt attempt, boolean awaitsLock) {
+    long nowNanos = cluster.getNanoTime();
+    TimeoutSettings timeouts = session.getTimeoutSettings();
+    if (awaitsLock && attempt != suspendedAttempt) {
+      suspendedAttempt = attempt;
+      suspensionNanos = nowNanos;
+    }
+    WaitLimit lockLimit =
+        LockLimits.findLockLimit(timeouts, awaitsLock ? suspensionNanos : arrivalNanos);
+    WaitLimit executionLimit = LockLimits.findExecutionLimit(session, timeouts, arrivalNanos);
+    WaitLimit limit = WaitLimit.findEarlier(awaitsLock ? lockLimit : null, executionLimit);
+    if (limit != null && limit.hasExpired(nowNanos)) {
       errorCallback.accept(limit.error());
       return;
     }
-    WaitLimit executionLimit =
-        LockLimits.findExecutionLimit(session, session.getTimeoutSettings(), arrivalNanos);
+    if (lockLimit != null && lockLimit.hasExpired(nowNanos)) {
+      // Only the backend can tell whether the batch would wait for a lock.
+      attempt.requestAdmission();
+    }
     if (executionLimit != null && !transaction.hasStarted() && batch.findOnlyExecution() != null) {
       // The timers of the backend will start late.
       timeoutNanos = executionLimit.deadlineNanos();

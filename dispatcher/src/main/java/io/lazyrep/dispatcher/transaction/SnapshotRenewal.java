@@ -222,8 +222,8 @@ final class SnapshotRenewal implements Attempt.Listener {
   }
 
   @Override
-  public void onQueued() {
-    preconditions.limitQueueWait();
+  public void onQueued(Attempt source, boolean awaitsLock) {
+    preconditions.limitQueueWait(source, awaitsLock);
   }
 
   @Override

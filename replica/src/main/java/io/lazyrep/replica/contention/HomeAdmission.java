@@ -59,6 +59,13 @@ public final class HomeAdmission {
       admitWaiters();
     }
 
+    /** Ignores the order and the limit, but neither a pause nor a full engine. */
+    public void admitOutOfOrder() {
+      if (isWaiting() && !isPaused && hasConnection()) {
+        admit(this);
+      }
+    }
+
     public boolean isWaiting() {
       return waiting.contains(this);
     }
@@ -96,16 +103,19 @@ public final class HomeAdmission {
     }
     isAdmitting = true;
     while (!waiting.isEmpty() && admitted.size() < limit && hasConnection()) {
-      Ticket ticket = waiting.iterator().next();
-      waiting.remove(ticket);
-      admitted.add(ticket);
-      ticket.task.run();
+      admit(waiting.iterator().next());
     }
     isAdmitting = false;
     if (!waiting.isEmpty() && !isTickScheduled) {
       isTickScheduled = true;
       scheduler.schedule(TICK, this::adjustLimit);
     }
+  }
+
+  private void admit(Ticket ticket) {
+    waiting.remove(ticket);
+    admitted.add(ticket);
+    ticket.task.run();
   }
 
   private boolean hasConnection() {

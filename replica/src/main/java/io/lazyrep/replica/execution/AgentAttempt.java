@@ -120,9 +120,15 @@ final class AgentAttempt implements TransactionListener {
             ? awaitsAdmission() && !agent.getHomeAdmission().isPaused()
             : transaction.isSuspended();
     if (isQueued && wasQueued) {
-      sendResponse(new ReplicaResponse.Queued(id));
+      sendResponse(new ReplicaResponse.Queued(id, transaction != null));
     }
     wasQueued = isQueued;
+  }
+
+  void admit() {
+    if (ticket != null) {
+      ticket.admitOutOfOrder();
+    }
   }
 
   /** Whether it can hold locks that a change of the home would void. */

@@ -81,6 +81,8 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
       withAttempt(abort.attemptId(), AgentAttempt::abort);
     } else if (message instanceof ReplicaRequest.RollBack rollBack) {
       onRollBack(rollBack);
+    } else if (message instanceof ReplicaRequest.Admit admit) {
+      withAttempt(admit.attemptId(), AgentAttempt::admit);
     } else if (message instanceof ReplicaRequest.KeepLocks keep) {
       withAttempt(keep.attemptId(), AgentAttempt::keepLocks);
     } else if (message instanceof ReplicaRequest.SubmitPreview submit) {

@@ -58,6 +58,19 @@ class HomeAdmissionTest {
   }
 
   @Test
+  void admitsOutOfOrderOnceAndOnlyWithAConnection() {
+    requestTickets(true);
+    HomeAdmission.Ticket last = tickets.get(CLIENT_COUNT - 1);
+    isEngineFull = true;
+    last.admitOutOfOrder();
+    assertThat(last.isWaiting()).isTrue();
+    isEngineFull = false;
+    last.admitOutOfOrder();
+    last.admitOutOfOrder();
+    assertThat(openIndexes).hasSize(HomeAdmission.MIN_LIMIT + 1).endsWith(CLIENT_COUNT - 1);
+  }
+
+  @Test
   void aHandoverPausesAdmissionOnlyBrieflyUntilNoTransactionIsOpen() {
     HomeHandover handover = new HomeHandover(admission);
     handover.update(Set.of("holder"));
