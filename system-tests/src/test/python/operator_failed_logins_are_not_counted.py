@@ -3,7 +3,7 @@
 
 Class: other broken promise. Promise: O10.
 Trigger: the only replica is stopped, so each new connection gets 57P03.
-Cause: only the errors of established sessions are counted.
+Cause: only the errors of established sessions were counted.
 Control: an established session gets the errors.
 """
 
