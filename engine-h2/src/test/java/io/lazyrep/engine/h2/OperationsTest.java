@@ -187,6 +187,28 @@ class OperationsTest extends EngineTest {
     }
   }
 
+  @Test
+  void refusesAListInWhichPostgresComparesTextAsChar() {
+    database.executeSuccessfully(
+        "CREATE TABLE u (c char(3) PRIMARY KEY); INSERT INTO u VALUES ('a')");
+    String query = "SELECT count(*) FROM u WHERE ";
+    for (String condition :
+        List.of(
+            "c IN ($1, 'b'::text)",
+            "c IN ($1, 'b')",
+            "c BETWEEN 'a ' AND $1",
+            "(c, 1) IN (('a ', 1), ($1, 1))",
+            "c IN (VALUES ($1::varchar), ('b'))",
+            "c IN (SELECT $1::varchar UNION ALL SELECT 'b')")) {
+      assertThat(runWithParameter(query + condition, 25, "a ")).as(condition).isEqualTo("refused");
+    }
+    assertThat(runWithParameter(query + "c BETWEEN $1 AND 'b'::text", 0, "a ")).endsWith("refused");
+    for (String condition :
+        List.of("c NOT IN ($1)", "c BETWEEN ''::text AND $1", "c NOT IN (VALUES ($1), ('b'))")) {
+      assertThat(runWithParameter(query + condition, 25, "a ")).as(condition).contains("| 1 |");
+    }
+  }
+
   private String runWithBpchar(String sql) {
     return run(
         bind(

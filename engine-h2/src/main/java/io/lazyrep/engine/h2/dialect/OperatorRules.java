@@ -101,7 +101,13 @@ final class OperatorRules {
       Query query = (Query) H2Internals.getFieldValue(node, "query");
       query.prepare();
       Operand.listColumns(query).forEach(types::resolveAsText);
-      types.resolveComparison(List.of(operands.get(0).expandRow(), Operand.listColumns(query)));
+      List<Operand> fields = operands.get(0).expandRow();
+      for (int index = 0; index < Math.min(fields.size(), query.getColumnCount()); index++) {
+        if (StringTypes.hidesVarchar(query, index)) {
+          TypeResolver.checkNotPadded(fields.get(index));
+        }
+      }
+      types.resolveComparison(List.of(fields, Operand.listColumns(query)));
       preventInexactLookup(operands.get(0), Operand.listColumns(query).get(0).getValueType());
     } else if (node instanceof ConditionAndOr
         || node instanceof ConditionAndOrN
@@ -229,7 +235,10 @@ final class OperatorRules {
     }
   }
 
-  /** PostgreSQL converts several constants to one type, which matters for {@code real}. */
+  /**
+   * PostgreSQL converts several constants to one type, which matters for {@code real} and {@code
+   * char}.
+   */
   private void resolveInList(List<Operand> operands) {
     List<Operand> fields = operands.get(0).expandRow();
     if (fields.stream()
@@ -239,12 +248,15 @@ final class OperatorRules {
         < fields.size()) {
       throw Refusals.create("IN with a row whose fields have the same name");
     }
-    if (operands.get(0).getValueType() == Value.REAL
-        && operands.stream()
-                .skip(1)
-                .filter(value -> !(value.getExpression() instanceof ExpressionColumn))
-                .count()
-            > 1) {
+    List<Operand> unifiedValues =
+        operands.stream()
+            .skip(1)
+            .filter(value -> !(value.getExpression() instanceof ExpressionColumn))
+            .toList();
+    if (unifiedValues.size() > 1 && unifiedValues.stream().anyMatch(types::isTypedText)) {
+      TypeResolver.checkNotPadded(operands.get(0));
+    }
+    if (operands.get(0).getValueType() == Value.REAL && unifiedValues.size() > 1) {
       types.resolveAlternatives(operands, UNDEFINED);
     } else {
       resolveComparison(operands);

@@ -30,6 +30,12 @@ final class StringTypes {
     return isFirstVarchar(listAlternatives(query, columnIndex));
   }
 
+  /** Whether the column merges a {@code varchar}, whose type its own expression does not show. */
+  static boolean hidesVarchar(Query query, int columnIndex) {
+    return (query instanceof SelectUnion || query instanceof TableValueConstructor)
+        && listAlternatives(query, columnIndex).stream().anyMatch(StringTypes::isVarchar);
+  }
+
   /** The operands of {@code item} must be optimized. */
   static boolean isVarchar(Expression item) {
     Expression expression = item.getNonAliasExpression();

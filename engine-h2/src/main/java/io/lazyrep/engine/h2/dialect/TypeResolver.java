@@ -88,6 +88,11 @@ final class TypeResolver {
   /** Resolves operands that an operator compares. Rows are compared field by field. */
   void resolveComparison(List<List<Operand>> rows) {
     for (List<Operand> operands : transposeRows(rows)) {
+      // Unification gives an untyped parameter the type text, so this must precede it.
+      boolean mixesText =
+          operands.stream().anyMatch(this::isTypedText)
+              && !isTypedText(operands.get(0))
+              && !operands.stream().skip(1).allMatch(this::isTypedText);
       TypeInfo type = unifyTypes(operands, UNDEFINED_FUNCTION);
       if (isStored
           && type != null
@@ -98,7 +103,7 @@ final class TypeResolver {
             "comparing timestamptz with a date or timestamp constant in a view or a table definition",
             "Cast the constant to timestamptz.");
       } else if (operands.stream().anyMatch(TypeResolver::isPadded)) {
-        resolvePaddedComparison(operands);
+        resolvePaddedComparison(operands, mixesText);
       } else if (type != null && Conversions.isFloat(type.getValueType())) {
         // H2 would compare the decimal digits of a floating-point value.
         boolean hasReal = operands.stream().anyMatch(each -> each.getValueType() == Value.REAL);
@@ -117,17 +122,17 @@ final class TypeResolver {
   }
 
   /** Trailing spaces count in a comparison of {@code char} with {@code text}, and only there. */
-  private void resolvePaddedComparison(List<Operand> operands) {
+  private void resolvePaddedComparison(List<Operand> operands, boolean mixesText) {
     Optional<TypeInfo> parameterType =
         operands.stream().map(Operand::getType).filter(TypeResolver::isUnlimitedChar).findFirst();
     List<Operand> varchars =
         operands.stream()
             .filter(each -> each.getValueType() == Value.VARCHAR && !isText(each))
             .toList();
-    if (operands.size() > 2
-        && !varchars.isEmpty()
-        && (parameterType.isPresent()
-            || operands.stream().anyMatch(each -> isText(each) && !isUntypedLiteral(each)))) {
+    boolean mixesVarchar =
+        !varchars.isEmpty()
+            && (parameterType.isPresent() || operands.stream().anyMatch(this::isTypedText));
+    if (operands.size() > 2 && (mixesText || mixesVarchar)) {
       // PostgreSQL selects one type for the parameters of a list, and one for each column in it.
       throw createPaddingRefusal();
     }
@@ -155,6 +160,10 @@ final class TypeResolver {
   /** Whether {@code type} is that of a parameter that the client has declared as {@code bpchar}. */
   static boolean isUnlimitedChar(TypeInfo type) {
     return type.getValueType() == Value.CHAR && type.getPrecision() == PgType.UNLIMITED_LENGTH;
+  }
+
+  boolean isTypedText(Operand operand) {
+    return isText(operand) && !isUntypedLiteral(operand);
   }
 
   private static boolean isText(Operand operand) {
