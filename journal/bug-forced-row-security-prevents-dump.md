@@ -10,6 +10,9 @@ the attribute.
 **Fix.** The engine removes the option from `CREATE ROLE` and `ALTER ROLE`, and then calls a function that only the
 database's owner may execute (`BypassRlsOption`). The log carries the attribute like the others.
 
+A model that tested this fix found that its new branch for DDL hid the one that records `REASSIGN OWNED`, which then got `0A000`.
+The two are merged, and `sql_reassign_owned_refused.py` tests that.
+
 **Rejected.** Giving the attribute to the owner would turn off the forced policies of applications that connect as it.
 
 **Not covered.** Inside a routine, the option still gets `42501`.

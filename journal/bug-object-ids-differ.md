@@ -53,7 +53,8 @@ A model that tested the first version found two faults of its design.
 - Constraints, triggers, enum values and the routines and operators of extensions still have the ids of one replica.
 - So does an index after `CREATE INDEX CONCURRENTLY` or `REINDEX CONCURRENTLY`, until the next `renumber_relations`.
   `apps_advisory_lock_on_concurrent_index_id.py` shows that, and is expected to fail. Its id is lower than those of the table's
-  other indexes, so a row that violates it and another one gets its error.
+  other indexes, so a row that violates it and another one gets its error, and a new foreign key prefers it to an equal one.
+  A model that tested the fix showed both (`sql_concurrent_index_is_checked_first.py`, an expected failure). The fix stays, because a lock with two holders is worse.
 - Inside the transaction that creates it, an object has a provisional id.
 - After 2^30 local ids, a server's counter enters the range of the assigned ones. If one of its own objects then
   holds exactly the id of a new one, that replica assigns another id, and nothing reports it.

@@ -518,6 +518,11 @@ public final class OperationWriter {
       if (option != null) {
         option.writeCall(connection, createHiddenHandler(index));
       }
+      if (capture != null) {
+        capture.enqueueAfterStatement(connection);
+        // If those statements fail, the skipped Close attributes the error to this operation.
+        connection.writeClose('P', "lazyrep:none", createHiddenHandler(index));
+      }
     } else if (profile.kind() == StatementKind.NOTIFY) {
       NotifyStatements.writeCapture(
           profile.statement().text(), connection, createHiddenHandler(index));
@@ -528,10 +533,6 @@ public final class OperationWriter {
     } else if (profile.readsStandardInput()) {
       copyHandler = handler;
       replies.awaitCopyStart();
-    } else if (profile.kind() == StatementKind.DDL && capture != null) {
-      capture.enqueueAfterStatement(connection);
-      // If those statements fail, the skipped Close attributes the error to this operation.
-      connection.writeClose('P', "lazyrep:none", createHiddenHandler(index));
     }
   }
 
