@@ -46,10 +46,7 @@ record CaptureEvent(
   /** The name of a column that an ALTER TABLE has changed without checking a row. */
   static final char UNCHECKED_COLUMN = 'A';
 
-  /**
-   * The settings, whether it is nested and whether it may interrupt DML; then the statement or its
-   * context.
-   */
+  /** The settings and whether it is nested; then the statement or its context. */
   static final char DDL_START = '[';
 
   /** The action and the replacement for {@code DdlResolver}. */

@@ -10,7 +10,8 @@ BEGIN
         SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
             'extract_row_locks(bytea, text, pg_lsn[])',
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
-            'require_lossless_text(anyelement, text)', 'run_as_owner(oid, text, anyelement, boolean)',
+            'may_interrupt_dml(text)', 'require_lossless_text(anyelement, text)',
+            'run_as_owner(oid, text, anyelement, boolean)',
             'run_as_owner(oid, text, anyelement, boolean, boolean)']) signature
     LOOP
         CONTINUE WHEN function_id IS NULL;

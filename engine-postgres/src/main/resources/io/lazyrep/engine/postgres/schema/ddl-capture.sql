@@ -86,16 +86,6 @@ BEGIN
     END IF;
 END $$;
 
--- Whether nested DDL with this error context can be running inside a DML statement, whose rows are
--- captured at its end. It cannot be in the only routine of a DO, a CALL or a SELECT without WITH.
-CREATE OR REPLACE FUNCTION lazyrep_internal.may_interrupt_dml(context text) RETURNS boolean
-LANGUAGE sql AS $$
-    SELECT pg_trigger_depth() > 0
-        OR current_query() !~* '^(\s|--[^\n\r]*[\n\r])*(do|call|select)\M'
-        OR regexp_count(context, '(^|\n)(PL/pg)?SQL function ') <> 1
-        OR context !~ '(^|\n)(PL/pg)?SQL function [^\n]*$'
-$$;
-
 -- The source is the statement itself, or the error context of a nested one, which quotes it.
 CREATE OR REPLACE FUNCTION lazyrep_internal.record_ddl_start(
     settings text, is_nested boolean, source text)
@@ -105,9 +95,7 @@ BEGIN
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks('');
     INSERT INTO lazyrep_internal.events (kind, first_value, second_value)
-    VALUES ('[', lazyrep_internal.encode_fields(settings, is_nested::text,
-            (is_nested AND lazyrep_internal.may_interrupt_dml(source))::text),
-        convert_to(source, 'UTF8'));
+    VALUES ('[', lazyrep_internal.encode_fields(settings, is_nested::text), convert_to(source, 'UTF8'));
     IF source ~* '\malter\M.*\mtype\M' THEN
         PERFORM lazyrep_internal.record_object_references();
     END IF;
