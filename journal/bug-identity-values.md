@@ -17,7 +17,7 @@ got duplicates. `isolation_identity_duplicates_near_bound.py` tests that.
 
 **Not covered.** The trigger still infers draws, because the default calls no function that can be replaced. By the code:
 
-- A rule of an earlier release is not checked until its table is altered.
+- Of the rules of an earlier release, [only those of `INSERT`](bug-old-rule-repeats-identity-values.md) are checked before their table is altered.
 - A statement can still get the false `2200H` if another backend of its replica has just drawn the last native value.
 - A statement that reads `pg_sequences` can still have an explicit value replaced, if that is the backend's previous
   value and another draw returns the same number meanwhile.
