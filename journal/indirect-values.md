@@ -21,7 +21,8 @@ was no option: it ends at a PL/pgSQL call, and most statements first run before 
 | **Refresh inside the batch, for the reachable sequences** | Chosen. A draw in that statement updates the storage too. |
 
 Dynamic SQL can compute a name. Only a query takes `ACCESS SHARE` on a sequence, so the end of the
-trace refuses a transaction that holds that lock on a sequence which was not refreshed.
+trace refuses a transaction that holds that lock on a sequence which was not refreshed. Newer servers also lock for
+a dependency, so it [now requires a scan too](bug-sequence-dependency-refused.md).
 
 ## Deferred triggers
 

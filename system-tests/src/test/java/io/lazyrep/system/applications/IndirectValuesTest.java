@@ -52,6 +52,39 @@ class IndirectValuesTest {
   }
 
   @Test
+  void acceptsDdlThatDependsOnASequence() throws Exception {
+    try (WireSessionPair sessions = openSessions("copied", "id serial")) {
+      sessions.run(
+          "CREATE PROCEDURE run_ddl(sql text) LANGUAGE plpgsql AS $$BEGIN EXECUTE sql; END$$",
+          "CREATE TABLE divided (id serial, part int) PARTITION BY LIST (part)");
+      for (String sql :
+          List.of(
+              "CREATE TABLE first_copy (LIKE copied INCLUDING ALL)",
+              "CREATE TABLE first_part PARTITION OF divided FOR VALUES IN (1)",
+              "CALL run_ddl('CREATE TABLE second_copy () INHERITS (copied)')",
+              "CALL run_ddl('CREATE TABLE second_part PARTITION OF divided FOR VALUES IN (2)')",
+              "BEGIN; DECLARE parts CURSOR FOR SELECT 3;"
+                  + " CALL run_ddl('CREATE TABLE third_part PARTITION OF divided DEFAULT'); COMMIT",
+              "CALL run_ddl('CREATE TEMP TABLE staged (LIKE copied INCLUDING DEFAULTS); DROP TABLE staged')")) {
+        sessions.run("SELECT last_value FROM copied_id_seq");
+        assertThat(sessions.run(sql)).noneMatch(reply -> reply.startsWith("E"));
+      }
+    }
+    String query = "TABLE copied' || chr(95) || 'id_seq'";
+    for (String sql :
+        List.of(
+            "CALL run_ddl('CREATE TABLE third_copy (LIKE copied INCLUDING ALL); " + query + ")",
+            "CALL run_ddl('DECLARE held CURSOR WITH HOLD FOR " + query + ")",
+            "BEGIN; CALL run_ddl('DECLARE c CURSOR FOR "
+                + query
+                + "); SHOW TimeZone; FETCH c; COMMIT")) {
+      try (WireSession session = openClusterSession()) {
+        assertRefused(run(session, sql));
+      }
+    }
+  }
+
+  @Test
   void defersWhatDeferredTriggerCauses() throws Exception {
     try (WireSessionPair sessions = openSessions("invoices", "id int PRIMARY KEY")) {
       sessions.run(

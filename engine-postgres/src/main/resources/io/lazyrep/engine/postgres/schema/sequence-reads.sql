@@ -22,7 +22,18 @@ BEGIN
     lazyrep_set_config('lazyrep_internal.aligned_sequences', sequence_ids::text, true);
 END $$;
 
--- Dynamic SQL can read a sequence that no text names. Only a query takes this lock on a sequence.
+-- The backend's counters also hold scans of earlier transactions, so only their change is significant.
+CREATE OR REPLACE FUNCTION lazyrep_internal.store_sequence_scans() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM lazyrep_set_config('lazyrep_internal.sequence_scans',
+    coalesce(jsonb_object_agg(sequence_id::oid, scan_count), '{}')::text, true)
+  FROM lazyrep_internal.sequences, pg_stat_get_xact_numscans(sequence_id) scan_count
+  WHERE scan_count > 0;
+END $$;
+
+-- Dynamic SQL can read a sequence that no text names. DDL takes this lock without a scan, when it records
+-- a dependency. Each FETCH is traced, but a new WITH HOLD cursor scans at the commit, after the trace.
 CREATE OR REPLACE FUNCTION lazyrep_internal.check_sequence_reads() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -32,7 +43,10 @@ BEGIN
   FROM pg_lock_status() JOIN lazyrep_internal.sequences ON sequence_id = relation
   WHERE pid = lazyrep_pg_backend_pid() AND mode = 'AccessShareLock'
     AND filenode = pg_relation_filenode(sequence_id)
-    AND sequence_id <> ALL (lazyrep_internal.get_read_sequences());
+    AND sequence_id <> ALL (lazyrep_internal.get_read_sequences())
+    AND (pg_stat_get_xact_numscans(sequence_id) > coalesce((nullif(current_setting(
+        'lazyrep_internal.sequence_scans', true), '')::jsonb -> sequence_id::oid::text)::bigint, 0)
+      OR EXISTS (SELECT FROM pg_cursor() WHERE is_holdable AND creation_time >= transaction_timestamp()));
   IF FOUND THEN
     PERFORM lazyrep_internal.refuse(
       format('dynamic SQL or a temporary object has read sequence %s without naming it', sequence),

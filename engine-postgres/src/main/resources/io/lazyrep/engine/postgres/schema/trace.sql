@@ -35,6 +35,7 @@ BEGIN
         SET LOCAL client_min_messages = log;
     END IF;
     PERFORM lazyrep_set_config('lazyrep_internal.client_level', client_level, true);
+    PERFORM lazyrep_internal.store_sequence_scans();
     SET LOCAL log_min_messages = fatal;
     SET LOCAL log_parser_stats = on;
     RETURN client_level;
