@@ -81,7 +81,12 @@ class OperationsTest extends EngineTest {
     assertThat(runWithParameter(query.formatted("' ' || $1"), 25, "+")).isEqualTo("refused");
     assertThat(database.execute(query.formatted("(SELECT max(id)::text FROM t)")))
         .isEqualTo("refused");
-    assertThat(database.execute(query.formatted("'+' || '-'"))).contains("| 1+-2 |");
+    assertThat(database.execute(query.formatted("current_setting('TimeZone')")))
+        .isEqualTo("refused");
+    for (String separator :
+        List.of("'+' || '+'", "'++'::character varying", "repeat('+', 2)", "left('++-', 2)")) {
+      assertThat(database.execute(query.formatted(separator))).contains("| 1++2 |");
+    }
   }
 
   @Test

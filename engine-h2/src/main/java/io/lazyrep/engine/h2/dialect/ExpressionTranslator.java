@@ -59,6 +59,15 @@ public final class ExpressionTranslator {
           "set_config",
           "pg_notify",
           "pg_sleep");
+
+  /** Words of a text expression whose value never changes, so that a plan may store it. */
+  private static final Set<String> CONSTANT_TEXT_WORDS =
+      Set.of(
+          """
+          null character varying coalesce concat concat_ws left lower md5 nullif repeat replace right
+          substr trim upper"""
+              .split("\\s+", -1));
+
   private static final Set<String> CLOCK_WORDS =
       Set.of("current_timestamp", "current_date", "localtimestamp", "transaction_timestamp");
   static final Set<String> STATEFUL_FUNCTIONS = Set.of("nextval", "set_config", "pg_notify");
@@ -465,8 +474,8 @@ public final class ExpressionTranslator {
                 token.type() == Token.Type.STRING
                     || token.type() == Token.Type.NUMBER
                     || token.type() == Token.Type.SYMBOL
-                    || token.isWord("null"))) {
-      throw Refusals.create("a separator of string_agg() that is no literal or text parameter");
+                    || CONSTANT_TEXT_WORDS.stream().anyMatch(token::isWord))) {
+      throw Refusals.create("a separator of string_agg() that is no constant or text parameter");
     }
     return sql;
   }
