@@ -10,6 +10,7 @@ Control: certifier-3 gets 3 GB too.
 
 import contextlib
 import os
+import re
 
 import psycopg2
 
@@ -29,10 +30,10 @@ def reproduce(launcher, port, is_control):
         if not is_control:
             cluster.environment["LAZYREP_JAVA_OPTIONS"] = "-Xmx256m"
         cluster.run_command("cluster", "start-node", "certifier-3", check=False)
-        wait_until(lambda: has_caught_up(cluster) or not get_process_id(cluster, "certifier-3"), 180)
-        if "OutOfMemoryError" in read_log(cluster, "certifier-3"):
+        has_ended = wait_until(lambda: has_caught_up(cluster) or not get_process_id(cluster, "certifier-3"), 180)
+        if re.search("OutOf(Direct)?MemoryError", read_log(cluster, "certifier-3")):
             return False, "certifier-3 exited with OutOfMemoryError"
-        if not has_caught_up(cluster):
+        if not (has_ended and get_process_id(cluster, "certifier-3")):
             raise RuntimeError("certifier-3 has not caught up, and has logged no OutOfMemoryError")
         return True, "certifier-3 has caught up"
 

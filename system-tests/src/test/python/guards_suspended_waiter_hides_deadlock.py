@@ -12,7 +12,7 @@ import concurrent.futures
 import time
 
 from guards_support import find_error
-from harness import Cluster, execute, run_reproducer, wait_until
+from harness import CONDITION_TIMEOUT_SECONDS, Cluster, execute, run_reproducer, wait_until
 
 LOCK_QUERY = "TABLE shows FOR UPDATE"
 
@@ -30,15 +30,18 @@ def reproduce(launcher, port, is_control):
     with Cluster(launcher, port, replicas=1, dispatchers=1, settings={"postgres.max_connections": 20}) as cluster:
         cluster.execute("CREATE TABLE shows (id int PRIMARY KEY); INSERT INTO shows VALUES (1)")
         row_holder, advisory_holder, observer = cluster.connect(), cluster.connect(), cluster.connect()
+        # A login needs a backend, and the waiters occupy them.
+        other_waiters = [cluster.connect() for _ in range(0 if is_control else 30)]
         process_id = execute(advisory_holder, "SELECT pg_backend_pid(), pg_advisory_lock(1)")[0][0]
         execute(row_holder, f"BEGIN ISOLATION LEVEL READ COMMITTED; {LOCK_QUERY}")
         with concurrent.futures.ThreadPoolExecutor(31) as executor:
             try:
-                for _ in range(0 if is_control else 30):
-                    executor.submit(find_error, cluster.connect(), LOCK_QUERY)
+                for connection in other_waiters:
+                    executor.submit(find_error, connection, LOCK_QUERY)
                 time.sleep(1)
                 waiter = executor.submit(find_error, advisory_holder, LOCK_QUERY)
-                is_visible = wait_until(lambda: waiter.done() or has_uninterrupted_wait(observer, process_id), 30)
+                is_visible = wait_until(lambda: waiter.done() or has_uninterrupted_wait(observer, process_id),
+                                        CONDITION_TIMEOUT_SECONDS)
                 if waiter.done():
                     raise RuntimeError(f"the wait for the row ended with {waiter.result()}")
                 error = find_error(row_holder, "SELECT pg_advisory_xact_lock(1)") if is_visible else None

@@ -2,7 +2,7 @@
 
 import concurrent.futures
 
-from harness import execute, wait_until
+from harness import CONDITION_TIMEOUT_SECONDS, execute, wait_until
 from isolation_support import find_applier_pid, pause_process, try_execute
 
 SCHEMA = """
@@ -23,7 +23,9 @@ def sell_twice(cluster, level, release_sql):
     execute(waiter, "BEGIN ISOLATION LEVEL READ COMMITTED")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         future = executor.submit(try_execute, waiter, "SELECT sell_seat(); COMMIT")
-        if not wait_until(lambda: execute(worker, "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), 20):
+        if not wait_until(lambda: execute(worker, "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"),
+                          CONDITION_TIMEOUT_SECONDS):
+            holder.close()
             raise RuntimeError("the function did not wait for the row")
         with pause_process(applier_pid, 1):
             execute(worker, "INSERT INTO sales VALUES ('A')")
@@ -31,6 +33,6 @@ def sell_twice(cluster, level, release_sql):
                 holder.close()
             else:
                 try_execute(holder, release_sql)
-            future.result(30)
+            future.result(CONDITION_TIMEOUT_SECONDS)
     holder.close()
     return [buyer for buyer, in execute(worker, "TABLE sales ORDER BY 1")]

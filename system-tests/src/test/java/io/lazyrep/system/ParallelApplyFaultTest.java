@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The history check with every batch applied in parallel. */
 class ParallelApplyFaultTest {
@@ -50,12 +52,14 @@ class ParallelApplyFaultTest {
 
   private static final String DELAY_COMMIT = "PERFORM pg_sleep(0.005);";
 
-  @Test
-  void historyIsValidWhileReplicasAreKilled() throws Exception {
-    try (TestCluster cluster = createBuilder().replicas(2).start()) {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void historyIsValidWhileReplicasAreKilled(boolean hasOneConnection) throws Exception {
+    try (TestCluster cluster = createBuilder(hasOneConnection).replicas(2).start()) {
       FaultHistory.checkHistory(
           cluster,
           () -> {
+            cluster.waitForCommits(200);
             cluster.restart("replica-1");
             cluster.waitUntilUp();
             addLaneTrigger(cluster, "replica-1", DELAY_COMMIT);
@@ -72,7 +76,7 @@ class ParallelApplyFaultTest {
   @Test
   void historyCheckCatchesSkippedSnapshotCheck() throws Exception {
     try (TestCluster cluster =
-        createBuilder().replicas(1).injectFault(InjectedFault.SKIP_SNAPSHOT_CHECK).start()) {
+        createBuilder(true).replicas(1).injectFault(InjectedFault.SKIP_SNAPSHOT_CHECK).start()) {
       addLaneTrigger(cluster, "replica-1", DELAY_COMMIT);
       CheckSettings settings = new CheckSettings();
       settings.models = List.of(ModelKind.BANK);
@@ -101,13 +105,14 @@ class ParallelApplyFaultTest {
         .requireSuccess();
   }
 
-  /** Transactions queue for a backend, so that their snapshots fall into later epochs. */
-  private static TestCluster.Builder createBuilder() {
-    return TestCluster.builder(EngineKind.POSTGRES)
-        .certifiers(1)
-        .set(PostgresSettings.ACTIVE_CONNECTIONS.key(), 1)
-        .set(PostgresSettings.MAX_APPLY_LANES.key(), 4)
-        .set(PostgresSettings.WRITESETS_PER_LANE.key(), 0);
+  /** With one connection, transactions queue, so that their snapshots fall into later epochs. */
+  private static TestCluster.Builder createBuilder(boolean hasOneConnection) {
+    TestCluster.Builder builder =
+        TestCluster.builder(EngineKind.POSTGRES)
+            .certifiers(1)
+            .set(PostgresSettings.MAX_APPLY_LANES.key(), 4)
+            .set(PostgresSettings.WRITESETS_PER_LANE.key(), 0);
+    return hasOneConnection ? builder.set(PostgresSettings.ACTIVE_CONNECTIONS.key(), 1) : builder;
   }
 
   private static double readMetric(TestCluster cluster, String name) {

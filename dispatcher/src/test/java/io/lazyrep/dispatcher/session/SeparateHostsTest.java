@@ -7,8 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SeparateHostsTest {
+  /** Twenty such round trips are less than the configured target. */
+  private static final Duration SHORT_LATENCY = Duration.ofNanos(200_000);
+
   private final SimulatedCluster cluster = new SimulatedCluster(Map.of(), true);
   private final List<TestClient> clients = Stream.generate(cluster::connect).limit(6).toList();
 
@@ -34,41 +39,48 @@ class SeparateHostsTest {
 
   @Test
   void admitsUpdatesAtALagThatTheRoundTripExplains() {
-    cluster.certifier.latency = Duration.ofMillis(20);
-    for (int count = 0; count < 600; count++) {
-      clients.get(0).query("SELECT seats");
-    }
-    assertThat(countUpdatesDelayedByLag()).isZero();
+    setLatency(Duration.ofMillis(20));
+    assertThat(countUpdatesDelayedByLag(100)).isZero();
   }
 
   @Test
   void delaysUpdatesAtTheSameLagWithAShortRoundTrip() {
-    shortenRoundTrip();
-    assertThat(countUpdatesDelayedByLag()).isPositive();
+    setLatency(SHORT_LATENCY);
+    assertThat(countUpdatesDelayedByLag(100)).isPositive();
   }
 
   @Test
   void admitsUpdatesWhileAnUnusedReplicaIsWithinItsDeliberateDelay() {
-    shortenRoundTrip();
+    setLatency(SHORT_LATENCY);
     cluster.replicas.get(2).idleDelayNanos = Duration.ofMillis(150).toNanos();
-    assertThat(countUpdatesDelayedByLag()).isZero();
+    assertThat(countUpdatesDelayedByLag(100)).isZero();
   }
 
-  /** Twenty such round trips are less than the configured target. */
-  private void shortenRoundTrip() {
-    cluster.certifier.latency = Duration.ofNanos(200_000);
+  /** The target is 40 ms at a latency of 1 ms. At 4 ms it is capped at 60 ms, instead of 160 ms. */
+  @ParameterizedTest
+  @CsvSource({"1, 90, false", "1, 120, true", "4, 130, false", "4, 170, true"})
+  void allowsALagOfTwentyRoundTripsUpToACap(int latencyMillis, int lagMillis, boolean isDelayed) {
+    setLatency(Duration.ofMillis(latencyMillis));
+    assertThat(countUpdatesDelayedByLag(lagMillis) > 0).isEqualTo(isDelayed);
+  }
+
+  /** Sets the one-way latency to the certifier, and lets the dispatcher measure it. */
+  private void setLatency(Duration latency) {
+    cluster.certifier.latency = latency;
     for (int count = 0; count < 600; count++) {
       clients.get(0).query("SELECT seats");
     }
   }
 
-  /** Lets every replica fall behind for 100 ms, during which an update starts each millisecond. */
-  private double countUpdatesDelayedByLag() {
-    List<TestClient> writers = Stream.generate(cluster::connect).limit(400).toList();
+  /**
+   * Lets every replica fall behind for {@code lagMillis}, while an update starts each millisecond.
+   */
+  private double countUpdatesDelayedByLag(int lagMillis) {
+    List<TestClient> writers = Stream.generate(cluster::connect).limit(300 + lagMillis).toList();
     for (int index = 0; index < writers.size(); index++) {
       if (index == 280) {
         cluster.replicas.forEach(FakeReplica::holdApply);
-      } else if (index == 380) {
+      } else if (index == 280 + lagMillis) {
         cluster.replicas.forEach(FakeReplica::resumeApply);
       }
       writers.get(index).startQuery("UPDATE table_" + index);

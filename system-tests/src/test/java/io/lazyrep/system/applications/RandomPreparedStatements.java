@@ -10,7 +10,7 @@ import java.util.Random;
  * types and objects that they name, and their own session changes its settings.
  */
 final class RandomPreparedStatements extends StepGenerator {
-  private static final int GROUP_COUNT = 15;
+  private static final int GROUP_COUNT = 20;
 
   private static final String SETUP =
       """

@@ -9,7 +9,7 @@ import java.util.Random;
  * dynamic SQL and in exception blocks. Calls run in transactions with savepoints.
  */
 final class RandomRoutines extends StepGenerator {
-  private static final int ROUTINE_COUNT = 16;
+  private static final int ROUTINE_COUNT = 24;
 
   private static final String SETUP =
       """

@@ -9,7 +9,7 @@ import java.util.Random;
  * cluster must hand out the same values as one server.
  */
 final class RandomSequences extends StepGenerator {
-  private static final int STEP_COUNT = 30;
+  private static final int STEP_COUNT = 40;
 
   private static final String SETUP =
       """

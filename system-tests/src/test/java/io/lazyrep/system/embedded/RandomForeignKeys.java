@@ -12,6 +12,19 @@ final class RandomForeignKeys {
   private static final List<String> TABLES = List.of("parent", "tree", "pair", "leaf");
   private static final int ROW_COUNT = 6;
 
+  /** Each query counts the rows that violate one unique or foreign key. */
+  private static final List<String> VIOLATION_QUERIES =
+      List.of(
+          "SELECT count(*) - count(DISTINCT id) AS n FROM parent",
+          "SELECT count(ref) - count(DISTINCT ref) AS n FROM parent",
+          "SELECT count(*) - count(DISTINCT id) AS n FROM tree",
+          "SELECT count(*) FROM (SELECT id, ref FROM pair WHERE id + ref IS NOT NULL GROUP BY id, ref HAVING count(*) > 1) duplicates",
+          formatOrphanQuery("tree", "c.ref", "tree", "p.id = c.ref"),
+          formatOrphanQuery("pair", "c.id", "parent", "p.id = c.id"),
+          formatOrphanQuery("pair", "c.ref", "tree", "p.id = c.ref"),
+          formatOrphanQuery("leaf", "c.code", "parent", "p.ref = c.code"),
+          formatOrphanQuery("leaf", "c.id + c.ref", "pair", "p.id = c.id AND p.ref = c.ref"));
+
   private final Random random;
   private final Comparison comparison;
 
@@ -39,8 +52,8 @@ final class RandomForeignKeys {
       boolean isDescending = random.nextBoolean();
       comparison.executeSetup(createRows(isDescending));
       String write = createWrite(isDescending ? "+ 1" : "- 1");
+      String context = " /* after " + write + " in " + schema + " */";
       if (comparison.compareOrderDependentWrite(write)) {
-        String context = " /* after " + write + " in " + schema + " */";
         TABLES.forEach(
             table ->
                 comparison.compareOrderedRows(
@@ -49,8 +62,17 @@ final class RandomForeignKeys {
                         + " ORDER BY 1, 2"
                         + (table.equals("parent") ? "" : table.equals("leaf") ? ", 4" : ", 3")
                         + context));
+      } else {
+        // The rows differ, but the reference has no violation either.
+        VIOLATION_QUERIES.forEach(query -> comparison.compareRows(query + context));
       }
     }
+  }
+
+  private static String formatOrphanQuery(
+      String childTable, String key, String parentTable, String condition) {
+    return "SELECT count(*) FROM %s c WHERE %s IS NOT NULL AND NOT EXISTS (SELECT 1 FROM %s p WHERE %s)"
+        .formatted(childTable, key, parentTable, condition);
   }
 
   private String pick(String... options) {

@@ -7,12 +7,14 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.transaction.OperationWriter;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.BindArguments;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -115,7 +117,7 @@ class ExecutionTest extends SharedReplica {
   }
 
   @Test
-  void neverCommitsAReadThatASchemaChangeTurnsIntoAWrite() {
+  void neverCommitsAReadThatASchemaChangeTurnsIntoAWrite() throws IOException {
     session.query(
         "CREATE TABLE victim (id int)",
         "CREATE TABLE gate (id int)",
@@ -128,7 +130,12 @@ class ExecutionTest extends SharedReplica {
     }
     TestSession.Transaction holder = session.begin();
     holder.query("LOCK TABLE gate");
+    BackendConnection observer = replica.connectSuperuser();
     TestSession.Transaction reader = otherSession.send(read);
+    String countWaiters = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    TestReplica.waitUntil(
+        () -> replica.await(() -> observer.query(countWaiters)).getOnlyRow().getLong(0) > 0);
+    replica.reactor.execute(observer::close);
 
     session.query("CREATE OR REPLACE VIEW changing AS SELECT write_row() AS id");
     holder.call(EngineTransaction::abort);
