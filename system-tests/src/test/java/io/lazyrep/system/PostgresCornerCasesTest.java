@@ -415,8 +415,9 @@ class PostgresCornerCasesTest {
 
   @Test
   void abortsOnlyTheOlderReadersOfATruncatedTable() throws SQLException {
-    // Other tests leave routines that set the search path, after which no table set is known.
-    execute(first, "DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    execute(
+        first,
+        "CREATE FUNCTION select_public_schema() RETURNS text LANGUAGE sql AS $$ SELECT set_config('search_path', 'public', false) $$");
     execute(
         first, "CREATE TABLE emptied AS SELECT 1 AS id; CREATE TABLE untouched AS SELECT 1 AS id");
     execute(first, "BEGIN; SELECT 1");
