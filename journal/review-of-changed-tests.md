@@ -4,19 +4,17 @@ A model that wrote none of the changes compared each test with its earlier form,
 
 ## Up to c1b740d
 
-None of these remedies is applied yet.
-
-| change | verdict | remedy |
+| change | verdict | remedy, applied |
 |---|---|---|
 | The versions in the tests of `verify` and `skip-version` | As strict | |
 | A commit without a quorum may get `57P03` | As strict | |
 | A paused follower's vote requests are blocked | As strict | |
-| The simulated latency of the routing test fell from 1 to 0.2 ms | Weaker | Add cases at 1 ms on both sides of the lag limit, and one for the cap of 60 ms. |
-| A test drops a schema whose routine sets `search_path` | Weaker: it hides a spurious `40001` | Show that error with a script. |
-| A read that DDL overtakes may be a certified write | Slightly weaker | Wait for the reader's lock request before the DDL. |
-| The demo uses 8 connections in a closed loop | Weaker | Add a failover test at a fixed rate. |
-| The history test of parallel apply | Weaker | Wait for 200 commits again, and also use the default number of connections. |
-| The counts and exclusions of the differential tests | Weaker | Restore 20 groups, 24 routines and 40 steps. Check the constraints after each skipped write. |
+| The simulated latency of the routing test fell from 1 to 0.2 ms | Weaker | Cases at 1 ms on both sides of the lag limit, and on both sides of the cap of 60 ms |
+| A test drops a schema whose routine sets `search_path` | Weaker: it hid a spurious `40001` | That error no longer occurs. The test creates such a routine itself. |
+| A read that DDL overtakes may be a certified write | Slightly weaker | It waits for the reader's lock request before the DDL. |
+| The demo uses 8 connections in a closed loop | Weaker | None in CI, where a fixed rate would assert a speed |
+| The history test of parallel apply | Weaker | It waits for 200 commits again, and also runs with the default number of connections. |
+| The counts and exclusions of the differential tests | Weaker | 20 groups, 24 routines and 40 steps again. The constraints are checked after each skipped write. |
 
 ## With the fixes of format 4
 
