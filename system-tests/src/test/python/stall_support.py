@@ -143,7 +143,7 @@ def check_stall(cluster, start_stall, end_stall, unhealthy_id=None):
                                f"{max(load.latencies):.1f} s, errors={dict(collections.Counter(load.errors))}")
 
 
-def write_postgres_wrapper(bin_directory):
+def write_postgres_wrapper(bin_directory, shell_commands=""):
     """Makes PostgreSQL preload `bin_directory`/disk_faults.so if it exists. It inherits no variable from its agent."""
     original_directory = os.environ.get("LAZYREP_POSTGRES_BIN") or max(glob.glob("/usr/lib/postgresql/*/bin"))
     for program in pathlib.Path(original_directory).iterdir():
@@ -151,7 +151,7 @@ def write_postgres_wrapper(bin_directory):
             (bin_directory / program.name).symlink_to(program)
     library_path, wrapper_path = bin_directory / "disk_faults.so", bin_directory / "postgres"
     wrapper_path.write_text(f'#!/bin/sh\n[ -e "{library_path}" ] && export LD_PRELOAD="{library_path}"\n'
-                            f'exec "{original_directory}/postgres" "$@"\n')
+                            f'{shell_commands}exec "{original_directory}/postgres" "$@"\n')
     wrapper_path.chmod(0o755)
     bin_directory.chmod(0o755)
 

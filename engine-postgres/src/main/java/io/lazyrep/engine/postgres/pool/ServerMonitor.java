@@ -23,13 +23,32 @@ public final class ServerMonitor {
 
   private static final Duration TIMEOUT_STEP = Duration.ofMillis(250);
 
+  private static final long PROBES_PER_SLEEP_CHECK = 20;
+
+  /**
+   * Lists the calls of {@code lazyrep_sleep} that a backward step of the wall clock has prolonged,
+   * and cancels those that are in the previous list $1 too. The margin of 1 s keeps the signal from
+   * reaching a later statement.
+   */
+  private static final String CANCEL_PROLONGED_SLEEPS =
+      """
+      SELECT coalesce(string_agg(application_name, ','), ''),
+        count(CASE WHEN application_name = ANY (string_to_array($1::text, ','))
+          THEN lazyrep_pg_cancel_backend(pid) END)
+      FROM pg_stat_get_activity(NULL)
+      WHERE wait_event = 'PgSleep' AND substring(application_name FROM '^lazyrep sleep ([0-9]+)[.][0-9]+$')::numeric
+        > extract(epoch FROM clock_timestamp()) + 1
+      """;
+
   private final BackendConnection connection;
   private final Cancellable probeTimer;
   private final Duration responseTimeout;
   private final Consumer<Throwable> failureHandler;
 
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
+  private long probeCount;
   private long missedProbeCount;
+  private String prolongedSleeps = "";
   private boolean hasBlockerQueryFailed;
 
   public ServerMonitor(
@@ -152,10 +171,19 @@ public final class ServerMonitor {
   private void probe() {
     if (lastProbe.isDone()) {
       missedProbeCount = 0;
-      lastProbe = connection.query("SELECT");
+      lastProbe =
+          ++probeCount % PROBES_PER_SLEEP_CHECK == 0
+              ? cancelProlongedSleeps()
+              : connection.query("SELECT");
     } else if (++missedProbeCount == Math.max(2, responseTimeout.dividedBy(PROBE_INTERVAL))) {
       reportTimeout();
     }
+  }
+
+  private CompletableFuture<?> cancelProlongedSleeps() {
+    return connection
+        .query(CANCEL_PROLONGED_SLEEPS, prolongedSleeps)
+        .thenAccept(result -> prolongedSleeps = result.getOnlyRow().getString(0));
   }
 
   private void reportTimeout() {

@@ -21,7 +21,8 @@ DECLARE
   blockers jsonb := nullif(current_setting('lazyrep_internal.blockers', true), '');
 BEGIN
   IF blockers IS NULL OR (blockers -> 'time')::numeric
-    < extract(epoch FROM greatest(statement_timestamp(), clock_timestamp() - interval '250 ms'))
+    NOT BETWEEN extract(epoch FROM greatest(statement_timestamp(), clock_timestamp() - interval '250 ms'))
+    AND extract(epoch FROM clock_timestamp())
   THEN
     blockers := lazyrep_internal.call_agent('session blockers');
     blockers := blockers || jsonb_build_object('time', extract(epoch FROM clock_timestamp()));
@@ -167,7 +168,7 @@ BEGIN
       RAISE WARNING 'backend with PID % did not terminate within % milliseconds', pid, timeout_ms;
       RETURN false;
     END IF;
-    PERFORM pg_sleep(0.01);
+    PERFORM lazyrep_sleep(0.01);
   END LOOP;
   RETURN true;
 END $$;

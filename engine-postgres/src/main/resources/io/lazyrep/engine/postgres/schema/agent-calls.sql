@@ -16,7 +16,8 @@ DECLARE
   path text := current_setting('unix_socket_directories') || '/reply.' || lazyrep_pg_backend_pid();
   reply text;
   poll_count int := 0;
-  deadlock_time timestamptz := clock_timestamp() + interval '1 second';
+  delay_seconds float8;
+  may_be_parallel boolean;
 BEGIN
   IF current_setting('lazyrep_internal.is_agent', true) IS DISTINCT FROM 'on' THEN
     PERFORM lazyrep_internal.refuse('sequences and advisory locks need a session of the cluster',
@@ -33,10 +34,17 @@ BEGIN
     poll_count := poll_count + 1;
     -- The shortest sleep is 1 ms, and the agent often answers sooner.
     IF poll_count > 20 THEN
-      PERFORM pg_sleep(CASE WHEN poll_count < 200 THEN 0.001 ELSE 0.01 END);
+      -- Every caller is PARALLEL UNSAFE, so only a client's routine with another label leads to that mode.
+      IF may_be_parallel IS NULL THEN
+        may_be_parallel := current_setting('max_parallel_workers_per_gather') <> '0' AND EXISTS (
+          SELECT FROM pg_proc WHERE oid >= 16384 AND proparallel <> 'u' AND provolatile <> 'i'
+            AND proowner NOT IN (SELECT oid FROM pg_authid WHERE rolsuper));
+      END IF;
+      delay_seconds := CASE WHEN poll_count < 200 THEN 0.001 ELSE 0.01 END;
+      PERFORM CASE WHEN may_be_parallel THEN pg_sleep(delay_seconds) ELSE lazyrep_sleep(delay_seconds) END;
     END IF;
     -- The certifier does not see that the holder of the awaited lock may wait for a lock here.
-    IF poll_count % 100 = 0 AND request ~ '^lock ' AND clock_timestamp() > deadlock_time THEN
+    IF poll_count >= 300 AND poll_count % 100 = 0 AND request ~ '^lock ' THEN
       IF EXISTS (SELECT FROM pg_lock_status()
                  WHERE NOT granted AND lazyrep_pg_backend_pid() = ANY (lazyrep_pg_blocking_pids(pid))) THEN
         PERFORM lazyrep_internal.send_to_agent('check_deadlock');

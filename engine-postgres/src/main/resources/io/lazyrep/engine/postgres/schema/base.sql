@@ -16,6 +16,22 @@ LANGUAGE internal STABLE STRICT PARALLEL RESTRICTED AS 'pg_backend_pid';
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_pg_blocking_pids(int) RETURNS int[]
 LANGUAGE internal STRICT AS 'pg_blocking_pids';
 
+-- pg_sleep returns once the wall clock has reached its end time, so a backward step prolongs it. Here
+-- application_name shows the start time, and ServerMonitor cancels a sleep that started in the future.
+-- A client's cancellation is repeated until the statement ends. It cannot run in parallel mode.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_sleep(seconds float8) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET application_name = '' AS $$
+DECLARE
+    start_time timestamptz := clock_timestamp();
+BEGIN
+    PERFORM lazyrep_set_config('application_name', concat('lazyrep sleep ', extract(epoch FROM start_time)), true);
+    PERFORM pg_sleep(seconds);
+EXCEPTION WHEN query_canceled THEN
+    IF clock_timestamp() >= start_time THEN
+        RAISE;
+    END IF;
+END $$;
+
 -- Append-only, because a long snapshot makes repeated updates of one row slow.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_positions (
     version bigint NOT NULL,

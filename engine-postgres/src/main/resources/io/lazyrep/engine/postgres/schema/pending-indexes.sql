@@ -163,7 +163,7 @@ BEGIN
         OR (virtualxid = ANY (other_ids) AND clock_timestamp() < deadline)))
     LOOP
         COMMIT;
-        PERFORM pg_sleep(delay_seconds);
+        PERFORM lazyrep_sleep(delay_seconds);
         delay_seconds := least(2 * delay_seconds, 0.05);
     END LOOP;
 END $$;

@@ -278,7 +278,7 @@ BEGIN
     -- ROLLBACK TO and RESET ALL can remove the mark. The agent's earlier position then applies.
     range_bounds[1] := greatest(range_bounds[1], nullif(current_setting(start_parameter, true), '')::pg_lsn);
     WHILE pg_current_wal_flush_lsn() <= wal_end LOOP
-        PERFORM pg_sleep(0.001);
+        PERFORM lazyrep_sleep(0.001);
     END LOOP;
     command_id := '2147483647';
     FOR locked IN
