@@ -512,6 +512,70 @@ class ReadCommittedTest {
     assertThat(result.get()).isEmpty();
   }
 
+  /** The replica reads these rows on another connection, which the lock can block. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text     | UNIQUE INDEX ON seats (lower(code))       | 'a'::text         | 1
+          text     | UNIQUE INDEX ON seats (code) WHERE id > 0 | 'a'::text         | 1
+          positive | INDEX ON seats (code)                     | id                | 1
+          point    | INDEX ON seats USING gist (code)          | point(1, 1)       | 1
+          text     | INDEX ON seats (code)                     | repeat('a', 5000) | 1
+          text     | INDEX ON seats (code)                     | left(repeat('a', 5000), 10 * id) | 500
+          text     | UNIQUE INDEX ON seats (lower(code))       | md5(id::text)     | 5000
+          """,
+      quoteCharacter = '"')
+  void lockedTableWithVerifiedRowsCommits(String type, String index, String value, int rowCount)
+      throws Exception {
+    cluster.execute(
+        "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
+        "CREATE TABLE seats (id int PRIMARY KEY, code " + type + "); CREATE " + index);
+    executeEach(
+        local,
+        BEGIN,
+        "LOCK TABLE seats",
+        "INSERT INTO seats SELECT id, %s FROM generate_series(1, %d) id".formatted(value, rowCount),
+        "COMMIT");
+
+    assertThat(Sql.queryValue(remote, "SELECT count(*) FROM seats")).isEqualTo("" + rowCount);
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void nextLockHolderDoesNotBlockTheKeysOfItsPredecessor() throws Exception {
+    cluster.execute("CREATE TABLE seats (code text); CREATE UNIQUE INDEX ON seats (lower(code))");
+    executeEach(local, BEGIN, "LOCK TABLE seats", "INSERT INTO seats VALUES ('a')");
+    executeEach(otherLocal, BEGIN);
+    CompletableFuture<String> waiter = Sql.startStatement(otherLocal, "LOCK TABLE seats");
+    waitForLockWaiter();
+
+    executeEach(local, "COMMIT");
+
+    assertThat(waiter.get()).isIn("", "40001");
+    assertThat(Sql.queryColumn(remote, "SELECT code FROM seats")).containsExactly("a");
+  }
+
+  /** A temporary table prevents a rollback before the certification. */
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK TABLE seats", "TRUNCATE seats"})
+  void retryWithALockedTableAndATemporaryTableCommits(String statement) throws Exception {
+    cluster.execute("CREATE TABLE seats (code text); CREATE UNIQUE INDEX ON seats (lower(code))");
+    String[] statements = {
+      "BEGIN", "CREATE TEMP TABLE staged (id int)", statement, "INSERT INTO seats VALUES ('a')"
+    };
+    executeEach(local, statements);
+    String sqlState = Sql.startStatement(local, "COMMIT").get();
+    if (!sqlState.isEmpty()) {
+      assertThat(sqlState).isEqualTo("40001");
+      executeEach(local, statements);
+      executeEach(local, "COMMIT");
+    }
+
+    assertThat(Sql.queryColumn(remote, "SELECT code FROM seats")).containsExactly("a");
+  }
+
   private void waitForLockWaiter() throws SQLException {
     waitForLockWaiter("replica-1");
   }

@@ -45,7 +45,7 @@ public final class ReplicatedDatabase {
   private static final int SECRET_BYTES = 16;
   private static final int MAX_COPIED_TABLES = 1000;
 
-  /** Only a local transaction with DDL on a table blocks the computation of its keys. */
+  /** Only an ACCESS EXCLUSIVE lock on a table blocks the computation of its keys. */
   private static final String KEY_LOCK_TIMEOUT = "250ms";
 
   /** Below the applier's 2 MB, so that a deeply nested value that is read here is read there. */
@@ -172,6 +172,11 @@ public final class ReplicatedDatabase {
 
   public ReplacementHistory getReplacements() {
     return applier.getReplacements();
+  }
+
+  /** The backend that computes conflict keys and verifies row images. */
+  public int getKeyProcessId() {
+    return captureContext.keyDeriver().getProcessId();
   }
 
   public LockTableRecovery getLockTableRecovery() {

@@ -107,9 +107,20 @@ public final class CapturedChanges {
     return largeRows != null;
   }
 
-  /** Tells that the transaction stays open while its writeset is built, and until its commit. */
-  public void keepLocks() {
-    keepsLocks = true;
+  /** Tells whether the transaction stays open while its writeset is built, and until its commit. */
+  public void setKeepsLocks(boolean keepsLocks) {
+    this.keepsLocks = keepsLocks;
+  }
+
+  /**
+   * Whether the transaction's own table lock can have caused {@code failure} of {@link
+   * #buildWriteset}, which reads row images on another connection. The call can then be repeated.
+   */
+  public boolean isBlockedByOwnLock(Throwable failure) {
+    return CaptureErrors.isLockTimeout(failure)
+        && events.stream()
+            .map(CaptureEvent::kind)
+            .anyMatch(kind -> kind == CaptureEvent.TABLE_LOCK || kind == CaptureEvent.TRUNCATE);
   }
 
   /** Follows the end of the transaction. */
@@ -189,6 +200,8 @@ public final class CapturedChanges {
                           .assignVersions(writeset)
                           .<@Nullable Writeset>thenApply(assigned -> assigned));
     }
+    // These are the samples of a failed call.
+    events.removeIf(event -> event.isRowWrite() || event.isRowLock() || event.isCopiedRow());
     submission =
         new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion), assigner);
     return submission

@@ -37,6 +37,11 @@ public final class KeyDeriver {
     this.connection = connection;
   }
 
+  /** The backend of {@code connection}, which also verifies row images. */
+  public int getProcessId() {
+    return connection.getProcessId();
+  }
+
   /** Puts the key record of each of {@code images} into {@code keyRecords}. */
   CompletableFuture<Void> deriveKeyRecords(
       Catalog catalog,

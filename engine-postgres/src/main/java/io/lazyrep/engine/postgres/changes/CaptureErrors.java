@@ -11,6 +11,8 @@ import java.util.concurrent.CompletionException;
 
 /** The errors that end a transaction between its last statement and its certification. */
 public final class CaptureErrors {
+  private static final String LOCK_TIMEOUT_DETAIL = "The table is locked exclusively.";
+
   private CaptureErrors() {}
 
   public static SqlErrorException createSchemaConflict() {
@@ -35,12 +37,21 @@ public final class CaptureErrors {
     }
     if (isTransient(error)) {
       return new SqlErrorException(
-          SqlError.SERIALIZATION_FAILURE,
-          "could not read the changed rows of table " + table + ": " + error.getMessage());
+          new SqlError(
+              SqlError.SERIALIZATION_FAILURE,
+              "could not read the changed rows of table " + table + ": " + error.getMessage(),
+              error.getSqlState().equals("55P03") ? LOCK_TIMEOUT_DETAIL : null,
+              null));
     }
     return error.getSqlState().equals(SqlError.FEATURE_NOT_SUPPORTED)
         ? new SqlErrorException(error.toSqlError())
         : createValueError(table, error.getField('M'));
+  }
+
+  /** Whether {@code failure} is the result of {@link #convertImageFailure} for a lock timeout. */
+  public static boolean isLockTimeout(Throwable failure) {
+    return Futures.unwrap(failure) instanceof SqlErrorException exception
+        && LOCK_TIMEOUT_DETAIL.equals(exception.getError().detail());
   }
 
   public static SqlErrorException createSizeError() {

@@ -170,6 +170,11 @@ public final class TransactionExecutor {
                         }));
   }
 
+  /** Aborts the transactions that block the key connection, until {@code build} completes. */
+  public <T> CompletableFuture<T> abortKeyBlockers(CompletableFuture<T> build) {
+    return blockerResolver.watchQueries(database.getKeyProcessId(), build);
+  }
+
   private CompletableFuture<Void> reloadTypesAndDefaults() {
     return userTypes
         .reload(catalogConnection, getAppliedVersion())

@@ -18,8 +18,10 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,9 @@ final class TransactionFinisher {
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
   private boolean isCommitRunning;
+
+  /** Whether its own table lock has made a build of its writeset fail. */
+  private boolean wasBlockedByOwnLock;
 
   /** Replaces the 57014 of a commit that {@link #cancelCommit} has interrupted. */
   private @Nullable SqlError cancellationError;
@@ -123,15 +128,20 @@ final class TransactionFinisher {
         return;
       }
     }
-    Map<String, String> lookupSettings = mergeReportedSettings();
-    boolean keepsParameters = lookupSettings.equals(start.state().settings());
     Map<String, String> committedParameters =
-        transaction.isAtHome() ? predictParameters(lookupSettings) : null;
+        transaction.isAtHome() ? predictParameters(mergeReportedSettings()) : null;
     if (committedParameters != null && changes.canCommitInPlace()) {
       submitWithLocks(changes, committedParameters);
-      return;
+    } else {
+      submitWithoutLocks(changes);
     }
-    if (keepsParameters && !transaction.hasChangedParameters()) {
+  }
+
+  private void submitWithoutLocks(CapturedChanges changes) {
+    Map<String, String> lookupSettings = mergeReportedSettings();
+    if (lookupSettings.equals(start.state().settings())
+        && !transaction.hasChangedParameters()
+        && !wasBlockedByOwnLock) {
       submitChanges(changes);
       return;
     }
@@ -186,7 +196,7 @@ final class TransactionFinisher {
     Map<String, String> parameters = backend.connection.getReportedParameters();
     transaction.releaseBackend();
     transaction.continueAfter(
-        buildWriteset(changes),
+        buildWriteset(changes, holderFilter),
         writeset ->
             transaction.completeRun(
                 new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
@@ -194,14 +204,13 @@ final class TransactionFinisher {
 
   /** Leaves the transaction open for its commit in place. */
   private void submitWithLocks(CapturedChanges changes, Map<String, String> parameters) {
-    changes.keepLocks();
     if (changes.isLarge()) {
       executor.getInPlaceCommitter().prepareEarly(transaction.getHomeCommit());
-    } else {
-      holderFilter = transaction.getHomeCommit().addQueueWait(holderFilter);
     }
-    transaction.continueAfter(
-        buildWriteset(changes),
+    buildWithLocks(
+        changes,
+        changes.isLarge() ? holderFilter : transaction.getHomeCommit().addQueueWait(holderFilter),
+        failure -> submitWithoutLocks(changes),
         writeset -> {
           Writeset offered =
               writeset == null
@@ -212,8 +221,33 @@ final class TransactionFinisher {
         });
   }
 
-  private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
-    return writer.buildWriteset(changes, snapshotVersion, holderFilter);
+  /** Calls {@code blockedCallback} if the writeset cannot be built before a rollback. */
+  private void buildWithLocks(
+      CapturedChanges changes,
+      CapturedChanges.VersionAssigner assigner,
+      Consumer<Throwable> blockedCallback,
+      Consumer<@Nullable Writeset> resultCallback) {
+    changes.setKeepsLocks(true);
+    CompletableFuture<@Nullable Writeset> build = buildWriteset(changes, assigner);
+    transaction.continueAfter(
+        build.handle((writeset, failure) -> Optional.ofNullable(failure)),
+        failure -> {
+          if (failure.filter(changes::isBlockedByOwnLock).isPresent()) {
+            wasBlockedByOwnLock = true;
+            changes.setKeepsLocks(false);
+            blockedCallback.accept(failure.orElseThrow());
+          } else {
+            transaction.continueAfter(build, resultCallback);
+          }
+        });
+  }
+
+  private CompletableFuture<@Nullable Writeset> buildWriteset(
+      CapturedChanges changes, CapturedChanges.VersionAssigner assigner) {
+    CompletableFuture<@Nullable Writeset> build =
+        writer.buildWriteset(changes, snapshotVersion, assigner);
+    // The next holder of the table lock would block it again, and conflicts with this transaction.
+    return wasBlockedByOwnLock ? executor.abortKeyBlockers(build) : build;
   }
 
   private void keepLocalState(CapturedChanges changes) {
@@ -225,8 +259,26 @@ final class TransactionFinisher {
       transaction.abortWith(ExecutionErrors.SCHEMA_CHANGE_WITH_LOCAL_STATE);
       return;
     }
-    changes.keepLocks();
-    transaction.continueAfter(buildWriteset(changes), this::awaitResolve);
+    buildWithLocks(
+        changes,
+        holderFilter,
+        failure -> failAfterCachingTables(changes, failure),
+        this::awaitResolve);
+  }
+
+  /**
+   * Rolls back, repeats the queries of the build, and aborts with {@code failure}. The key
+   * connection then has the tables' definitions in its caches, and needs no lock for a retry.
+   */
+  private void failAfterCachingTables(CapturedChanges changes, Throwable failure) {
+    transaction.continueAfter(
+        backend
+            .connection
+            .executeScript("ROLLBACK")
+            .thenCompose(
+                rolledBack ->
+                    buildWriteset(changes, writeset -> CompletableFuture.failedFuture(failure))),
+        writeset -> transaction.abortWith(ExecutionErrors.convertFailure(failure)));
   }
 
   private void awaitResolve(@Nullable Writeset writeset) {
