@@ -1,13 +1,11 @@
-# A schema change with `lock_timeout` aborted an open writer
+# A schema change with `lock_timeout` aborts an open writer (open)
 
-Suspected by a model that read the code, and reproduced by the one that fixed it.
+Suspected by a model that read the code, and reproduced by the one that tried to fix it.
 
 | | |
 |---|---|
-| Symptom | `ALTER TABLE` succeeded beside an idle writer of its table, whose `COMMIT` got `40001`. One server gives the `ALTER TABLE` `55P03`. |
-| Cause | The statement saw only the locks of its own replica, and aborted their holders after 2 s. |
-| Fix | With a `lock_timeout`, `WriterWait` polls `pg_locks` on every replica until the writers that were open have ended, and only then takes the fences. |
-| Not built | Waiting under the fence would block those writers' commits. A real lock on each replica would block its applier. |
-| Not fixed | A writer that starts during the wait can still get `40001`, as can an open reader. There is no wait for a later table of a transaction that holds a fence, or for a table that gets none: `LATIN1` text with a name outside ASCII showed that. |
-| Cost (reasoned) | One statement on each replica before such a schema change. |
-| Test | `RowLocksTest.aSchemaChangeWithALockTimeoutAbortsNoOpenWriter` |
+| Symptom | `ALTER TABLE` succeeds beside an idle writer of its table, whose `COMMIT` gets `40001`. One server gives the `ALTER TABLE` `55P03`. |
+| Cause | The statement sees only the locks of its own replica, and aborts their holders after 2 s. |
+| Failed attempt | Commit 8e3d2d2e polled `pg_locks` on every replica until the open writers had ended, and only then took the fences. It caused [three bugs](bug-writer-wait-regressions.md), and was undone. |
+| Not built | Waiting under the fence would block those writers' commits. A real lock on each replica would block its applier. It would also wait for tables that the text only names, and no handler could catch its error. |
+| Test | `isolation_schema_change_ignores_lock_timeout.py`, which is expected to fail |

@@ -288,27 +288,40 @@ class RowLocksTest {
 
   @ParameterizedTest
   @CsvSource({
-    "READ COMMITTED, 1, ALTER TABLE stock ADD name text",
-    "REPEATABLE READ, 2, ALTER TABLE stock ADD name text",
-    "READ COMMITTED, 2, TRUNCATE stock",
-    "REPEATABLE READ, 2, CREATE INDEX ON stock (sold)"
+    "READ COMMITTED, UPDATE venues SET id = 1, ALTER TABLE stock ADD CHECK (sold < 5)",
+    "REPEATABLE READ, SELECT pg_advisory_xact_lock(1), LOCK TABLE stock"
   })
-  void aSchemaChangeWithALockTimeoutAbortsNoOpenWriter(String level, int replica, String ddl)
-      throws Exception {
-    executeEach(first, "SET lazyrep.replica = 'replica-1'");
-    executeEach(second, "SET lazyrep.replica = 'replica-" + replica + "'");
-    executeEach(first, "BEGIN ISOLATION LEVEL " + level, "SELECT clock_timestamp()", SELL_FIRST);
-    executeEach(second, "SET lock_timeout = 100");
-    Sql.assertFails(second, ddl, "55P03");
-    executeEach(second, "BEGIN", "SAVEPOINT attempt");
-    Sql.assertFails(second, ddl, "55P03");
-    executeEach(second, "ROLLBACK TO attempt", "COMMIT", "SET lock_timeout = '1min'");
-    Future<String> change = Sql.startStatement(second, ddl);
-    assertWaits(change);
+  void aDeadlockWithATableLockEndsBeforeTheLockTimeout(
+      String level, String sharedStatement, String tableStatement) throws Exception {
+    cluster.execute("DROP TABLE IF EXISTS venues", "CREATE TABLE venues AS SELECT 1 AS id");
+    executeEach(first, "SET lock_timeout = '30s'");
+    executeEach(first, "BEGIN ISOLATION LEVEL " + level, sharedStatement);
+    executeEach(second, "BEGIN ISOLATION LEVEL " + level, SELL_FIRST);
+    Future<String> writer = Sql.startStatement(second, sharedStatement);
+    assertWaits(writer);
 
-    executeEach(first, "COMMIT");
+    assertThat(Sql.startStatement(first, tableStatement).get()).isIn("", "40P01", "40001");
 
-    assertThat(change.get()).isEmpty();
+    executeEach(first, "ROLLBACK");
+    assertThat(writer.get()).isIn("", "40P01", "40001");
+    executeEach(second, "ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE stock ALTER sold SET STATISTICS 200",
+        "ALTER TABLE stock SET (autovacuum_enabled = off)",
+        "CREATE TABLE IF NOT EXISTS venues (id int REFERENCES stock)",
+        "DO $$BEGIN IF false THEN ALTER TABLE stock ADD price int; END IF; END$$",
+        "DO $$BEGIN LOCK TABLE stock; EXCEPTION WHEN lock_not_available THEN NULL; END$$"
+      })
+  void anOpenWriterCausesNoLockTimeoutThatOneServerLacks(String statement) throws Exception {
+    cluster.execute("CREATE TABLE IF NOT EXISTS venues (id int)");
+    executeEach(first, "BEGIN", "SELECT clock_timestamp()", SELL_FIRST);
+    executeEach(second, "SET lock_timeout = '20s'");
+
+    assertThat(Sql.startStatement(second, statement).get()).isEmpty();
   }
 
   @Test

@@ -128,7 +128,7 @@ final class Preconditions {
         hasDeferredFences || fences.isEmpty()
             ? Optional.empty()
             : session.getLocks().findMissingFence(fences);
-    if ((!hasDeferredFences || waitsForWriters()) && !unresolvedTables.isEmpty()) {
+    if (!hasDeferredFences && !unresolvedTables.isEmpty()) {
       machine.transitionTo(Phase.AWAITING_FENCE);
       setTimedWait(
           cluster.barriers().await(guard.wrapCallback(this::resolveTables)),
@@ -395,31 +395,8 @@ final class Preconditions {
         .noneMatch(statement -> statement.kind() == StatementKind.SET)) {
       attemptSettings = reply.settings();
     }
-    Runnable next =
-        () -> {
-          renewStartDeadline();
-          await();
-        };
-    List<ReplicaConnection> replicas = cluster.replicas().listServing();
-    WaitLimit limit = LockLimits.create(session, getTimeoutSettings(), cluster.getNanoTime());
-    if (limit == null || !waitsForWriters() || reply.tables().isEmpty() || replicas.isEmpty()) {
-      next.run();
-    } else {
-      pending =
-          new WriterWait(cluster, session, limit, () -> proceed(next), errorCallback)
-              .start(replicas, reply.tables());
-    }
-  }
-
-  /**
-   * Whether the batch first waits for its tables' open writers, as its lock_timeout asks. A holder
-   * of fences does not, because the commits of those writers can be waiting for it.
-   */
-  private boolean waitsForWriters() {
-    return cluster.homes().isEnabled()
-        && batch.getFences().waits()
-        && !session.getLocks().hasFences()
-        && LockLimits.parseNanos(getTimeoutSettings().lock()) != 0;
+    renewStartDeadline();
+    await();
   }
 
   private TimeoutSettings getTimeoutSettings() {
