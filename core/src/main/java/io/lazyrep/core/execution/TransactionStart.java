@@ -54,6 +54,21 @@ public record TransactionStart(
         false);
   }
 
+  public TransactionStart toReadWrite() {
+    return new TransactionStart(
+        session,
+        state,
+        requiredVersion,
+        isExplicit,
+        false,
+        isPinned,
+        mode,
+        isReadCommitted,
+        isAtHome,
+        readVersions,
+        hasAdvisoryLocks);
+  }
+
   /** The treatment of a transaction whose kind keeps conflicting. */
   public enum Mode {
     NORMAL,

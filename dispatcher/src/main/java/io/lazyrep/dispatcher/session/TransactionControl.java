@@ -90,7 +90,8 @@ final class TransactionControl {
                   context.getLocalState(),
                   context.getLocks().getTransactionLockCount(),
                   context.getLocks().getFenceCount(),
-                  transaction.getBatchCount()));
+                  transaction.getBatchCount(),
+                  transaction.isReadOnly(context)));
         });
   }
 
@@ -101,6 +102,7 @@ final class TransactionControl {
     pipeline.runBatch(
         () -> {
           portals.onRelease(index);
+          transaction.setReadOnly(transaction.getSavepoint(index).isReadOnly());
           transaction.removeSavepointsFrom(index);
         });
   }
@@ -116,6 +118,7 @@ final class TransactionControl {
           transaction.removeSavepointsFrom(index + 1);
           portals.onRollbackTo(index + 1);
           transaction.setFailure(null);
+          transaction.setReadOnly(savepoint.isReadOnly());
           context.setLocalState(savepoint.localState());
           transaction.recordRollbackTo(savepoint);
           SessionLocks locks = context.getLocks();
@@ -150,7 +153,7 @@ final class TransactionControl {
       }
       if (chains) {
         pipeline.getTransaction().makeExplicit();
-        pipeline.getTransaction().setReadOnly(ending.getReadOnly());
+        pipeline.getTransaction().setReadOnly(ending.isReadOnly(context));
         pipeline.getTransaction().setReadCommitted(wasReadCommitted);
       }
       pipeline.reply(commandComplete);
@@ -159,16 +162,25 @@ final class TransactionControl {
 
   private void setAccessMode(@Nullable Boolean isReadOnly, String tag) {
     Transaction transaction = pipeline.getTransaction();
-    if (isReadOnly != null) {
-      transaction.setReadOnly(isReadOnly);
-    }
-    if (isReadOnly != null && transaction.hasStarted()) {
-      setAtEngine(
-          "transaction_read_only",
-          isReadOnly ? "on" : "off",
-          () -> pipeline.reply(StatementRunner.encodeTag(tag)));
-    } else {
+    if (isReadOnly == null) {
       pipeline.reply(StatementRunner.encodeTag(tag));
+      return;
+    }
+    Runnable next =
+        () -> {
+          transaction.setReadOnly(isReadOnly);
+          pipeline.reply(StatementRunner.encodeTag(tag));
+        };
+    if (transaction.hasStarted()) {
+      if (!isReadOnly) {
+        transaction.restartAsReadWrite(context);
+      }
+      setAtEngine(CommandParser.ACCESS_MODE, isReadOnly ? "on" : "off", next);
+    } else if (!isReadOnly && transaction.hasQueried() && transaction.isReadOnly(context)) {
+      throw new SqlErrorException(
+          "25001", "transaction read-write mode must be set before any query");
+    } else {
+      next.run();
     }
   }
 

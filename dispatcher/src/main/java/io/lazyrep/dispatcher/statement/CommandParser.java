@@ -8,11 +8,15 @@ import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the statements that are a {@link Command}. */
 public final class CommandParser {
   public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
+  public static final String ACCESS_MODE = "transaction_read_only";
+  private static final Pattern TRUE_VALUE = Pattern.compile("(?i)on|1|t(r(ue?)?)?|y(es?)?");
+  private static final Pattern FALSE_VALUE = Pattern.compile("(?i)off?|0|f(a(l(se?)?)?)?|no?");
   private static final Set<String> ISOLATION_SETTINGS =
       Set.of("transaction_isolation", DEFAULT_ISOLATION);
   private static final Set<String> ACCEPTED_ISOLATION_LEVELS =
@@ -171,6 +175,9 @@ public final class CommandParser {
       }
       return new Command.SetModes(false, parseModes());
     }
+    if (key.equals(ACCESS_MODE)) {
+      return parseAccessMode();
+    }
     TrackedSetting setting = TrackedSetting.find(key);
     if (setting == null && !ISOLATION_SETTINGS.contains(key)) {
       return null;
@@ -189,6 +196,15 @@ public final class CommandParser {
               false, new Command.Modes(null, value == null || isReadCommitted(value)));
     }
     return new Command.SetValue(setting, value, isLocal, "SET");
+  }
+
+  /** Returns null unless a Boolean value is assigned, so that the engine reports the error. */
+  private @Nullable Command parseAccessMode() {
+    String value = cursor.accept("to") || cursor.accept("=") ? cursor.readToken().value() : "";
+    boolean isReadOnly = TRUE_VALUE.matcher(value).matches();
+    return cursor.isAtEnd() && (isReadOnly || FALSE_VALUE.matcher(value).matches())
+        ? new Command.SetModes(false, new Command.Modes(isReadOnly, null))
+        : null;
   }
 
   private String parseValue() {

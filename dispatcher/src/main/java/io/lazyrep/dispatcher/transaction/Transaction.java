@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   /** What {@code ROLLBACK TO} restores at the dispatcher. */
   public record Savepoint(
-      String name, LocalState localState, int lockCount, int fenceCount, int batchCount) {}
+      String name,
+      LocalState localState,
+      int lockCount,
+      int fenceCount,
+      int batchCount,
+      boolean isReadOnly) {}
 
   /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
   private static final long IDLE_WRITER_NANOS = 150_000_000;
@@ -114,14 +119,35 @@ public final class Transaction {
     return isReadOnly;
   }
 
-  public void setReadOnly(@Nullable Boolean readOnly) {
+  public void setReadOnly(boolean readOnly) {
     isReadOnly = readOnly;
   }
 
+  /** A change of the session's default does not affect a transaction that has started. */
   public boolean isReadOnly(SessionContext session) {
-    return isReadOnly == null
-        ? session.getParameters().get("default_transaction_read_only").equals("on")
-        : isReadOnly;
+    if (isReadOnly != null) {
+      return isReadOnly;
+    }
+    return (hasStarted() && firstStart != null)
+        ? firstStart.isReadOnly()
+        : session.getParameters().get("default_transaction_read_only").equals("on");
+  }
+
+  /**
+   * Has the next batch replay a read-only transaction as read-write, if the client may still choose
+   * that mode. The engine would refuse the change, because each attempt starts with a snapshot.
+   */
+  public void restartAsReadWrite(SessionContext session) {
+    if (firstStart != null
+        && firstStart.isReadOnly()
+        && !hasQueried()
+        && savepoints.isEmpty()
+        && !history.hasTableLocks()
+        && SnapshotRenewal.canReplay(session, this)) {
+      firstStart = firstStart.toReadWrite();
+      isReadOnly = false;
+      needsReplay = true;
+    }
   }
 
   /** The isolation level that the client chose, or null for the session's default. */

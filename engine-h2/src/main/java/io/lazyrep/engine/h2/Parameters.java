@@ -183,9 +183,14 @@ final class Parameters {
   }
 
   private static String normalizeBoolean(String value) {
-    return TextInput.parseValue(value, PgType.BOOL, () -> ZoneOffset.UTC).getBoolean()
-        ? "on"
-        : "off";
+    try {
+      return TextInput.parseValue(value, PgType.BOOL, () -> ZoneOffset.UTC).getBoolean()
+          ? "on"
+          : "off";
+    } catch (SqlErrorException exception) {
+      throw new SqlErrorException(
+          "22023", "invalid value for a Boolean parameter: \"" + value + "\"");
+    }
   }
 
   private static String normalizeDuration(String value) {

@@ -75,6 +75,29 @@ class ExtendedProtocolDifferentialTest {
 
   @ParameterizedTest
   @EnumSource(EngineKind.class)
+  void selectsAccessModeLikeOneServer(EngineKind engine) throws Exception {
+    openCounters(engine).close();
+    for (String script :
+        List.of(
+            "BEGIN READ ONLY | SET app.tag = 'kept' | SET TRANSACTION READ WRITE | SHOW app.tag",
+            "BEGIN READ ONLY | SHOW transaction_read_only | SET LOCAL transaction_read_only = off",
+            "SET default_transaction_read_only = on | SET app.tag = 'kept'; BEGIN READ WRITE",
+            "BEGIN READ ONLY | SELECT 1 AS one | SET TRANSACTION READ WRITE",
+            "BEGIN READ ONLY | SAVEPOINT a | SET TRANSACTION READ WRITE | ROLLBACK TO a | COMMIT AND CHAIN",
+            "BEGIN | SET transaction_read_only TO 'TRUE' | COMMIT AND CHAIN",
+            "BEGIN | SAVEPOINT a | SET TRANSACTION READ ONLY | ROLLBACK TO a | COMMIT AND CHAIN",
+            "BEGIN | SET default_transaction_read_only = on | COMMIT AND CHAIN",
+            "BEGIN | SET transaction_read_only = maybe")) {
+      try (WireSessionPair sessions = SERVERS.openSessions(engine)) {
+        sessions.run(script.split(" [|] "));
+        sessions.run("SHOW transaction_read_only", "INSERT INTO counters VALUES (1, 0)", "COMMIT");
+        sessions.run("SELECT id FROM counters", "BEGIN READ WRITE; DELETE FROM counters; COMMIT");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
   void skipsQueryAfterFailedExecute(EngineKind engine) throws Exception {
     try (WireSessionPair sessions = openCounters(engine)) {
       sessions.run("INSERT INTO counters VALUES (1, 0)");
