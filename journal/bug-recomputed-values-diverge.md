@@ -27,7 +27,14 @@ under a new tag. For the old one, replicas keep the values that they compute, li
 
 The first attempt still merged old steps in the fallback, which took the two keys of one row for two rows. One connection
 now applies each step alone, which is slower. A row that c1b740d committed in place kept the origin's value at home, so a
-lookup that fails uses the key's other columns. The replay stops if those are ambiguous, and it never restores that value.
+lookup that fails uses the key's other columns. The replay never restores that value.
+
+Those columns were ambiguous for a key that is only generated: a model wrote such a backup with c1b740d, and `restore` failed with
+`21000`. The lookup now first compares the inputs of the key's expression too, which can cost a scan per row.
+
+**Open.** An update has only a new image. If it has changed an input but not the origin's key, and the other columns are ambiguous,
+the replay still stops: `durability_old_log_with_generated_key.py` is an expected failure. The log does not say which rows kept the
+origin's value. Looking up the recomputed key was not built, because that can be another row's.
 
 ## Cost
 

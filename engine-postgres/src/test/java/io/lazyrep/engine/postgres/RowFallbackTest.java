@@ -138,6 +138,31 @@ class RowFallbackTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"text", "xml"})
+  void replaysLegacyLogWhoseKeyIsOnlyComputed(String noteType) {
+    PAIR.commit(
+        "CREATE TABLE t (dropped int, note %s, %s,".formatted(noteType, PERIOD)
+            + " duration interval GENERATED ALWAYS AS (age(ends_at, starts_at)) STORED PRIMARY KEY)",
+        "ALTER TABLE t DROP dropped");
+    String insertion =
+        "INSERT INTO t (ends_at) VALUES (DEFAULT), ('2027-04-30 22:00+00'), ('2027-06-30 22:00+00')";
+    Writeset firstWriteset = captureLegacyWriteset(insertion);
+    PAIR.commit(BERLIN, insertion);
+    List<Writeset> log =
+        List.of(
+            firstWriteset,
+            captureLegacyWriteset("UPDATE t SET note = 'used' WHERE duration = '1 month'"),
+            captureLegacyWriteset("DELETE FROM t WHERE duration = '3 months'"));
+    PAIR.commit("DELETE FROM t");
+
+    PAIR.apply(PAIR.first, log);
+    PAIR.apply(PAIR.second, log);
+
+    assertThat(PAIR.queryRows("SELECT extract(month FROM ends_at), note IS NULL FROM t ORDER BY 1"))
+        .containsExactly("2|f", "6|t");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"INSTEAD", "ALSO"})
   void refusesIdentityDrawThroughRuleOfEarlierFormat(String mode) {
     PAIR.commit(

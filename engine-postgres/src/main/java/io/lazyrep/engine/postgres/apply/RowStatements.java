@@ -217,18 +217,9 @@ record RowStatements(
   private static String buildDeleteByImage(Table table, String source, String test) {
     int[] fields = streamStoredFields(table).toArray();
     String image =
-        encodeRow(
-            table,
-            table.hasComputedColumns()
-                ? "ROW(%s)"
-                    .formatted(
-                        joinFields(
-                            fields,
-                            field ->
-                                "t."
-                                    + quoteColumn(table, field)
-                                    + table.columns().get(field).imageCast()))
-                : table.selectStoredRow("t"));
+        table.hasComputedColumns()
+            ? encodeFields(table, fields, field -> "t." + quoteColumn(table, field))
+            : encodeRow(table, table.selectStoredRow("t"));
     String rankedSource =
         table.hasComputedColumns()
             ? """
@@ -261,24 +252,55 @@ record RowStatements(
             table.hasComputedColumns() ? "row_id IS NULL, differs," : "");
   }
 
+  private static String buildLookup(Table table, boolean isLegacy) {
+    return Stream.concat(
+            Stream.of(buildKeyCondition(table, table.identity(), "k", false)),
+            isLegacy ? streamLegacyConditions(table) : Stream.empty())
+        .map(
+            condition ->
+                "(SELECT k.ctid FROM ONLY %s k WHERE %s)"
+                    .formatted(table.name().toSql(), condition))
+        .collect(Collectors.joining(", ", "coalesce(", ", " + buildMissingRowCall(table) + ")"));
+  }
+
   /**
    * A legacy image has the origin's computed key if its row was committed in place. The key's other
-   * columns then identify the row, and the statement fails if several rows have them.
+   * columns and the inputs of the computed ones then identify the row. If an update has changed an
+   * input, the other columns must suffice, and the statement fails if several rows have them.
    */
-  private static String buildLookup(Table table, boolean isLegacy) {
+  private static Stream<String> streamLegacyConditions(Table table) {
     List<Table.IdentityColumn> storedKey =
         table.identity().stream()
-            .filter(column -> !isLegacy || !table.columns().get(column.field()).isComputed())
+            .filter(column -> !table.columns().get(column.field()).isComputed())
             .toList();
-    return Stream.of(table.identity(), storedKey)
-        .distinct()
-        .map(
-            key ->
-                "(SELECT k.ctid FROM ONLY %s k WHERE %s)"
-                    .formatted(
-                        table.name().toSql(),
-                        key.isEmpty() ? "true" : buildKeyCondition(table, key, "k", false)))
-        .collect(Collectors.joining(", ", "coalesce(", ", " + buildMissingRowCall(table) + ")"));
+    if (storedKey.size() == table.identity().size()) {
+      return Stream.empty();
+    }
+    int[] inputFields =
+        table.identity().stream()
+            .flatMap(column -> table.columns().get(column.field()).inputFields().stream())
+            .mapToInt(Integer::intValue)
+            .distinct()
+            .toArray();
+    String condition =
+        storedKey.isEmpty() ? "true" : buildKeyCondition(table, storedKey, "k", false);
+    return Stream.of(
+        "%s AND %s = %s"
+            .formatted(
+                condition,
+                encodeFields(table, inputFields, field -> "k." + quoteColumn(table, field)),
+                encodeFields(table, inputFields, field -> "u.c" + field)),
+        condition);
+  }
+
+  private static String encodeFields(
+      Table table, int[] fields, Function<Integer, String> formatter) {
+    return encodeRow(
+        table,
+        "ROW("
+            + joinFields(
+                fields, field -> formatter.apply(field) + table.columns().get(field).imageCast())
+            + ")");
   }
 
   private static String buildKeyCondition(

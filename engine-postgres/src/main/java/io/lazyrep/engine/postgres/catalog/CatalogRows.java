@@ -128,6 +128,9 @@ record CatalogRows(
     }
   }
 
+  /**
+   * @param inputNumbers the attributes in its generation expression
+   */
   record Attribute(
       long tableOid,
       int number,
@@ -137,7 +140,8 @@ record CatalogRows(
       boolean isGenerated,
       boolean isAlwaysIdentity,
       boolean isDeterministic,
-      boolean isVirtual) {
+      boolean isVirtual,
+      List<Long> inputNumbers) {
     private static final String QUERY =
         """
         SELECT attrelid::int8, attnum, attname, atttypid::int8,
@@ -146,7 +150,10 @@ record CatalogRows(
           attgenerated <> '' AND attnum <> ALL (lazyrep_internal.list_copied_columns(attrelid)),
           attidentity = 'a',
           coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true),
-          attgenerated = 'v'
+          attgenerated = 'v',
+          CASE WHEN attgenerated = '' THEN '' ELSE array_to_string(ARRAY(
+            SELECT DISTINCT match[1] FROM pg_attrdef, regexp_matches(adbin::text, ':varattno ([1-9]\\d*)', 'g') match
+            WHERE adrelid = attrelid AND adnum = attnum ORDER BY 1), ' ') END
         FROM pg_attribute
         WHERE attnum > 0 AND NOT attisdropped AND attrelid = ANY (ARRAY(
           SELECT oid FROM lazyrep_internal.user_relations
@@ -164,7 +171,8 @@ record CatalogRows(
           row.getBoolean(5),
           row.getBoolean(6),
           row.getBoolean(7),
-          row.getBoolean(8));
+          row.getBoolean(8),
+          parseNumbers(row.getString(9)));
     }
   }
 

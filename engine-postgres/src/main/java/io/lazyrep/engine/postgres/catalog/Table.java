@@ -140,6 +140,7 @@ public record Table(
    * @param isVirtual whether it is computed when it is read, and is NULL in row images
    * @param hasObjectReferences whether it has a {@code reg*} or {@code aclitem} type or component
    * @param imageCast as in {@code lazyrep_internal.get_image_expression}, or empty
+   * @param inputFields the fields in its generation expression
    */
   public record Column(
       String name,
@@ -149,7 +150,8 @@ public record Table(
       boolean isAlwaysIdentity,
       boolean isArray,
       boolean hasObjectReferences,
-      String imageCast) {
+      String imageCast,
+      List<Integer> inputFields) {
     /** Whether each replica computes and stores it. */
     public boolean isComputed() {
       return isGenerated && !isVirtual;
@@ -164,7 +166,8 @@ public record Table(
           isAlwaysIdentity,
           isArray,
           hasObjectReferences,
-          imageCast);
+          imageCast,
+          inputFields);
     }
   }
 

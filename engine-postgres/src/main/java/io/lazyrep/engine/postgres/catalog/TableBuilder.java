@@ -133,7 +133,8 @@ final class TableBuilder {
         attribute.isAlwaysIdentity(),
         BinaryValues.isArray((int) attribute.typeOid()),
         keyTypes.hasObjectReferences(attribute.typeOid()),
-        IMAGE_CASTS.getOrDefault(keyTypes.getBaseType(attribute.typeOid()).oid(), ""));
+        IMAGE_CASTS.getOrDefault(keyTypes.getBaseType(attribute.typeOid()).oid(), ""),
+        attribute.inputNumbers().stream().map(number -> getField(number.intValue())).toList());
   }
 
   /** A merge join could scan the whole of an index that starts with a later key column. */

@@ -1,0 +1,37 @@
+#!/usr/bin/python3
+"""A backup of format 3 does not restore if an update has changed the inputs of a generated primary key.
+
+Trigger: commit c1b740d wrote the backup, on one replica, at READ COMMITTED and in the time zone Europe/Berlin:
+    CREATE TABLE t (starts_at timestamptz, ends_at timestamptz, note text,
+                    duration interval GENERATED ALWAYS AS (age(ends_at, starts_at)) STORED PRIMARY KEY);
+    BEGIN; INSERT INTO t VALUES ('2025-02-01', '2025-03-01'), ('2025-02-01', '2025-04-01'); COMMIT;
+    BEGIN; UPDATE t SET note = 'used' WHERE duration = '1 month'; COMMIT;
+    BEGIN; UPDATE t SET starts_at = '2025-01-01', ends_at = '2025-02-01' WHERE duration = '1 month'; COMMIT;
+  The control omits the last version.
+Expected: `restore` succeeds.
+Actual: it fails with 21000.
+Cause: the replay computes the key in UTC, and the update's image has neither that key nor its inputs.
+"""
+
+import pathlib
+import subprocess
+
+from harness import Cluster, run_reproducer
+
+BACKUP_ARCHIVE = pathlib.Path(__file__).resolve().parents[1] / "resources/backups/format-3-generated-key.tar.gz"
+LAST_VERSION = 4
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster:
+        subprocess.run(["tar", "-xzf", BACKUP_ARCHIVE, "-C", cluster.work_directory], check=True)
+        version = LAST_VERSION - 1 if is_control else LAST_VERSION
+        result = cluster.run_command("restore", f"--from={cluster.work_directory}/backup", f"--version={version}",
+                                     f"--work-directory={cluster.work_directory}", check=False)
+        if result.returncode != 0:
+            return False, f"restore failed: {result.stderr.strip().splitlines()[-1]}"
+        rows = cluster.retry_transaction("SELECT note FROM t ORDER BY ends_at")
+    return rows == [("used",), (None,)], f"the restored notes are {rows}"
+
+
+run_reproducer(reproduce)
