@@ -72,7 +72,8 @@ public sealed interface ReplicaResponse {
    * Repeated while the attempt's first Run waits outside the engine. The dispatcher must enforce
    * the session's timeouts.
    *
-   * @param awaitsLock false if it waits for admission, and so may conflict with no lock
+   * @param awaitsLock false if it waits for admission, and so may conflict with no lock, or if only
+   *     its backend can apply its lock_timeout
    */
   record Queued(long attemptId, boolean awaitsLock) implements ReplicaResponse {}
 

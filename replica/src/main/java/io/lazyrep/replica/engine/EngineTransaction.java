@@ -51,6 +51,11 @@ public interface EngineTransaction {
     return false;
   }
 
+  /** Whether the dispatcher must not apply {@code lock_timeout} while it is suspended. */
+  default boolean needsBackendForLockTimeout() {
+    return false;
+  }
+
   /** Whether it no longer holds a snapshot, as after the engine aborted it while it was idle. */
   default boolean hasEnded() {
     return false;

@@ -120,7 +120,8 @@ final class AgentAttempt implements TransactionListener {
             ? awaitsAdmission() && !agent.getHomeAdmission().isPaused()
             : transaction.isSuspended();
     if (isQueued && wasQueued) {
-      sendResponse(new ReplicaResponse.Queued(id, transaction != null));
+      boolean awaitsLock = transaction != null && !transaction.needsBackendForLockTimeout();
+      sendResponse(new ReplicaResponse.Queued(id, awaitsLock));
     }
     wasQueued = isQueued;
   }

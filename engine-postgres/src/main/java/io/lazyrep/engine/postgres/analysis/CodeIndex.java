@@ -61,6 +61,8 @@ public final class CodeIndex {
    */
   public record LockUse(
       boolean hasExceptionHandler,
+      boolean catchesLockTimeout,
+      boolean namesLockTimeout,
       boolean opensCursor,
       boolean locksTable,
       Set<String> readsBeforeLock,
@@ -73,7 +75,8 @@ public final class CodeIndex {
   private static final String DEFINITIONS =
       """
       SELECT proname::text, concat(
-        CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN; CURSOR; LOCK;' END,
+        CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN OTHERS; CURSOR; LOCK;' END,
+        CASE WHEN proconfig::text ~ '[{,"]lock_timeout=' THEN 'lock_timeout;' END,
         coalesce(pg_get_function_sqlbody(p.oid), prosrc))
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
@@ -263,6 +266,8 @@ public final class CodeIndex {
         showsAllSettings,
         new LockUse(
             search.traits.contains(CodeWords.Trait.HAS_EXCEPTION_HANDLER),
+            search.traits.contains(CodeWords.Trait.CATCHES_LOCK_TIMEOUT),
+            search.traits.contains(CodeWords.Trait.NAMES_LOCK_TIMEOUT),
             search.traits.contains(CodeWords.Trait.OPENS_CURSOR),
             search.traits.contains(CodeWords.Trait.LOCKS_TABLE),
             findReadsBeforeLock(profile, preparedText, search),

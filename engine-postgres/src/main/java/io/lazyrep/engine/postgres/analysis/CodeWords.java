@@ -31,6 +31,8 @@ final class CodeWords {
     SETS_NAMED_CONSTRAINTS,
     DEFINES_CONSTRAINT_TRIGGER,
     HAS_EXCEPTION_HANDLER,
+    CATCHES_LOCK_TIMEOUT,
+    NAMES_LOCK_TIMEOUT,
     OPENS_CURSOR,
     LOCKS_TABLE,
     SHOWS_ALL_SETTINGS,
@@ -45,6 +47,10 @@ final class CodeWords {
 
   /** Their argument names a sequence whose storage they do not read. */
   private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
+
+  /** The first words of the exception conditions that can match 55P03. */
+  private static final Set<String> LOCK_TIMEOUT_CONDITIONS =
+      Set.of("others", "lock_not_available", "object_not_in_prerequisite_state", "sqlstate");
 
   private static final Set<String> COMPARISONS = Set.of("=", "in");
   private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
@@ -111,6 +117,11 @@ final class CodeWords {
     Token token = tokens.get(index);
     String previous = getValue(tokens, index - 1);
     String next = getValue(tokens, index + 1);
+    addTrait(Trait.NAMES_LOCK_TIMEOUT, token.value().equalsIgnoreCase(SettingChange.LOCK_TIMEOUT));
+    addTrait(
+        Trait.CATCHES_LOCK_TIMEOUT,
+        (previous.equals("when") || previous.equals("or"))
+            && LOCK_TIMEOUT_CONDITIONS.contains(token.value()));
     if (token.type() == Token.Type.STRING) {
       addTrait(Trait.MAKES_ADDRESS, RowAddresses.occursIn(token.value()));
       if (previous.equals("(") && getValue(tokens, index - 2).equals("current_setting")) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SettingChange(String name, boolean isLocal, boolean isReset, boolean isFromCurrent) {
   public static final String ALL = "*";
+  public static final String LOCK_TIMEOUT = "lock_timeout";
   public static final String MESSAGE_LEVEL = "client_min_messages";
 
   /** The parameters that have a syntax of their own, by its first two words or its first word. */

@@ -32,6 +32,11 @@ public interface Borrower {
     return false;
   }
 
+  /** Whether its code can change {@code lock_timeout}, or catch the error of its expiry. */
+  default boolean needsBackendForLockTimeout() {
+    return false;
+  }
+
   /** Releases its backend and joins the {@link LockWaiterQueue}, if it can start again. */
   default boolean trySuspend() {
     return false;

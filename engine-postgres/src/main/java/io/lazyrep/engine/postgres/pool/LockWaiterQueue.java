@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Keeps the waiters for locks from using all backends. Beyond half of the interactive capacity, the
@@ -91,13 +92,20 @@ public final class LockWaiterQueue {
       }
     }
     // A holder of advisory locks can be in a deadlock, which is found only while it has a backend.
-    List<Borrower> holders = waiters.stream().filter(Borrower::hasAdvisoryLocks).toList();
-    waiters.removeAll(
-        holders.subList(Math.max(0, holders.size() - suspensionThreshold / 2), holders.size()));
+    removeOldest(waiters, Borrower::hasAdvisoryLocks);
+    // Each turn restarts the timer of the backend.
+    removeOldest(waiters, Borrower::needsBackendForLockTimeout);
     for (Borrower waiter : waiters) {
       if (excessCount > 0 && waiter.trySuspend()) {
         excessCount--;
       }
     }
+  }
+
+  /** Removes the last matches from {@code waiters}, up to a quarter of the capacity. */
+  private void removeOldest(List<Borrower> waiters, Predicate<Borrower> predicate) {
+    List<Borrower> matches = waiters.stream().filter(predicate).toList();
+    waiters.removeAll(
+        matches.subList(Math.max(0, matches.size() - suspensionThreshold / 2), matches.size()));
   }
 }

@@ -149,6 +149,11 @@ public final class GroupableTransaction implements EngineTransaction {
     return soloTransaction != null && soloTransaction.isSuspended();
   }
 
+  @Override
+  public boolean needsBackendForLockTimeout() {
+    return soloTransaction != null && soloTransaction.needsBackendForLockTimeout();
+  }
+
   /** Repeats the first run after a suspension, or if its snapshot had a part of an epoch. */
   private void restartTransaction(List<Operation> firstOperations, boolean finish) {
     boolean isAtHome = getSoloTransaction().isAtHome();

@@ -302,6 +302,7 @@ public final class OperationWriter {
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
     }
     if (reach != null) {
+      effects.getLockTimeoutUse().addStatement(profile, reach.lockUse());
       effects
           .getReachableCode()
           .beforeStatement(profile, operation, reach, createHiddenHandler(index));

@@ -729,6 +729,11 @@ public final class PostgresTransaction
   }
 
   @Override
+  public boolean needsBackendForLockTimeout() {
+    return writer != null && writer.getEffects().getLockTimeoutUse().needsBackend();
+  }
+
+  @Override
   public boolean trySuspend() {
     if (state != State.RUNNING
         || !isRestartable

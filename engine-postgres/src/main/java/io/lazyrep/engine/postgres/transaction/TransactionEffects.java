@@ -29,6 +29,7 @@ final class TransactionEffects {
   private final NestedStatementTrace trace;
   private final DrawPlanner drawPlanner;
   private final ReachableCode reachableCode;
+  private final LockTimeoutUse lockTimeoutUse;
 
   /** Null outside a transaction block, where statements have no replicated effect. */
   private @Nullable RowCaptureMode captureMode;
@@ -53,6 +54,7 @@ final class TransactionEffects {
     trace = new NestedStatementTrace(backend);
     drawPlanner = new DrawPlanner(executor, backend.connection);
     reachableCode = new ReachableCode(backend.connection, start.isPinned());
+    lockTimeoutUse = new LockTimeoutUse(start.state());
     isParsingAltered = start.isPinned();
     if (!start.isPinned()) {
       backend.code.privateEffects = SessionEffects.NONE;
@@ -205,6 +207,7 @@ final class TransactionEffects {
   void onAssignment(String name) {
     getSettingTracker().onAssignment(name);
     trace.onAssignment(name);
+    lockTimeoutUse.onAssignment(name);
     if (SettingChange.affectsParsing(name) && !isParsingAltered) {
       // No text has predicted it, so the plans since then belong to no parsing key.
       isParsingAltered = true;
@@ -239,6 +242,10 @@ final class TransactionEffects {
 
   ReachableCode getReachableCode() {
     return reachableCode;
+  }
+
+  LockTimeoutUse getLockTimeoutUse() {
+    return lockTimeoutUse;
   }
 
   NestedStatementTrace getTrace() {
