@@ -11,7 +11,7 @@ replica-2. All three then had 852 of 1,000 acknowledged rows.
 backup and the log, which makes the new replica independent of the remaining one.
 
 **Not covered.** If that replay fails, or no certifier has a backup, the only peer in service is copied unchecked, with
-a warning.
+a warning. A failure to apply a version now prevents that: see `bug-failed-replay-copies-damaged-replica.md`.
 
 A model that retested the fix showed that such a copy outvoted an intact replica that was stopped meanwhile. So it is
 now taken only if every other replica is being rebuilt too. The cost is availability: the rebuild waits until an absent

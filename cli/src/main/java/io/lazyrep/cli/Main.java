@@ -28,6 +28,7 @@ public final class Main {
     COMMANDS.put("status", StatusCommand.class);
     COMMANDS.put("verify", VerifyCommand.class);
     COMMANDS.put("skip-version", SkipVersionCommand.class);
+    COMMANDS.put("accept-version", AcceptVersionCommand.class);
     COMMANDS.put("bench", BenchCommand.class);
     COMMANDS.put("check", CheckCommand.class);
     COMMANDS.put("init", InitCommand.class);

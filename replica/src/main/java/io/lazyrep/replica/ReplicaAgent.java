@@ -7,6 +7,7 @@ import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.CertifierRequest;
 import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -40,6 +41,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -231,6 +233,7 @@ public final class ReplicaAgent {
     }
     LOG.error("the engine's data is corrupt: {}", problem);
     rebuilder.checkRebuildHelps(
+        new RebuildEvents(),
         () -> requestRebuild(new RebuildCause(problem, RebuildCause.Kind.DAMAGED)),
         () -> recovery.postponeRepair(reactor.getNanoTime()));
   }
@@ -252,7 +255,7 @@ public final class ReplicaAgent {
     RebuildCause cause =
         new RebuildCause(
             "the engine keeps failing with \"" + lastFailure + "\"", RebuildCause.Kind.DAMAGED);
-    rebuilder.checkRebuildHelps(() -> rebuildData(cause), this::startEngine);
+    rebuilder.checkRebuildHelps(new RebuildEvents(), () -> rebuildData(cause), this::startEngine);
   }
 
   private void scheduleRestart(Throwable cause) {
@@ -518,6 +521,23 @@ public final class ReplicaAgent {
       return version;
     }
 
+    @Override
+    public CompletableFuture<Boolean> checkPeerSuspect() {
+      long version = applyFailures.getBlockedVersion();
+      if (version == 0) {
+        return CompletableFuture.completedFuture(false);
+      }
+      CompletableFuture<Boolean> isSuspect = new CompletableFuture<>();
+      certifier.submit(
+          new Command.ReadCounters(),
+          result -> {
+            Map<String, Long> counters = ((CommandResult.Counters) result).values();
+            isSuspect.complete(
+                counters.getOrDefault(BackupCounters.UNREPLAYABLE_VERSION, 0L) < version);
+          });
+      return isSuspect;
+    }
+
     /** A restore would fail at the same version, so the certifiers need a later base backup. */
     @Override
     public CompletableFuture<Void> reportFailedReplay() {
@@ -579,6 +599,7 @@ public final class ReplicaAgent {
       }
       lastFailure = reason;
       rebuilder.checkRebuildHelps(
+          new RebuildEvents(),
           () -> {
             if (applier != null && appliedVersion.get() < version) {
               rebuilder.recordLostVersion(version);

@@ -30,6 +30,7 @@ final class FakeCertifier implements CertifierClient {
   private StreamListener listener;
   private int deliveredCount;
   boolean hasLeaderContact = true;
+  Map<String, Long> counters = Map.of();
 
   FakeCertifier(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -122,7 +123,11 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Cancellable submit(Command command, Consumer<CommandResult> callback) {
-    throw new UnsupportedOperationException();
+    if (!(command instanceof Command.ReadCounters)) {
+      throw new UnsupportedOperationException();
+    }
+    return scheduler.schedule(
+        Duration.ZERO, () -> callback.accept(new CommandResult.Counters(counters)));
   }
 
   @Override

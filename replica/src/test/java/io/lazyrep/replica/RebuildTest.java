@@ -2,6 +2,7 @@ package io.lazyrep.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
@@ -100,11 +101,23 @@ class RebuildTest {
   }
 
   @Test
-  void repeatedApplyFailureCausesOneRebuildAndOnlyIfAPeerServes() throws IOException {
+  void repeatedApplyFailureCausesOneRebuildAndOnlyIfAPeerServesAnAcceptedVersion()
+      throws IOException {
     network.getNode("replica-1").setPaused(true);
     targetEngine.failsApply = true;
     targetCertifier.commit("seats", false);
     network.runFor(TIMEOUT);
+    assertThat(directory.resolve("replica-2/engine/old")).exists();
+
+    network.getNode("replica-1").setPaused(false);
+    network.runFor(TIMEOUT);
+    assertThat(source.imageBytesRead).isZero();
+    assertThat(target.getStatus().detail()).contains("cannot apply version 1");
+
+    network.getNode("replica-1").setPaused(true);
+    targetCertifier.counters = Map.of(BackupCounters.UNREPLAYABLE_VERSION, 1L);
+    network.runFor(TIMEOUT);
+    assertThat(target.isRebuilding()).isFalse();
     assertThat(directory.resolve("replica-2/engine/old")).exists();
 
     network.getNode("replica-1").setPaused(false);

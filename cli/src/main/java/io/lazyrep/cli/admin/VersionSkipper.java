@@ -5,6 +5,8 @@ import io.lazyrep.core.admin.ApplyFailure;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.admin.ReplicaAdminResponse.ApplyState;
+import io.lazyrep.core.certification.message.BackupCounters;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.config.NodeConfig;
@@ -23,7 +25,8 @@ import java.util.stream.Collectors;
 
 /**
  * Gets all replicas past a version that none can apply. No transaction has then seen its changes,
- * so no later writeset depends on them.
+ * so no later writeset depends on them. If one replica has applied it, the others can instead skip
+ * its replay, and copy that replica.
  */
 public final class VersionSkipper {
   private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(30);
@@ -54,11 +57,7 @@ public final class VersionSkipper {
 
   /** Throws unless every replica fails at the version repeatedly. */
   public ApplyFailure waitForCommonFailure() {
-    long committedVersion = waitForQuorum(client.requestCommittedVersion());
-    if (version < 1 || version > committedVersion) {
-      throw new CommandException(
-          "VERSION: expected 1 to %d, got %d".formatted(committedVersion, version));
-    }
+    requireCommittedVersion();
     pollReplicas(state -> state.appliedVersion() >= version || hasRepeatedFailure(state));
     if (!matchesAllReplicas(this::failsAtVersion)) {
       throw new CommandException(
@@ -66,6 +65,38 @@ public final class VersionSkipper {
               .formatted(version, describeReplicas()));
     }
     return Objects.requireNonNull(states.values().iterator().next().failure());
+  }
+
+  /** Throws unless one replica serves the version, and another has stopped at it. */
+  public void acceptVersion() {
+    requireCommittedVersion();
+    pollReplicas(state -> servesVersion(state) || hasRepeatedFailure(state));
+    if (states.values().stream().noneMatch(this::servesVersion)
+        || states.values().stream().noneMatch(this::hasStoppedAtVersion)) {
+      throw new CommandException(
+          "version %d was not accepted; expected a replica that serves it and one that fails at it:%n%s"
+              .formatted(version, describeReplicas()));
+    }
+    waitForQuorum(
+        client.submitCommand(
+            new Command.RaiseCounter(BackupCounters.UNREPLAYABLE_VERSION, version)));
+  }
+
+  private void requireCommittedVersion() {
+    long committedVersion = waitForQuorum(client.requestCommittedVersion());
+    if (version < 1 || version > committedVersion) {
+      throw new CommandException(
+          "VERSION: expected 1 to %d, got %d".formatted(committedVersion, version));
+    }
+  }
+
+  private boolean servesVersion(ApplyState state) {
+    return state.isServing() && state.appliedVersion() >= version;
+  }
+
+  /** A partly applied batch is never divided, so its failure names no version. */
+  private boolean hasStoppedAtVersion(ApplyState state) {
+    return failsAtVersion(state) || (!state.isServing() && state.appliedVersion() == version - 1);
   }
 
   public void recordDecision(LogPosition position) {

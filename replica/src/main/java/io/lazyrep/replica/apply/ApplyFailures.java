@@ -4,6 +4,7 @@ import io.lazyrep.core.admin.ApplyFailure;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.EngineCorruptionException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,6 +22,8 @@ public final class ApplyFailures {
   private final Set<Long> skippedVersions = new TreeSet<>();
   private long firstSuspectVersion;
   private long lastSuspectVersion;
+  private long lastFailedVersion;
+  private long blockedVersion;
   private volatile @Nullable ApplyFailure failure;
 
   /** Returns the last version that a batch may contain if it starts with {@code firstVersion}. */
@@ -32,6 +35,10 @@ public final class ApplyFailures {
 
   void recordFailure(List<CommittedWriteset> batch, Throwable cause, Engine engine) {
     CommittedWriteset first = batch.get(0);
+    if (first.version() == lastFailedVersion && !(cause instanceof EngineCorruptionException)) {
+      blockedVersion = first.version();
+    }
+    lastFailedVersion = first.version();
     if (batch.size() > 1) {
       firstSuspectVersion = first.version();
       lastSuspectVersion = batch.get(batch.size() - 1).version();
@@ -69,6 +76,9 @@ public final class ApplyFailures {
   }
 
   void recordApplied(long version) {
+    if (version >= blockedVersion) {
+      blockedVersion = 0;
+    }
     ApplyFailure current = failure;
     if (current != null && version >= current.position().version()) {
       failure = null;
@@ -78,6 +88,14 @@ public final class ApplyFailures {
   void recordSkip(long version) {
     LOG.warn("omitting the changes of version {}, which an operator has skipped", version);
     skippedVersions.add(version);
+  }
+
+  /**
+   * Returns the first version of two consecutive failed batches until it is applied, and otherwise
+   * 0. A failure that proves the engine's own data corrupt does not count.
+   */
+  public long getBlockedVersion() {
+    return blockedVersion;
   }
 
   public @Nullable ApplyFailure getFailure() {

@@ -121,6 +121,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     receivedVersion = position.version();
     startedVersion = position.version();
     startedHash = position.hash();
+    failures.recordApplied(position.version());
     LogPosition batchEnd = engine.getIncompleteBatchEnd();
     incompleteBatchEnd = batchEnd;
     if (batchEnd != null) {

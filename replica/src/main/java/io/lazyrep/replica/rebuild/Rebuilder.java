@@ -18,6 +18,7 @@ import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.rebuild.SourceSelector.Backup;
 import io.lazyrep.replica.rebuild.SourceSelector.Peer;
 import io.lazyrep.replica.rebuild.SourceSelector.Source;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ public final class Rebuilder {
   public interface Listener {
     CompletableFuture<Long> fetchCommittedVersion();
 
+    /** Whether this replica has failed to apply a version that no operator has accepted. */
+    CompletableFuture<Boolean> checkPeerSuspect();
+
     /** A peer's copy is about to take the place of a replay of the log that has failed. */
     CompletableFuture<Void> reportFailedReplay();
 
@@ -56,7 +60,7 @@ public final class Rebuilder {
   }
 
   /** The new data, which is an empty database without {@code image}. */
-  private record Copy(Optional<ImageDirectory> image, boolean isPeerCopy) {}
+  private record Copy(Optional<ImageDirectory> image, boolean isPeerCopy, boolean keepsOldData) {}
 
   private final Reactor reactor;
   private final String nodeId;
@@ -93,15 +97,28 @@ public final class Rebuilder {
 
   /**
    * Decides whether new data could end the engine's failures. It cannot if the disk is full, or if
-   * no peer serves either, which suggests a common cause.
+   * no peer serves either, which suggests a common cause, or if only a suspect peer is left to try.
    */
-  public void checkRebuildHelps(Runnable onHelpful, Runnable onUseless) {
-    ImageClient.collectOffers(reactor, listSourceIds())
+  public void checkRebuildHelps(Listener listener, Runnable onHelpful, Runnable onUseless) {
+    collectOffers(listener)
         .thenCombine(
             disk.supply(files::isDiskFull).exceptionally(failure -> false),
-            (offers, isDiskFull) ->
-                !isDiskFull && offers.values().stream().anyMatch(Offer::canOpen))
+            (offers, isDiskFull) -> !isDiskFull && hasHelpfulSource(offers))
         .thenAccept(isHelpful -> reactor.execute(isHelpful ? onHelpful : onUseless));
+  }
+
+  private boolean hasHelpfulSource(Map<String, Offer> offers) {
+    return offers.values().stream().anyMatch(Offer::canOpen)
+        && (!selector.isPeerSuspect()
+            || selector.hasUntriedSource(
+                offers, listNodeIds(Role.CERTIFIER), listNodeIds(Role.REPLICA)));
+  }
+
+  private CompletableFuture<Map<String, Offer>> collectOffers(Listener listener) {
+    return listener
+        .checkPeerSuspect()
+        .thenAccept(selector::setPeerSuspect)
+        .thenCompose(ignored -> ImageClient.collectOffers(reactor, listSourceIds()));
   }
 
   /** Called when the replica enters service. */
@@ -128,13 +145,11 @@ public final class Rebuilder {
             .thenCompose(
                 image ->
                     image.filter(ImageDirectory::isComplete).isPresent()
-                        ? CompletableFuture.completedFuture(new Copy(image, false))
-                        : ImageClient.collectOffers(reactor, listSourceIds())
+                        ? CompletableFuture.completedFuture(new Copy(image, false, false))
+                        : collectOffers(listener)
                             .thenCompose(offers -> obtainImage(cause, image, offers, listener)))
             .thenCompose(
-                copy ->
-                    disk.perform(() -> files.installImage(copy.image(), cause))
-                        .thenApply(installed -> copy));
+                copy -> disk.perform(() -> installCopy(copy, cause)).thenApply(installed -> copy));
     Futures.continueOn(
         reactor,
         attempt,
@@ -156,6 +171,18 @@ public final class Rebuilder {
           setDetail(cause, () -> problem);
           reactor.schedule(RETRY_DELAY, () -> runAttempt(cause, engine, listener));
         });
+  }
+
+  /**
+   * An empty database is also the source if the backups are lost and the log is truncated. The old
+   * data is then the only alternative to that of a suspect peer, so it is kept.
+   */
+  private void installCopy(Copy copy, RebuildCause cause) throws IOException {
+    files.installImage(
+        copy.image(),
+        copy.keepsOldData()
+            ? new RebuildCause(cause.reason(), RebuildCause.Kind.OTHER_HISTORY)
+            : cause);
   }
 
   /** Each replica starts at its successor, so that simultaneous rebuilds use different peers. */
@@ -212,7 +239,8 @@ public final class Rebuilder {
     } else if (sources.get(0) instanceof Backup backup) {
       return new Transfer(cause, backup.nodeId(), false, listener).copyBackup(backup.manifest());
     }
-    return CompletableFuture.completedFuture(new Copy(Optional.empty(), false));
+    return CompletableFuture.completedFuture(
+        new Copy(Optional.empty(), false, selector.isPeerSuspect()));
   }
 
   /** One attempt to copy an image from one node. */
@@ -273,7 +301,7 @@ public final class Rebuilder {
                 LOG.info(
                     "the copy holds version {}", SourceSelector.getVersion(image.getManifest()));
                 return new Copy(
-                    Optional.of(image), !listNodeIds(Role.CERTIFIER).contains(sourceId));
+                    Optional.of(image), !listNodeIds(Role.CERTIFIER).contains(sourceId), false);
               });
     }
 

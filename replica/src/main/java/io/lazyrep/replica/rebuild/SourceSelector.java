@@ -17,7 +17,8 @@ import java.util.Objects;
  *   <li>A peer that another peer can confirm, because its image is current.
  *   <li>A backup, or an empty database while the log is complete, and then the log.
  *   <li>The only peer in service, if the certifiers' data has proved unusable and no other replica
- *       has data.
+ *       has data. A version that only this peer could apply is evidence of its damage, for example
+ *       of a row that it has lost. Such a peer is suspect until an operator accepts that version.
  * </ol>
  */
 final class SourceSelector {
@@ -44,12 +45,30 @@ final class SourceSelector {
   /** A version that no certifier can read, or 0. */
   private long lostVersion;
 
+  private boolean isPeerSuspect;
+
   /** Returns the usable sources, the best first. Ties keep the order of {@code offers}. */
   List<Source> listSources(
       Map<String, Offer> offers,
       List<String> certifierIds,
       List<String> replicaIds,
       RebuildCause.Kind kind) {
+    return listSources(offers, certifierIds, replicaIds, kind, true);
+  }
+
+  /** Whether a rebuild would do more than repeat a replay that has failed. */
+  boolean hasUntriedSource(
+      Map<String, Offer> offers, List<String> certifierIds, List<String> replicaIds) {
+    return !listSources(offers, certifierIds, replicaIds, RebuildCause.Kind.DAMAGED, false)
+        .isEmpty();
+  }
+
+  private List<Source> listSources(
+      Map<String, Offer> offers,
+      List<String> certifierIds,
+      List<String> replicaIds,
+      RebuildCause.Kind kind,
+      boolean canRepeatReplay) {
     List<String> peerIds =
         offers.entrySet().stream()
             .filter(entry -> entry.getValue().canOpen())
@@ -83,11 +102,12 @@ final class SourceSelector {
             .map(offers::get)
             .anyMatch(offer -> offer == null || !(offer.isServing() || offer.isRebuilding()));
     if (sources.isEmpty()
+        && !isPeerSuspect
         && !canWitnessReturn
         && (certifierCount == certifierIds.size() || (hasMajority && hasReplayFailed()))) {
       peerIds.forEach(id -> sources.add(new Peer(id, false)));
     }
-    if (sources.isEmpty()) {
+    if (sources.isEmpty() && canRepeatReplay) {
       // The peer for which the replay was abandoned has left service too.
       sources.addAll(isLogComplete ? List.of(new EmptyDatabase()) : backups);
     }
@@ -118,6 +138,14 @@ final class SourceSelector {
   /** The replica replays the log after {@code version}. Another rebuild means that this failed. */
   void recordReplay(long version) {
     replayStartVersion = version;
+  }
+
+  boolean isPeerSuspect() {
+    return isPeerSuspect;
+  }
+
+  void setPeerSuspect(boolean isSuspect) {
+    isPeerSuspect = isSuspect;
   }
 
   void recordLostVersion(long version) {

@@ -53,6 +53,21 @@ class SourceSelectorTest {
   }
 
   @Test
+  void copiesASuspectPeerOnlyWithAWitness() {
+    Map<String, Offer> offers = Map.of("certifier-1", WITH_BACKUP, "replica-1", REPLICA);
+    List<String> certifierIds = List.of("certifier-1");
+    List<String> replicaIds = List.of("replica-1");
+    selector.setPeerSuspect(true);
+    assertThat(selector.hasUntriedSource(offers, certifierIds, replicaIds)).isTrue();
+
+    selector.recordReplay(7);
+    assertThat(selector.hasUntriedSource(offers, certifierIds, replicaIds)).isFalse();
+    assertThat(listSources(offers)).containsExactly(new Backup("certifier-1", IMAGE));
+    assertThat(listSources(Map.of("replica-1", REPLICA, "replica-2", REPLICA)))
+        .containsExactly(new Peer("replica-1", true), new Peer("replica-2", true));
+  }
+
+  @Test
   void selectsNoSourceBeforeALostVersion() {
     selector.recordLostVersion(7);
     assertThat(listSources(Map.of("certifier-1", WITH_BACKUP)))

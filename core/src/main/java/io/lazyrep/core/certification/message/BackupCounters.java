@@ -8,7 +8,10 @@ import java.util.Set;
  * in its name.
  */
 public final class BackupCounters {
-  /** The last version that a replica could not apply to a base backup and the log after it. */
+  /**
+   * The last version that a replica could not apply to a base backup and the log after it, and that
+   * two other replicas or an operator have confirmed.
+   */
   public static final String UNREPLAYABLE_VERSION = "\0unreplayable";
 
   /** The last version before which a sequence existed whose counter has been deleted. */
