@@ -33,7 +33,8 @@ final class SkipVersionCommand implements Callable<Integer> {
       names = "--without",
       paramLabel = "NODE_ID",
       split = ",",
-      description = "Replicas that are down. Each must later start with an empty data directory.")
+      description =
+          "Replicas that are down. One that has applied the version is rebuilt on its return.")
   private List<String> absentIds = new ArrayList<>();
 
   @Option(
@@ -56,7 +57,7 @@ final class SkipVersionCommand implements Callable<Integer> {
       if (!isDryRun) {
         skipper.recordDecision(failure.position());
         System.out.println("The certifiers have recorded that version " + version + " is skipped.");
-        skipper.waitForReplicas().forEach(System.out::println);
+        skipper.waitForReplicas(skipper.announceDecision()).forEach(System.out::println);
       }
       return 0;
     }

@@ -8,6 +8,7 @@ import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.CertifierRequest;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -287,6 +288,7 @@ public final class ReplicaAgent {
     applier =
         new StreamApplier(
             reactor,
+            certifier,
             engine,
             appliedVersion,
             heldTables,
@@ -294,7 +296,7 @@ public final class ReplicaAgent {
             applyFailures,
             new ApplierEvents());
     isHistoryVerified = false;
-    applier.start(certifier, position);
+    applier.start(position);
   }
 
   /**
@@ -561,6 +563,19 @@ public final class ReplicaAgent {
   }
 
   private final class ApplierEvents implements StreamApplier.Listener {
+    @Override
+    public void checkSkippedVersions(SkippedVersions skipped, long version, Runnable onValid) {
+      StreamApplier current = applier;
+      rebuilder.checkMissedDecisions(
+          skipped,
+          version,
+          cause -> {
+            if (applier == current) {
+              cause.ifPresentOrElse(ReplicaAgent.this::requestRebuild, onValid);
+            }
+          });
+    }
+
     @Override
     public void onSchemaChange(long version) {
       schemaVersion = Math.max(schemaVersion, version);

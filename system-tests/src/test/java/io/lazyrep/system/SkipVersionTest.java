@@ -49,7 +49,7 @@ class SkipVersionTest {
       cluster.runOnDirectory("skip-version", "5", "--timeout=1").requireFailure("does not answer");
       assertThat(
               cluster.runOnDirectory("skip-version", "5", "--without=replica-2").requireSuccess())
-          .contains("replica-1 has skipped it and is up at version 6");
+          .contains("replica-1 has skipped it and is up at version 7");
 
       cluster.restart("certifier-1");
       cluster.startNode("replica-2");

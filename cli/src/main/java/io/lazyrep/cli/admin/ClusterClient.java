@@ -1,5 +1,7 @@
 package io.lazyrep.cli.admin;
 
+import io.lazyrep.core.backup.ImageClient;
+import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.certification.message.Command;
@@ -14,6 +16,7 @@ import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -65,6 +68,12 @@ public final class ClusterClient implements AutoCloseable {
           return certifier::close;
         });
     return result;
+  }
+
+  /** Returns the offers of those of {@code nodeIds} that respond. */
+  CompletableFuture<Map<String, ImageResponse.Offer>> collectOffers(List<String> nodeIds) {
+    return CompletableFuture.supplyAsync(() -> ImageClient.collectOffers(reactor, nodeIds), reactor)
+        .thenCompose(offers -> offers);
   }
 
   /** Sends {@code request} on a connection of its own, and again after each reconnection. */

@@ -8,10 +8,13 @@ import io.lazyrep.core.admin.ReplicaAdminResponse.ApplyState;
 import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.SkippedVersions;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -36,6 +40,7 @@ public final class VersionSkipper {
   private final ClusterClient client;
   private final long version;
   private final List<String> replicaIds;
+  private final List<String> absentIds;
   private final Duration timeout;
 
   /** The last answer of each replica. One that did not answer has none. */
@@ -52,6 +57,7 @@ public final class VersionSkipper {
     this.client = client;
     this.version = version;
     this.replicaIds = allIds.stream().filter(id -> !absentIds.contains(id)).toList();
+    this.absentIds = List.copyOf(absentIds);
     this.timeout = timeout;
   }
 
@@ -64,7 +70,21 @@ public final class VersionSkipper {
           "version %d was not skipped, because not every replica fails at it:%n%s"
               .formatted(version, describeReplicas()));
     }
+    requireNoBackupWithVersion();
     return Objects.requireNonNull(states.values().iterator().next().failure());
+  }
+
+  /** Every rebuild from such a backup would restore the skipped changes. */
+  private void requireNoBackupWithVersion() {
+    List<String> certifierIds =
+        client.getCluster().getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList();
+    if (waitForQuorum(client.collectOffers(certifierIds)).values().stream()
+        .flatMap(offer -> offer.backups().stream())
+        .anyMatch(backup -> Objects.requireNonNull(backup.position()).version() >= version)) {
+      throw new CommandException(
+          "version %d was not skipped, because the base backup includes it; start %s with empty data directories to restore that backup"
+              .formatted(version, replicaIds));
+    }
   }
 
   /** Throws unless one replica serves the version, and another has stopped at it. */
@@ -100,16 +120,47 @@ public final class VersionSkipper {
   }
 
   public void recordDecision(LogPosition position) {
-    CompletableFuture<CommandResult> result =
-        client.submitCommand(SkippedVersions.createCommand(position));
-    waitForQuorum(result);
+    for (String id : absentIds) {
+      waitForQuorum(client.submitCommand(SkippedVersions.createAbsenceCommand(id, position)));
+    }
+    waitForQuorum(client.submitCommand(SkippedVersions.createCommand(position)));
   }
 
-  /** Waits until each replica serves or fails at a later version, and returns a line for each. */
-  public List<String> waitForReplicas() {
+  /** Commits {@link SkippedVersions#createAnnouncement}, and returns its version. */
+  public long announceDecision() {
+    long issuer = ThreadLocalRandom.current().nextLong();
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (long attempt = 0; ; attempt++) {
+      long committedVersion = waitForQuorum(client.requestCommittedVersion());
+      Command command =
+          new Command.Certify(
+              new TransactionId(committedVersion, issuer, attempt),
+              SkippedVersions.createAnnouncement(committedVersion),
+              new SessionId(issuer, 0),
+              List.of());
+      Verdict verdict =
+          ((CommandResult.Decided) waitForQuorum(client.submitCommand(command))).verdict();
+      if (verdict instanceof Verdict.Committed committed) {
+        return committed.version();
+      } else if (System.nanoTime() - deadline > 0) {
+        throw new CommandException(
+            "the certifiers did not commit the announcement of the skip (%s); restart the dispatchers and the replicas in --without"
+                .formatted(verdict));
+      }
+      Polling.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Waits until each replica serves {@code announcementVersion} or fails after the skipped version,
+   * and returns a line for each.
+   */
+  public List<String> waitForReplicas(long announcementVersion) {
     pollReplicas(
         state ->
-            state.appliedVersion() >= version && (state.isServing() || hasRepeatedFailure(state)));
+            state.isServing()
+                ? state.appliedVersion() >= announcementVersion
+                : state.appliedVersion() >= version && hasRepeatedFailure(state));
     if (!matchesAllReplicas(state -> state.skippedVersions().contains(version))) {
       throw new CommandException(
           "not every replica has confirmed the skip; run 'verify' once all are up:%n%s"

@@ -9,6 +9,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineSnapshot;
+import io.lazyrep.replica.engine.EngineUnavailableException;
 import io.lazyrep.replica.rebuild.RebuildCause;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,6 +45,12 @@ public final class StreamApplier implements CertifierClient.StreamListener {
 
   /** The applier's events, for the agent. */
   public interface Listener {
+    /**
+     * Runs {@code onValid} unless the engine's data, which has no changes after {@code version},
+     * may include those of a skipped version.
+     */
+    void checkSkippedVersions(SkippedVersions skipped, long version, Runnable onValid);
+
     /** A schema change is about to become visible. */
     void onSchemaChange(long version);
 
@@ -67,6 +74,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       long version, Supplier<CompletableFuture<Void>> action, CompletableFuture<Snapshot> result) {}
 
   private final Scheduler scheduler;
+  private final CertifierClient certifier;
   private final Engine engine;
   private final AppliedVersion appliedVersion;
   private final Collection<String> heldTables;
@@ -80,6 +88,9 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   private @Nullable Cancellable intervalTimer;
   private Cancellable skipRequest = () -> {};
   private SkippedVersions skippedVersions = SkippedVersions.NONE;
+
+  /** The last announcement of a skipped version after which the decisions have been read. */
+  private long checkedAnnouncementVersion;
 
   /** The end of a batch of which the engine holds a part. It is applied before anything else. */
   private @Nullable LogPosition incompleteBatchEnd;
@@ -101,6 +112,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   /** Apply stops before a writeset that changes one of {@code heldTables}, which is a live view. */
   public StreamApplier(
       Scheduler scheduler,
+      CertifierClient certifier,
       Engine engine,
       AppliedVersion appliedVersion,
       Collection<String> heldTables,
@@ -108,6 +120,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       ApplyFailures failures,
       Listener listener) {
     this.scheduler = scheduler;
+    this.certifier = certifier;
     this.engine = engine;
     this.appliedVersion = appliedVersion;
     this.heldTables = heldTables;
@@ -117,7 +130,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     this.lastBatchNanoTime = scheduler.getNanoTime();
   }
 
-  public void start(CertifierClient certifier, LogPosition position) {
+  public void start(LogPosition position) {
     receivedVersion = position.version();
     startedVersion = position.version();
     startedHash = position.hash();
@@ -135,12 +148,30 @@ public final class StreamApplier implements CertifierClient.StreamListener {
                 }
               });
     }
-    // A version is skipped only while every replica fails at it, and so starts here again.
     skipRequest =
         certifier.readSkippedVersions(
             skipped -> {
               skippedVersions = skipped;
-              subscription = certifier.subscribe(position, this);
+              listener.checkSkippedVersions(
+                  skipped,
+                  (batchEnd == null ? position : batchEnd).version(),
+                  () -> subscription = certifier.subscribe(position, this));
+            });
+  }
+
+  /** A replica that was paused or disconnected during a decision has not started again since. */
+  private void checkAnnouncement(long version) {
+    skipRequest.cancel();
+    skipRequest =
+        certifier.readSkippedVersions(
+            skipped -> {
+              if (skipped.counterNames().equals(skippedVersions.counterNames())) {
+                checkedAnnouncementVersion = version;
+                advance();
+              } else {
+                listener.onFailure(
+                    new EngineUnavailableException("an operator has skipped a version"));
+              }
             });
   }
 
@@ -189,6 +220,9 @@ public final class StreamApplier implements CertifierClient.StreamListener {
         failures.recordSkip(writeset.version());
       }
       queue.add(skippedVersions.filterWriteset(writeset));
+      if (SkippedVersions.isAnnouncement(queue.getLast())) {
+        checkAnnouncement(writeset.version());
+      }
       queuedBytes += getSize(queue.getLast());
       engine.prefetch(queue.getLast());
     }
@@ -310,6 +344,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       if (batchBytes >= MAX_BATCH_BYTES
           || next.version() > lastVersion
           || isHeld(next)
+          || (SkippedVersions.isAnnouncement(next) && next.version() > checkedAnnouncementVersion)
           || (next.changesSchema() && !batch.isEmpty())) {
         break;
       }

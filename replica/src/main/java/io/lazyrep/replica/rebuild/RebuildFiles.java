@@ -4,10 +4,12 @@ import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.core.writeset.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,33 @@ final class RebuildFiles {
 
   void writeCause(RebuildCause cause) throws IOException {
     RecordFiles.writeRecord(causeFile, RebuildCause.class, cause);
+  }
+
+  /**
+   * Creates an empty file for each of the skipped {@code positions}, which states that the data
+   * omits it from now on. If the data, which ends at {@code dataVersion}, has already passed a
+   * position without that file, a rebuild begins first. Returns the cause of that rebuild.
+   */
+  Optional<RebuildCause> acknowledgeSkips(List<LogPosition> positions, long dataVersion)
+      throws IOException {
+    for (LogPosition position : positions) {
+      Path file =
+          engineDirectory.resolveSibling(
+              "skipped-%d-%x".formatted(position.version(), position.hash()));
+      if (Files.exists(file)) {
+        continue;
+      }
+      if (position.version() <= dataVersion) {
+        writeCause(
+            new RebuildCause(
+                "an operator has skipped version %d in this replica's absence"
+                    .formatted(position.version()),
+                RebuildCause.Kind.OTHER_HISTORY));
+      }
+      RecordFiles.syncPath(Files.createFile(file));
+      RecordFiles.syncPath(file.resolveSibling("."));
+    }
+    return readCause();
   }
 
   /** Returns the copy that an interrupted attempt left, unless it was already installed. */

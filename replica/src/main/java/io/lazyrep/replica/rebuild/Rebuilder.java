@@ -8,12 +8,14 @@ import io.lazyrep.core.backup.ImageRequest;
 import io.lazyrep.core.backup.ImageResponse.Offer;
 import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.backup.ImageVerifier;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.rebuild.SourceSelector.Backup;
 import io.lazyrep.replica.rebuild.SourceSelector.Peer;
@@ -88,6 +90,20 @@ public final class Rebuilder {
   /** Reports the rebuild that an earlier process left unfinished, if any. */
   public void findUnfinishedRebuild(Consumer<Optional<RebuildCause>> callback) {
     disk.submit(files::readCause, callback);
+  }
+
+  /**
+   * Reports the cause of a rebuild if the data, which ends at {@code version}, may include a
+   * version that an operator has skipped in this replica's absence.
+   */
+  public void checkMissedDecisions(
+      SkippedVersions skipped, long version, Consumer<Optional<RebuildCause>> callback) {
+    List<LogPosition> positions = skipped.listMissedDecisions(nodeId);
+    if (positions.isEmpty()) {
+      callback.accept(Optional.empty());
+    } else {
+      disk.submit(() -> files.acknowledgeSkips(positions, version), callback);
+    }
   }
 
   /** Returns the progress, or an empty string outside a rebuild. May be called from any thread. */

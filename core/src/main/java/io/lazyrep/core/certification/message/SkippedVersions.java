@@ -2,6 +2,7 @@ package io.lazyrep.core.certification.message;
 
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.core.writeset.Writeset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,18 +13,61 @@ import java.util.stream.Collectors;
  * The writesets whose changes an operator has told every replica to omit. Each decision is a
  * certifier counter, so it is replicated, outlives the truncation of the log and is part of
  * backups.
+ *
+ * @param absenceNames the counters of {@link #createAbsenceCommand}
  */
-public record SkippedVersions(Set<String> counterNames) {
-  public static final SkippedVersions NONE = new SkippedVersions(Set.of());
+public record SkippedVersions(Set<String> counterNames, Set<String> absenceNames) {
+  public static final SkippedVersions NONE = new SkippedVersions(Set.of(), Set.of());
 
   /** No sequence has a zero byte in its name. */
   private static final String PREFIX = "\0skip ";
 
+  private static final String ABSENCE_PREFIX = "\0absent ";
+
   public static SkippedVersions fromCounters(Map<String, Long> counters) {
     return new SkippedVersions(
-        counters.keySet().stream()
-            .filter(name -> name.startsWith(PREFIX))
-            .collect(Collectors.toUnmodifiableSet()));
+        selectNames(counters, PREFIX), selectNames(counters, ABSENCE_PREFIX));
+  }
+
+  private static Set<String> selectNames(Map<String, Long> counters, String prefix) {
+    return counters.keySet().stream()
+        .filter(name -> name.startsWith(prefix))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /**
+   * Returns the command that records that {@code replicaId} may have applied the writeset at {@code
+   * position}. It must precede the decision.
+   */
+  public static Command createAbsenceCommand(String replicaId, LogPosition position) {
+    return new Command.RaiseCounter(formatAbsenceName(replicaId, position), 1);
+  }
+
+  private static String formatAbsenceName(String replicaId, LogPosition position) {
+    return ABSENCE_PREFIX + replicaId + formatName(position);
+  }
+
+  /** Returns the skipped writesets that {@code replicaId} may have applied before the decision. */
+  public List<LogPosition> listMissedDecisions(String replicaId) {
+    return counterNames.stream()
+        .map(name -> new LogPosition(parseVersion(name), parseHash(name)))
+        .filter(position -> absenceNames.contains(formatAbsenceName(replicaId, position)))
+        .toList();
+  }
+
+  /**
+   * Returns the writeset that follows a decision in the log. As a schema change, it invalidates all
+   * cached results and precedes every later snapshot. A replica reads the decisions again before it
+   * applies it.
+   */
+  public static Writeset createAnnouncement(long committedVersion) {
+    return new Writeset(committedVersion, true, List.of(), List.of(), new byte[0]);
+  }
+
+  public static boolean isAnnouncement(CommittedWriteset writeset) {
+    return writeset.changesSchema()
+        && writeset.tables().isEmpty()
+        && writeset.changes().length == 0;
   }
 
   /** Returns the command that records the decision for the writeset at {@code position}. */
@@ -36,16 +80,24 @@ public record SkippedVersions(Set<String> counterNames) {
     return PREFIX + position.version() + " " + position.hash();
   }
 
-  /** Returns {@code counters} without the decisions for the versions after {@code lastVersion}. */
+  /**
+   * Returns {@code counters} without the decisions for the versions after {@code lastVersion}, and
+   * without the absences, which refer to the replicas of one cluster.
+   */
   public static Map<String, Long> removeDecisionsAfter(
       Map<String, Long> counters, long lastVersion) {
     Map<String, Long> retained = new HashMap<>(counters);
     retained.keySet().removeIf(name -> name.startsWith(PREFIX) && parseVersion(name) > lastVersion);
+    retained.keySet().removeIf(name -> name.startsWith(ABSENCE_PREFIX));
     return retained;
   }
 
   private static long parseVersion(String name) {
     return Long.parseLong(name, PREFIX.length(), name.lastIndexOf(' '), 10);
+  }
+
+  private static long parseHash(String name) {
+    return Long.parseLong(name, name.lastIndexOf(' ') + 1, name.length(), 10);
   }
 
   public boolean containsVersion(long version) {

@@ -2,6 +2,7 @@ package io.lazyrep.core.certification.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.writeset.LogPosition;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -14,5 +15,18 @@ class SkippedVersionsTest {
     assertThat(counters).containsEntry("ids", 9L);
     assertThat(SkippedVersions.fromCounters(counters).containsVersion(5)).isTrue();
     assertThat(SkippedVersions.fromCounters(counters).containsVersion(12)).isFalse();
+  }
+
+  @Test
+  void absenceCountsOnlyWithItsDecisionAndInItsCluster() {
+    Map<String, Long> counters =
+        Map.of(
+            "\0skip 5 -17", 1L,
+            "\0absent replica-1\0skip 5 -17", 1L,
+            "\0absent replica-2\0skip 12 4", 1L);
+    SkippedVersions skipped = SkippedVersions.fromCounters(counters);
+    assertThat(skipped.listMissedDecisions("replica-1")).containsExactly(new LogPosition(5, -17));
+    assertThat(skipped.listMissedDecisions("replica-2")).isEmpty();
+    assertThat(SkippedVersions.removeDecisionsAfter(counters, 20)).containsOnlyKeys("\0skip 5 -17");
   }
 }

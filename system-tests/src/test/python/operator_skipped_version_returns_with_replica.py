@@ -1,0 +1,69 @@
+#!/usr/bin/python3
+"""A replica that has applied a version, and is absent while an operator skips it, does not serve its changes again.
+
+Trigger: only replica-1 and replica-2 can apply an INSERT, because the table has another name on replica-3. During
+  `skip-version`, replica-1 is stopped and replica-2 is paused. Both then return with their data. The control deletes
+  their data instead.
+Expected: neither a replica nor the dispatcher's cache returns the skipped row, and a later restart causes no rebuild.
+Cause: only a replica that had not yet passed the version looked at the decision, and only at its engine's start.
+"""
+
+import os
+import signal
+
+from durability_support import delete_data, get_process_id, kill_nodes, read_log, start_nodes
+from harness import Cluster, run_reproducer
+from operator_support import execute_on_server
+
+QUERY = "SELECT id FROM orders ORDER BY id"
+
+
+def rename_table(cluster, old_name, new_name):
+    execute_on_server(cluster, "replica-3", "SET TRANSACTION READ WRITE;"
+                      " UPDATE pg_class SET relname = %s WHERE relname = %s; COMMIT", (new_name, old_name))
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=3, dispatchers=1, settings={"postgres.shared_buffers_mb": 64}) as cluster:
+        cluster.retry_transaction("CREATE TABLE orders (id int PRIMARY KEY)")
+        cluster.retry_transaction("INSERT INTO orders VALUES (1)")
+        cluster.retry_transaction("SELECT id, random() FROM orders", replica=3)
+        rename_table(cluster, "orders", "damaged")
+        cluster.run_command("cluster", "stop-node", "replica-3")
+        cluster.retry_transaction("INSERT INTO orders VALUES (2)", replica=1)
+        version = cluster.get_committed_version()
+        for replica in 1, 2, None, None:
+            cluster.retry_transaction(QUERY, replica=replica)
+
+        cluster.run_command("cluster", "stop-node", "replica-1")
+        paused_id = get_process_id(cluster, "replica-2")
+        os.kill(paused_id, signal.SIGSTOP)
+        try:
+            start_nodes(cluster, "replica-3")
+            cluster.run_command("skip-version", str(version), "--without=replica-1,replica-2")
+            rename_table(cluster, "damaged", "orders")
+            if is_control:
+                kill_nodes(cluster, "replica-2")
+                delete_data(cluster, "replica-1", "replica-2")
+                start_nodes(cluster, "replica-2")
+        finally:
+            if not is_control:
+                os.kill(paused_id, signal.SIGCONT)
+        start_nodes(cluster, "replica-1")
+        results = {f"replica-{replica}": cluster.retry_transaction(f"{QUERY}, random()", replica=replica)
+                   for replica in (2, 1)}
+        cluster.run_command("cluster", "stop-node", "replica-3")
+        results["dispatcher"] = cluster.retry_transaction(QUERY)
+        if any(rows != [(1,)] for rows in results.values()):
+            return False, f"expected only row 1, got {results}"
+
+        rebuild_count = read_log(cluster, "replica-1").count("rebuilding:")
+        cluster.run_command("cluster", "stop-node", "replica-1")
+        start_nodes(cluster, "replica-1")
+        cluster.wait_for_replica(1)
+        if read_log(cluster, "replica-1").count("rebuilding:") != rebuild_count:
+            return False, "replica-1 was rebuilt again after a restart"
+        return True, "no node returns the skipped row"
+
+
+run_reproducer(reproduce)
