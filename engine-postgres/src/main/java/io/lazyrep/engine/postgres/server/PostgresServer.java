@@ -76,6 +76,7 @@ public final class PostgresServer implements DatabaseServer {
     stop("QUIT");
     ServerAccount account = prepareData();
     Path data = directory.resolve(DATA);
+    RelationSizes.checkSizes(data);
     // A newer major version may have been installed beside the one that wrote the data.
     PostgresInstallation installation = PostgresInstallation.locate(cluster, data);
     // No process of this server runs, and another process may have the recorded id by now.
@@ -147,7 +148,17 @@ public final class PostgresServer implements DatabaseServer {
   /** Shuts the server down with a checkpoint, or without one if that takes too long. */
   @Override
   public void close() {
+    Process process = postmaster;
+    boolean wasRunning = getProcessId() != null;
     stopUnlessInterrupted("INT");
+    if (wasRunning && process != null && !process.isAlive() && process.exitValue() == 0) {
+      try {
+        RelationSizes.writeSizes(directory.resolve(DATA));
+      } catch (IOException exception) {
+        LOGGER.warn(
+            "the next start cannot check the sizes of the files in {}", directory, exception);
+      }
+    }
   }
 
   /** Ends the server at once, without a checkpoint. */
