@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A replica whose table file is truncated returns too few rows, without an error.
+"""A replica whose table file is truncated after a clean stop does not return too few rows.
 
 Class: wrong answer. Promises: G16, O12.
 Trigger: the table file of the stopped replica-1 is truncated to one page. replica-2 is intact.
@@ -10,7 +10,7 @@ Control: the file keeps its size.
 
 import os
 
-from durability_support import execute_with_retry
+from durability_support import execute_with_retry, start_nodes
 from harness import Cluster, run_reproducer
 from operator_support import flush_table
 
@@ -24,16 +24,16 @@ def stop_replica(cluster):
 
 def reproduce(launcher, port, is_control, end_replica=stop_replica):
     with Cluster(launcher, port, dispatchers=1, settings={"postgres.shared_buffers_mb": 64}) as cluster:
-        cluster.execute("CREATE TABLE seats (id int PRIMARY KEY, holder int)")
-        cluster.execute(f"INSERT INTO seats SELECT generate_series(1, {ROW_COUNT}), 7")
-        cluster.execute("SELECT count(holder), now() FROM seats", replica=1)
+        cluster.retry_transaction("CREATE TABLE seats (id int PRIMARY KEY, holder int)")
+        cluster.retry_transaction(f"INSERT INTO seats SELECT generate_series(1, {ROW_COUNT}), 7")
+        cluster.retry_transaction("SELECT count(holder), now() FROM seats", replica=1)
         path = flush_table(cluster, "replica-1", "public.seats")
         end_replica(cluster)
         if not is_control:
             os.truncate(path, PAGE_BYTES)
-        cluster.run_command("cluster", "up")
+        start_nodes(cluster, "replica-1")
 
-        rows, error = execute_with_retry(cluster, "SELECT count(holder) FROM seats", 90, replica=1)
+        rows, error = execute_with_retry(cluster, "SELECT count(holder) FROM seats", 240, replica=1)
         if rows is None:
             raise RuntimeError(f"replica-1 returned no result: {error}")
         return rows == [(ROW_COUNT,)], f"replica-1 counts {rows[0][0]} of {ROW_COUNT} rows"

@@ -24,9 +24,9 @@ def has_abandoned_rebuild(cluster):
 
 def reproduce(launcher, port, is_control):
     with Cluster(launcher, port, dispatchers=1, settings={"postgres.shared_buffers_mb": 64}) as cluster:
-        cluster.execute("CREATE TABLE sales (seat int PRIMARY KEY, buyer text)")
-        cluster.execute("INSERT INTO sales SELECT generate_series(1, %s), 'first'", [ROW_COUNT])
-        [(relation_path, page_index)] = cluster.execute(
+        cluster.retry_transaction("CREATE TABLE sales (seat int PRIMARY KEY, buyer text)")
+        cluster.retry_transaction("INSERT INTO sales SELECT generate_series(1, %s), 'first'", [ROW_COUNT])
+        [(relation_path, page_index)] = cluster.retry_transaction(
             "SELECT pg_relation_filepath('sales'), (ctid::text::point)[0]::int FROM sales WHERE seat = 1", replica=1)
         cluster.run_command("cluster", "stop-node", "replica-1")
         if not is_control:

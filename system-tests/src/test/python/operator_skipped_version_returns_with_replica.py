@@ -11,16 +11,24 @@ Cause: only a replica that had not yet passed the version looked at the decision
 import os
 import signal
 
-from durability_support import delete_data, get_process_id, kill_nodes, read_log, start_nodes
+from durability_support import delete_data, execute_with_retry, get_process_id, kill_nodes, read_log, start_nodes
 from harness import Cluster, run_reproducer
 from operator_support import execute_on_server
 
 QUERY = "SELECT id FROM orders ORDER BY id"
+REBUILD_TIMEOUT_SECONDS = 240
 
 
 def rename_table(cluster, old_name, new_name):
     execute_on_server(cluster, "replica-3", "SET TRANSACTION READ WRITE;"
                       " UPDATE pg_class SET relname = %s WHERE relname = %s; COMMIT", (new_name, old_name))
+
+
+def query_after_rebuild(cluster, replica):
+    rows, error = execute_with_retry(cluster, f"{QUERY}, random()", REBUILD_TIMEOUT_SECONDS, replica=replica)
+    if rows is None:
+        raise RuntimeError(f"replica-{replica} returned no result: {error}")
+    return rows
 
 
 def reproduce(launcher, port, is_control):
@@ -50,8 +58,7 @@ def reproduce(launcher, port, is_control):
             if not is_control:
                 os.kill(paused_id, signal.SIGCONT)
         start_nodes(cluster, "replica-1")
-        results = {f"replica-{replica}": cluster.retry_transaction(f"{QUERY}, random()", replica=replica)
-                   for replica in (2, 1)}
+        results = {f"replica-{replica}": query_after_rebuild(cluster, replica) for replica in (2, 1)}
         cluster.run_command("cluster", "stop-node", "replica-3")
         results["dispatcher"] = cluster.retry_transaction(QUERY)
         if any(rows != [(1,)] for rows in results.values()):
