@@ -8,6 +8,6 @@ Found by a model that tested backups.
 settings, their privileges on the database, and memberships in them.
 
 **Not covered.** A local grant on a replicated schema or table is still a difference. A logged role without an assigned key
-is not compared.
+is not compared: see `bug-verify-ignores-imported-roles.md`.
 
 **Test.** `operator_monitoring_role_prevents_backups.py`.

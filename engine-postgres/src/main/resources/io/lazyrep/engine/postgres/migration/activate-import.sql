@@ -27,4 +27,8 @@ SELECT format('GRANT %I TO %s WITH ADMIN OPTION', rolname, datdba::regrole)
 FROM pg_roles r, pg_database
 WHERE datname = current_database() AND r.oid >= 16384 AND NOT pg_has_role(r.oid, datdba, 'MEMBER') \gexec
 
+-- The checksums cover only roles with an assigned key.
+SELECT lazyrep_internal.assign_role_key(rolname, NULL) FROM pg_authid
+WHERE oid >= 16384 AND oid NOT IN (SELECT datdba FROM pg_database);
+
 VACUUM (FREEZE, ANALYZE);
