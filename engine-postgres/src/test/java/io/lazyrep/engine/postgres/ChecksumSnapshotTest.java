@@ -208,7 +208,6 @@ class ChecksumSnapshotTest {
             "COMMENT ON CONSTRAINT fans_pkey ON fans IS 'local'",
             "COMMENT ON TYPE citext IS 'local'",
             "ALTER TABLE fans SET (autovacuum_enabled = off)",
-            "ALTER TABLE fans SET (toast.autovacuum_enabled = off)",
             "ALTER TABLE fans ALTER email SET STORAGE EXTERNAL",
             "ALTER TABLE fans ALTER email SET COMPRESSION pglz",
             "ALTER TABLE fans ALTER email SET STATISTICS 10",
@@ -254,6 +253,27 @@ class ChecksumSnapshotTest {
 
     assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
     PAIR.second.server.await(() -> session.executeScript("DROP TABLE guests"));
+  }
+
+  @Test
+  void localRemovalOfAToastTableChangesNoChecksum() {
+    PAIR.commit("CREATE TABLE fans (id int, email text) WITH (toast.autovacuum_enabled = off)");
+    PAIR.commit("ALTER TABLE fans DROP email");
+    changeSecondReplica("VACUUM FULL fans");
+    assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
+
+    PAIR.commit("ALTER TABLE fans ADD address text");
+    assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
+  }
+
+  @Test
+  void temporaryRangeTypeChangesNoChecksum() {
+    BackendConnection session =
+        changeSecondReplica("CREATE TYPE pg_temp.span AS RANGE (subtype = int)");
+    Map<String, String> checksums = PAIR.second.computeChecksums();
+    PAIR.second.server.await(() -> session.executeScript("DROP TYPE pg_temp.span"));
+
+    assertThat(checksums).isEqualTo(PAIR.first.computeChecksums());
   }
 
   @Test

@@ -2,8 +2,9 @@ package io.lazyrep.engine.postgres.apply;
 
 /**
  * The queries that describe each kind of object. They have names instead of OIDs, and omit what one
- * replica may have alone: temporary objects, pending indexes and a table's fillfactor, whose
- * default comes from the configuration at the time of the apply.
+ * replica may have alone: temporary objects, pending indexes, a table's fillfactor, whose default
+ * comes from the configuration at the time of the apply, and the parameters of a TOAST table, which
+ * VACUUM FULL and CLUSTER can drop without a schema change.
  */
 enum DefinitionKind {
   /**
@@ -69,8 +70,7 @@ enum DefinitionKind {
       WHERE classid = 'pg_class'::regclass AND objid = $1::oid AND refclassid = classid AND deptype = 'a'
       UNION ALL
       SELECT 'storage parameters', concat(ROW(relkind, parameter)) FROM pg_class, unnest(reloptions) parameter
-      WHERE oid = ANY (ARRAY[$1::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = $1::oid)])
-        AND NOT (relkind = 'r' AND starts_with(parameter, 'fillfactor='))
+      WHERE oid = $1::oid AND NOT (relkind = 'r' AND starts_with(parameter, 'fillfactor='))
       UNION ALL
       SELECT 'statistics', concat(ROW(pg_get_statisticsobjdef(oid), stxstattarget, stxowner::regrole))
       FROM pg_statistic_ext
@@ -191,7 +191,9 @@ enum DefinitionKind {
         AND NOT (classoid = 'pg_class'::regclass AND objoid IN (SELECT indexrelid FROM pg_index))
       UNION ALL
       SELECT 'casts', concat(ROW(castsource::regtype, casttarget::regtype, castfunc::regprocedure, castcontext, castmethod))
-      FROM pg_cast WHERE oid >= '16384'
+      FROM pg_cast WHERE oid >= '16384' AND NOT EXISTS (
+        SELECT FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+        WHERE t.oid IN (castsource, casttarget) AND starts_with(nspname, 'pg_temp_'))
       UNION ALL
       SELECT 'default privileges', concat(ROW(defaclrole::regrole, defaclnamespace::regnamespace, defaclobjtype, item))
       FROM pg_default_acl LEFT JOIN unnest(defaclacl) item ON true
