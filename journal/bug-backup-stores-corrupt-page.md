@@ -35,3 +35,6 @@ DDL on a B-tree's table waits for its check.
 
 **Tests.** `PostgresImageTest` has each fault. `durability_backup_stores_corrupt_page.py` failed before the fix, and
 so did the retest's two scripts, whose faults that class now has.
+
+**Considered for the lost index write, not built.** `amcheck` with `heapallindexed` at every backup covers only B-trees, reads
+each table once for each index, and makes the apply of DDL wait meanwhile.

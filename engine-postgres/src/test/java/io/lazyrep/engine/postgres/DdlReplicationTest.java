@@ -248,6 +248,7 @@ class DdlReplicationTest {
         "EXPLAIN ANALYZE CREATE TABLE e AS SELECT 1",
         "CREATE TABLE e AS SELECT add_column()",
         "DO 'BEGIN CREATE TEMP TABLE x (); DROP TABLE x, t; END'",
+        "CREATE OPERATOR pg_temp.=#= (leftarg = int, rightarg = int, function = int4eq, negator = OPERATOR(public.=##=))",
         "DO 'BEGIN CREATE TEMP TABLE x (); CREATE TABLE y (LIKE x); END'",
         "DO 'BEGIN CREATE DOMAIN d int; ALTER DOMAIN d ADD CHECK (VALUE > 0) NOT VALID; END'",
         "ALTER DATABASE lazyrep CONNECTION LIMIT 1",

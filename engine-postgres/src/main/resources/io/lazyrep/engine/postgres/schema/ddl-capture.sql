@@ -217,6 +217,11 @@ BEGIN
     FROM (
         SELECT coalesce(schema_name = 'pg_temp', object_identity ~ ' on pg_temp(_\d+)?\.', false)
         FROM pg_event_trigger_ddl_commands() WHERE TG_TAG NOT IN ('GRANT', 'REVOKE')
+        -- PostgreSQL creates or updates an operator's commutator and negator without reporting them.
+        UNION ALL SELECT linked.oprnamespace = pg_my_temp_schema()
+        FROM pg_event_trigger_ddl_commands() JOIN pg_operator o ON o.oid = objid
+        JOIN pg_operator linked ON linked.oid IN (o.oprcom, o.oprnegate)
+        WHERE TG_TAG IN ('CREATE OPERATOR', 'ALTER OPERATOR') AND classid = 'pg_operator'::regclass
         UNION ALL SELECT lazyrep_internal.classify_granted_objects(start_id) WHERE TG_TAG IN ('GRANT', 'REVOKE')
         UNION ALL SELECT convert_from(first_value, 'UTF8')::boolean
         FROM lazyrep_internal.own_events WHERE kind = 'D' AND command_id > start_id
