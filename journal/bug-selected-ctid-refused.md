@@ -16,8 +16,7 @@ PL/pgSQL function, and a top-level `INSERT` of a text into a `tid` column no lon
 
 **Open.** A literal in dynamic SQL passes through no cast: `isolation_stored_ctid_in_dynamic_sql.py` is an expected failure.
 The trace of dynamic SQL shows that literal, but not its source, so a refusal would also fail `format('... ctid = %L', r.ctid)`.
-Telling them apart needs replacements of `tidin` and `tidout`, whose `cstring` SQL and PL/pgSQL cannot take. That was not built.
-By the code, a conversion from another type, such as `citext`, or of a text to a whole composite value, is missed too.
+[Telling them apart failed](bug-stored-ctid-in-other-types.md).
 
 **Tests.** `isolation_selected_ctid_refused_in_routine.py`, and `IndirectValuesTest.acceptsOnlyValuesOfCtidInEachFormOfAssignment`,
 which runs the forms of the deleted analysis's unit test on a cluster.

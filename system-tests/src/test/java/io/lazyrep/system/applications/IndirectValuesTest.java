@@ -202,6 +202,11 @@ class IndirectValuesTest {
       for (String assignment :
           List.of(
               "SELECT code INTO target FROM stools",
+              "SELECT label::name INTO target FROM stools",
+              "SELECT to_json(label) INTO target FROM stools",
+              "SELECT to_jsonb(label) INTO target FROM stools",
+              "SELECT array_agg(to_jsonb(label)) INTO targets FROM stools",
+              "SELECT label::point INTO target FROM stools",
               "SELECT array_agg(label)::text INTO targets FROM stools",
               "SELECT address INTO target FROM saved_stools")) {
         assertRefused(run(session, block.formatted(assignment)));

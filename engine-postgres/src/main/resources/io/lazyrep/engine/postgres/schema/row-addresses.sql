@@ -1,5 +1,5 @@
 -- A ctid is valid only in its transaction. A routine can get another one from a column that contains
--- the type tid, which CodeIndex.java finds, or from a text, which the casts below refuse.
+-- the type tid, which CodeIndex.java finds, or from a value that prints as one, which the casts below refuse.
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_address_component(type_id oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
@@ -14,7 +14,7 @@ RETURN CASE WHEN type_id < 16384 THEN type_id IN ('tid'::regtype, 'tid[]'::regty
     ELSE lazyrep_internal.has_address_component(type_id) END;
 
 -- It is immutable, like the conversion that it replaces. The dispatcher checks top-level statements.
-CREATE OR REPLACE FUNCTION lazyrep_internal.parse_address(value text) RETURNS tid
+CREATE OR REPLACE FUNCTION lazyrep_internal.parse_address(value anyelement) RETURNS tid
 LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     context text;
@@ -25,22 +25,24 @@ BEGIN
         AND current_setting('lazyrep_internal.is_agent', true) = 'on'
     THEN
         RAISE feature_not_supported USING
-            MESSAGE = 'a routine cannot convert text to tid, because a ctid is valid only in its transaction',
+            MESSAGE = format('a routine cannot convert %s to tid, because a ctid is valid only in its transaction',
+                pg_typeof(value)),
             HINT = 'Use the primary key, or select the ctid into a variable of type tid or tid[].';
     END IF;
-    RETURN tidin(textout(value));
+    RETURN tidin(textout(concat(value)));
 END $$;
 
-CREATE OR REPLACE FUNCTION lazyrep_internal.parse_addresses(value text) RETURNS tid[]
+CREATE OR REPLACE FUNCTION lazyrep_internal.parse_addresses(value anyelement) RETURNS tid[]
 LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN value::text[]::tid[];
+    RETURN concat(value)::text[]::tid[];
 END $$;
 
 -- PL/pgSQL prefers an assignment cast to the input function, for variables, fields, elements, domains
 -- and results. pg_dump omits casts with these object ids, which no release of PostgreSQL uses.
-DELETE FROM pg_cast WHERE oid BETWEEN 9900 AND 9905;
+DELETE FROM pg_cast WHERE oid BETWEEN 9900 AND 9915;
 INSERT INTO pg_cast (oid, castsource, casttarget, castfunc, castcontext, castmethod)
 SELECT 9899 + row_number() OVER (), source_id, prorettype, oid, 'a', 'f'
-FROM pg_proc, unnest('{text,varchar,bpchar}'::regtype[]) source_id
-WHERE oid IN ('lazyrep_internal.parse_address'::regproc, 'lazyrep_internal.parse_addresses'::regproc);
+FROM pg_proc, unnest('{text,varchar,bpchar,name,json,jsonb,xml,point}'::regtype[]) source_id
+WHERE oid IN ('lazyrep_internal.parse_address(anyelement)'::regprocedure,
+    'lazyrep_internal.parse_addresses(anyelement)'::regprocedure);
