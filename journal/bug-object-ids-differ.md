@@ -42,6 +42,7 @@ A model that tested the first version found two faults of its design.
 | One replica for every statement that exposes an id | Not built. SQLAlchemy's cache outlives its connections, so a failover would still give wrong answers. A trigger can lock `TG_RELID` in any write. |
 | Translate a lock key that equals a local id | Not built. A constant key can equal such an id, and `(id << 32) + n` does not. |
 | Renumber a concurrently built index at its commit | Not built. Open transactions have it under its old id, so that needs an exclusive lock. Two ids for one file would have different extension locks. |
+| Give a concurrent build an assigned id from the start | Not built. The command takes its id from the counter and commits it before any event trigger can change it. |
 | Translate ids in messages | Not built. Catalog queries pass them as ordinary numbers. |
 
 ## What remains

@@ -95,6 +95,11 @@ class ImportTest {
 
       checkImportedDatabase(cluster);
       try (Connection connection = cluster.connect()) {
+        String idQuery =
+            "SELECT ARRAY['sales'::regnamespace::oid, 'sales.fans'::regclass, 'sales.fans_pkey'::regclass]::text";
+        String importedIds = Sql.queryValue(connection, idQuery);
+        Sql.execute(connection, "CALL lazyrep_internal.renumber_relations()");
+        assertThat(Sql.queryValue(connection, idQuery)).isEqualTo(importedIds);
         assertThat(
                 Sql.queryValue(connection, "SELECT prosrc FROM pg_proc WHERE proname = 'announce'"))
             .contains("pg_notify('orders', '')");

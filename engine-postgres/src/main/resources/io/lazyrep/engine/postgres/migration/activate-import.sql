@@ -19,6 +19,10 @@ SELECT format('SELECT lazyrep_internal.register_sequence(%1$L, gen_random_uuid()
   'last_value, is_called) FROM %1$s', oid::regclass)
 FROM lazyrep_internal.user_relations WHERE relkind = 'S' \gexec
 
+-- Every replica copies these files, so renumber_relations must not change the ids.
+INSERT INTO lazyrep_internal.assigned_ids
+SELECT object_id FROM lazyrep_internal.numbered_objects WHERE object_id >= 16384 ON CONFLICT DO NOTHING;
+
 SELECT format('ALTER EVENT TRIGGER %I ENABLE', evtname)
 FROM pg_event_trigger WHERE evtenabled = 'D' \gexec
 

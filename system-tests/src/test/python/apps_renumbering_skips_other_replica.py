@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+"""renumber_relations succeeds and leaves an index with a different id on each replica.
+
+Class: wrong answer. Promises: S12, and the table of object ids in docs/sql.md.
+Trigger: REINDEX CONCURRENTLY while replica-1 is stopped, and the call then runs on replica-1. In the control it runs
+  on replica-2.
+Expected: equal ids after the call.
+Cause: the call lists the objects whose id is not in assigned_ids on its own replica only.
+"""
+
+from harness import Cluster, run_reproducer
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, dispatchers=1) as cluster:
+        cluster.retry_transaction("CREATE TABLE tickets (id int PRIMARY KEY)")
+        cluster.run_command("cluster", "stop-node", "replica-1")
+        cluster.retry_transaction("REINDEX INDEX CONCURRENTLY tickets_pkey")
+        cluster.run_command("cluster", "up")
+        cluster.wait_for_replica(1)
+        cluster.retry_transaction("CALL lazyrep_internal.renumber_relations()", replica=2 if is_control else 1)
+        index_ids = [cluster.retry_transaction("SELECT 'tickets_pkey'::regclass::int", replica=replica)[0][0]
+                     for replica in (1, 2)]
+        return index_ids[0] == index_ids[1], f"ids of tickets_pkey by replica: {index_ids}"
+
+
+run_reproducer(reproduce)
