@@ -26,6 +26,7 @@ import io.lazyrep.replica.apply.ApplyPacing;
 import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.contention.HomeHandover;
+import io.lazyrep.replica.contention.LockReleaseOrder;
 import io.lazyrep.replica.contention.SemaphoreTable;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineCorruptionException;
@@ -82,6 +83,7 @@ public final class ReplicaAgent {
       new StallDetector(APPLY_STALL_TIMEOUT, ReplicaResponse.HEARTBEAT_INTERVAL);
   private final SemaphoreTable semaphores;
   private final HomeAdmission homeAdmission;
+  private final LockReleaseOrder lockReleaseOrder = new LockReleaseOrder();
   private final ApplyPacing pacing;
   private final ApplyLag applyLag;
   private final DistributionSummary batchSizes;
@@ -343,6 +345,7 @@ public final class ReplicaAgent {
     }
     sendHeartbeats();
     dispatchers.forEach(DispatcherConnection::failAll);
+    lockReleaseOrder.resetVersion();
   }
 
   private void onHeartbeatTimer() {
@@ -483,6 +486,10 @@ public final class ReplicaAgent {
 
   public HomeAdmission getHomeAdmission() {
     return homeAdmission;
+  }
+
+  public LockReleaseOrder getLockReleaseOrder() {
+    return lockReleaseOrder;
   }
 
   public SemaphoreTable getSemaphores() {

@@ -33,6 +33,7 @@ final class FakeEngine implements Engine {
   boolean failsApply;
   boolean stallsApply;
   boolean hasAbortedTransactions;
+  int abortCount;
   int imageBytes;
   long imageBytesRead;
   int openImageCount;
@@ -66,7 +67,9 @@ final class FakeEngine implements Engine {
       public void cancel() {}
 
       @Override
-      public void abort() {}
+      public void abort() {
+        abortCount++;
+      }
 
       @Override
       public boolean hasEnded() {

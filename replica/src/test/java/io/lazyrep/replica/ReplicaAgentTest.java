@@ -11,6 +11,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaRequest.LockUse;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
@@ -236,10 +237,54 @@ class ReplicaAgentTest {
     assertThat(oldestSnapshotVersion).isZero();
     network.runFor(ReplicaRequest.SILENCE_TIMEOUT);
     assertThat(oldestSnapshotVersion).isEqualTo(Long.MAX_VALUE);
-    link.send(new ReplicaRequest.Run(1, null, 0, List.of(), true));
+    link.send(new ReplicaRequest.Run(1, null, 0, List.of(), true, LockUse.NONE));
     runOneSecond();
     assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
         .isEqualTo("40001");
+  }
+
+  @Test
+  void aWaiterThatFollowsAHoldersRunWaitsForItsReleaseVersion() {
+    startAttempt(1, 0, false);
+    startAttempt(2, 0, false);
+    holdApplyAndCommit();
+    sendLaterRun(1, 0, new LockUse(1, false));
+    sendLaterRun(2, 0, new LockUse(0, true));
+    runOneSecond();
+    assertThat(completions).containsOnlyKeys(1L);
+    adminLink.close();
+    runOneSecond();
+    assertThat(completions.get(2L).snapshotVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void aHolderBesideAWaiterKeepsItsLocksUntilItsReleaseVersion() {
+    startAttempt(1, 0, false);
+    startAttempt(2, 0, false);
+    holdApplyAndCommit();
+    sendLaterRun(2, 1, new LockUse(0, true));
+    sendLaterRun(1, 0, new LockUse(1, false));
+    for (int second = 0; second < 10; second++) {
+      link.send(new ReplicaRequest.KeepAlive());
+      runOneSecond();
+    }
+    assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
+        .isEqualTo("57P03");
+    assertThat(engine.abortCount).isZero();
+    adminLink.close();
+    runOneSecond();
+    assertThat(engine.abortCount).isOne();
+  }
+
+  private void holdApplyAndCommit() {
+    adminLink.send(new ReplicaAdminRequest.HoldApply("seats"));
+    runOneSecond();
+    certifier.commit("seats", false);
+    completions.clear();
+  }
+
+  private void sendLaterRun(long attemptId, long requiredVersion, LockUse lockUse) {
+    link.send(new ReplicaRequest.Run(attemptId, null, requiredVersion, List.of(), false, lockUse));
   }
 
   private void startAttempt(long attemptId, long requiredVersion) {
@@ -256,7 +301,7 @@ class ReplicaAgentTest {
             false,
             false,
             TransactionStart.Mode.NORMAL);
-    link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), finish));
+    link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), finish, LockUse.NONE));
   }
 
   private void runOneSecond() {

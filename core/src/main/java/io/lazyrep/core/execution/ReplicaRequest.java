@@ -36,16 +36,28 @@ public sealed interface ReplicaRequest {
       @Nullable TransactionStart start,
       long requiredVersion,
       List<Operation> operations,
-      boolean finish)
+      boolean finish,
+      LockUse lockUse)
       implements ReplicaRequest {}
+
+  /**
+   * How a {@link Run} takes part in the handover of row and table locks.
+   *
+   * @param releaseVersion the version of the Run's barrier if the attempt holds locks, which an
+   *     error would release; otherwise 0. Their next holder at READ COMMITTED must see it.
+   * @param mayWait whether the Run can wait for a lock at READ COMMITTED, and then query
+   */
+  record LockUse(long releaseVersion, boolean mayWait) {
+    public static final LockUse NONE = new LockUse(0, false);
+  }
 
   /** Rolls the attempt back in any state. No reply, and a Run in flight gets no Done. */
   record Abort(long attemptId) implements ReplicaRequest {}
 
   /**
-   * Aborts an attempt that has no Run in flight, once the replica has applied {@code
-   * requiredVersion}. A later {@link Abort} has no effect. The reply is a Done, after which no new
-   * statement at home sees the attempt's locks.
+   * Aborts an attempt that has no Run in flight, with {@code requiredVersion} as its {@link
+   * LockUse#releaseVersion}. A later {@link Abort} has no effect. The reply is a Done, after which
+   * no new statement at home sees the attempt's locks.
    */
   record RollBack(long attemptId, long requiredVersion) implements ReplicaRequest {}
 

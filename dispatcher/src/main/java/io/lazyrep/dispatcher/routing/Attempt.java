@@ -52,6 +52,7 @@ public final class Attempt {
   private boolean isAtHome;
   private boolean isReadCommitted;
   private boolean isSubmitted;
+  private boolean hasFailedRun;
   private boolean hasEnded;
 
   Attempt(ReplicaConnection replica, long id, Executor guard) {
@@ -98,6 +99,16 @@ public final class Attempt {
         && overdueNanos > earlierRunNanos + (nowNanos - sentNanos - overdueNanos);
   }
 
+  /** Whether the engine has reported an error for the latest Run. */
+  public boolean hasFailedRun() {
+    return hasFailedRun;
+  }
+
+  /** Whether the latest Run has returned what a finish without operations would. */
+  public boolean hasPreview() {
+    return preview != null;
+  }
+
   /** Whether the latest Run was to end the transaction. */
   public boolean isFinishing() {
     return isFinishing;
@@ -113,6 +124,7 @@ public final class Attempt {
       long laterRequiredVersion,
       List<Operation> operations,
       boolean finish,
+      ReplicaRequest.LockUse lockUse,
       Listener runListener) {
     requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
     if (start != null) {
@@ -134,7 +146,8 @@ public final class Attempt {
       return;
     }
     sendRequest(
-        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish), runListener);
+        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish, lockUse),
+        runListener);
   }
 
   /** Unless the attempt is at home, the replica rolls back while the writeset is certified. */
@@ -231,9 +244,8 @@ public final class Attempt {
   }
 
   /**
-   * Has the replica abort an attempt without a request in flight once it has applied {@code
-   * version}. Runs {@code callback} once it has confirmed that or has failed, or after {@code
-   * timeout}.
+   * Sends a {@link ReplicaRequest.RollBack} with {@code version}. Runs {@code callback} once the
+   * replica has confirmed that or has failed, or after {@code timeout}.
    */
   public void rollBack(long version, Duration timeout, Runnable callback) {
     if (hasEnded) {
@@ -335,6 +347,7 @@ public final class Attempt {
 
   void deliverDone(byte[] messages, Completion completion) {
     Listener receiver = takeListener();
+    hasFailedRun = completion.outcome() instanceof Outcome.Failed;
     if (!continuesAfter(completion.outcome())) {
       end();
     } else if (completion.outcome() instanceof Outcome.Open open && open.preview() != null) {

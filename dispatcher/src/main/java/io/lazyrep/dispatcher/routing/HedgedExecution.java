@@ -4,6 +4,7 @@ import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
@@ -387,7 +388,13 @@ public final class HedgedExecution implements Attempt.Listener {
     }
     transaction.firstStart = start;
     newer = replica.createAttempt(session.getGuard());
-    newer.run(start, 0, batch.getOperations(), finish, this);
+    newer.run(
+        start,
+        0,
+        batch.getOperations(),
+        finish,
+        new ReplicaRequest.LockUse(0, transaction.mayWaitForLocks(true)),
+        this);
   }
 
   private void declareWinner(Attempt winner) {

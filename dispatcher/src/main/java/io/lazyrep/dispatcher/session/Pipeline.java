@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.session.PipelineState.AwaitingReply;
 import io.lazyrep.dispatcher.session.PipelineState.ChangingIndex;
@@ -229,7 +230,7 @@ final class Pipeline implements ResultListener {
         null);
   }
 
-  /** Rolls back, and waits for the release of row locks at home. The batch must be empty. */
+  /** Rolls back, and waits for the release of its locks. The batch must be empty. */
   void rollBack(Runnable next) {
     Runnable end = () -> endTransaction(DispatcherMetrics.TransactionOutcome.ROLLED_BACK, next);
     if (transaction.findLockHolder() == null) {
@@ -422,6 +423,19 @@ final class Pipeline implements ResultListener {
     }
     DispatcherMetrics.TransactionOutcome outcome =
         DispatcherMetrics.TransactionOutcome.ofError(sqlState);
+    Attempt holder = transaction.findLockHolder();
+    if (holder == null || holder.hasFailedRun() || isCommitFailure || transaction.canRecover()) {
+      failTransaction(outcome, isCommitFailure);
+    } else {
+      // The engine has not seen the error, so the locks are still held.
+      awaitRelease(
+          callback -> HolderRollback.start(cluster, transaction, callback),
+          () -> failTransaction(outcome, false));
+    }
+  }
+
+  private void failTransaction(
+      DispatcherMetrics.TransactionOutcome outcome, boolean isCommitFailure) {
     if (!transaction.isExplicit() || isCommitFailure) {
       endTransaction(outcome, Pipeline::doNothing);
       return;

@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest.LockUse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.contention.ContentionControl;
@@ -521,7 +522,7 @@ public final class BatchExecution
     if (batch.continuesCopy()) {
       // The statement has started, so no barrier, claim or move applies.
       machine.transitionTo(new Running(open));
-      open.run(null, 0, batch.getOperations(), finish, this);
+      open.run(null, 0, batch.getOperations(), finish, LockUse.NONE, this);
       return;
     }
     if (transaction.home.isAtHome()) {
@@ -540,8 +541,7 @@ public final class BatchExecution
         || requirement == Freshness.Requirement.MOVE) {
       createRenewal().startMove();
     } else if (requirement == Freshness.Requirement.NONE) {
-      machine.transitionTo(new Running(open));
-      open.run(null, preconditions.getMinimumVersion(), batch.getOperations(), finish, this);
+      sendLaterRun(open, preconditions.getMinimumVersion());
     } else {
       machine.transitionTo(Phase.AWAITING_ANALYSIS);
     }
@@ -560,9 +560,16 @@ public final class BatchExecution
                   ? cluster.versions().getCommittedVersion()
                   : freshness.computeRequiredVersion(batch));
     }
+    sendLaterRun(open, version > open.getStartVersion() ? version : 0);
+  }
+
+  private void sendLaterRun(Attempt open, long requiredVersion) {
+    LockUse lockUse =
+        new LockUse(
+            transaction.findLockHolder() == null ? 0 : cluster.versions().getCommittedVersion(),
+            preconditions.needsStatementBarrier() && transaction.mayWaitForLocks(finish));
     machine.transitionTo(new Running(open));
-    open.run(
-        null, version > open.getStartVersion() ? version : 0, batch.getOperations(), finish, this);
+    open.run(null, requiredVersion, batch.getOperations(), finish, lockUse, this);
   }
 
   @Override
@@ -642,6 +649,8 @@ public final class BatchExecution
       if (outcome instanceof Outcome.Open) {
         transaction.history.addBatch(
             batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
+        transaction.hasExplicitLock |=
+            session.supportsReadCommitted() && (batch.locksRows() || batch.onlyFencesForLocks());
         transaction.recordBatchSuccess(batch, cluster.getNanoTime());
       } else {
         transaction.history.discard();

@@ -5,6 +5,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.routing.Attempt;
@@ -45,7 +46,7 @@ final class DetachedRun implements Attempt.Listener, Watchdog.Watched, Cancellab
             true,
             false,
             TransactionStart.Mode.NORMAL);
-    attempt.run(start, 0, List.of(operation), true, this);
+    attempt.run(start, 0, List.of(operation), true, ReplicaRequest.LockUse.NONE, this);
   }
 
   @Override

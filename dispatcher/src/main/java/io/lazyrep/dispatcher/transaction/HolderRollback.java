@@ -6,9 +6,9 @@ import java.time.Duration;
 import java.util.Objects;
 
 /**
- * Rolls back a lock holder once its replica has applied a new barrier. At READ COMMITTED, the next
- * holder's routine or message continues without a barrier of its own, and must see what the client
- * has committed on other connections under the lock.
+ * Rolls back a lock holder with the version of a new barrier. At READ COMMITTED, the next holder's
+ * routine or message continues without a barrier of its own, and must see what the client has
+ * committed on other connections under the lock.
  */
 public final class HolderRollback {
   private final ClusterAccess cluster;

@@ -139,7 +139,7 @@ final class Preconditions {
     } else if (transaction.hasStarted()
         && !SnapshotRenewal.isApplicable(transaction, batch)
         && !needsStatementBarrier()
-        && !releasesLocks()) {
+        && !mayReleaseLocks()) {
       proceed(readyCallback);
     } else if (transaction.hasStarted() || !queueHook.getAsBoolean()) {
       awaitBarrier();
@@ -217,11 +217,13 @@ final class Preconditions {
         || !batch.getStatements().stream().allMatch(ParsedStatement::touchesNoTable);
   }
 
-  /** Whether its {@code ROLLBACK TO} needs a barrier, for the reason in {@link HolderRollback}. */
-  private boolean releasesLocks() {
-    return transaction.findLockHolder() != null
-        && batch.getStatements().stream()
-            .anyMatch(statement -> statement.kind() == StatementKind.ROLLBACK_TO);
+  /**
+   * Whether it needs a barrier for the reason in {@link HolderRollback}. Any error releases locks,
+   * but a commit with a preview cannot fail in the engine.
+   */
+  private boolean mayReleaseLocks() {
+    Attempt holder = transaction.findLockHolder();
+    return holder != null && !(finish && batch.isEmpty() && holder.hasPreview());
   }
 
   private void awaitBarrier() {
@@ -235,8 +237,7 @@ final class Preconditions {
 
   private void onBarrier() {
     if ((!hasDeferredFences && !batch.getFences().tables().isEmpty())
-        || !fencedVersions.isEmpty()
-        || releasesLocks()) {
+        || !fencedVersions.isEmpty()) {
       // DDL must see the latest rows of its tables, and can lock more of them than it names.
       raiseMinimumVersion(cluster.versions().getCommittedVersion());
     }

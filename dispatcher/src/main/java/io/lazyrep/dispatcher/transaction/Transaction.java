@@ -77,6 +77,9 @@ public final class Transaction {
 
   boolean hasEffects;
 
+  /** Whether it has run a locking clause or LOCK TABLE, on an engine with READ COMMITTED. */
+  boolean hasExplicitLock;
+
   /** When its last batch ended, if it has written rows. */
   private OptionalLong writerIdleSinceNanos = OptionalLong.empty();
 
@@ -244,11 +247,19 @@ public final class Transaction {
     return hasEffects || (isExplicit && revealedId != null);
   }
 
-  /** Returns its attempt if that is open at home and can hold locks, or else null. */
+  /** Returns its attempt if that is open and holds locks at home or explicit ones, or else null. */
   public @Nullable Attempt findLockHolder() {
-    return hasEffects && attempt != null && attempt.isAtHome() && !attempt.hasEnded()
+    return hasEffects
+            && attempt != null
+            && (attempt.isAtHome() || hasExplicitLock)
+            && !attempt.hasEnded()
         ? attempt
         : null;
+  }
+
+  /** See {@code LockUse.mayWait}. {@code includesEarlierBatches} holds for a commit or a replay. */
+  public boolean mayWaitForLocks(boolean includesEarlierBatches) {
+    return runsAtReadCommitted && statementFreshness.needsAllTables(includesEarlierBatches);
   }
 
   /** Whether it has started, and its next batch must fail because the attempt has ended. */

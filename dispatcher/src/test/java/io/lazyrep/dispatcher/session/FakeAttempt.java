@@ -86,6 +86,7 @@ final class FakeAttempt {
   void proceed() {
     if (run == null
         || replica.isEngineStalled
+        || replica.getAppliedVersion() < run.lockUse().releaseVersion()
         || replica.getAppliedVersion() < Math.max(start.requiredVersion(), run.requiredVersion())) {
       return;
     }

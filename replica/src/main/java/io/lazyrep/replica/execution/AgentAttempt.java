@@ -30,6 +30,13 @@ final class AgentAttempt implements TransactionListener {
           SqlError.SERIALIZATION_FAILURE,
           "the transaction was aborted because its replica cannot reach the certifiers");
 
+  private static final SqlError RELEASE_VERSION_NOT_APPLIED =
+      SqlError.of(
+          SqlError.CANNOT_CONNECT_NOW,
+          "the replica has not applied the commits that the next holder of a lock must see");
+
+  private static final Duration RELEASE_VERSION_TIMEOUT = Duration.ofSeconds(5);
+
   private static final long MAX_CHECKS_WITHOUT_LEADER =
       Duration.ofSeconds(3).dividedBy(ReplicaResponse.HEARTBEAT_INTERVAL);
 
@@ -51,6 +58,7 @@ final class AgentAttempt implements TransactionListener {
   private HomeAdmission.@Nullable Ticket ticket;
   private @Nullable Consumer<Boolean> lockCallback;
   private Cancellable lockResultDelay = () -> {};
+  private ReplicaRequest.LockUse lockUse = ReplicaRequest.LockUse.NONE;
   private long beginVersion;
   private long checksWithoutLeader;
   private long unacknowledgedBytes;
@@ -73,6 +81,7 @@ final class AgentAttempt implements TransactionListener {
   }
 
   void run(ReplicaRequest.Run run) {
+    lockUse = run.lockUse();
     setRunning(true);
     isFinishing = run.finish();
     deferredResponses.forEach(this::sendResponse);
@@ -89,10 +98,37 @@ final class AgentAttempt implements TransactionListener {
   private void awaitVersion(ReplicaRequest.Run run) {
     long requiredVersion = Math.max(start.requiredVersion(), run.requiredVersion());
     if (requiredVersion <= agent.getAppliedVersion().get()) {
-      runInEngine(run);
+      awaitReleaseVersion(run);
     } else {
-      holdBack = agent.getAppliedVersion().runAt(requiredVersion, () -> runInEngine(run));
+      holdBack = agent.getAppliedVersion().runAt(requiredVersion, () -> awaitReleaseVersion(run));
     }
+  }
+
+  /** The dispatcher does not know of this wait, so its timeout is here. */
+  private void awaitReleaseVersion(ReplicaRequest.Run run) {
+    long version = agent.getLockReleaseOrder().addRun(lockUse);
+    if (version <= agent.getAppliedVersion().get()) {
+      runInEngine(run);
+      return;
+    }
+    Cancellable timer =
+        agent
+            .getScheduler()
+            .schedule(RELEASE_VERSION_TIMEOUT, () -> fail(RELEASE_VERSION_NOT_APPLIED));
+    Cancellable wait =
+        agent
+            .getAppliedVersion()
+            .runAt(
+                version,
+                () -> {
+                  timer.cancel();
+                  runInEngine(run);
+                });
+    holdBack =
+        () -> {
+          timer.cancel();
+          wait.cancel();
+        };
   }
 
   private void runInEngine(ReplicaRequest.Run run) {
@@ -230,7 +266,10 @@ final class AgentAttempt implements TransactionListener {
       holdBack.cancel();
     }
     if (transaction != null) {
-      transaction.abort();
+      // A Run that has not reached the engine still holds the locks of the earlier ones.
+      long version =
+          holdBack == null ? 0 : agent.getLockReleaseOrder().addRelease(lockUse.releaseVersion());
+      agent.getAppliedVersion().runAt(version, transaction::abort);
     }
   }
 
@@ -338,6 +377,9 @@ final class AgentAttempt implements TransactionListener {
       isRunning = running;
       checksWithoutLeader = 0;
       connection.changeQueueLength(running ? 1 : -1);
+      if (lockUse.mayWait()) {
+        agent.getLockReleaseOrder().changeWaiterCount(running ? 1 : -1);
+      }
     }
   }
 }

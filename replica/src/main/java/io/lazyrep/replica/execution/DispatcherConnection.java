@@ -314,7 +314,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     agent
         .getAppliedVersion()
         .runAt(
-            attempt == null ? 0 : request.requiredVersion(),
+            attempt == null ? 0 : agent.getLockReleaseOrder().addRelease(request.requiredVersion()),
             () -> {
               if (attempt != null) {
                 attempt.abort();

@@ -1,0 +1,35 @@
+#!/usr/bin/python3
+"""A routine at READ COMMITTED does not wait for a LOCK TABLE at snapshot isolation on another replica.
+
+Trigger: a client locks a table, sells the last seat on another connection, and rolls the first connection back.
+  Meanwhile a routine locks a row of that table, counts and inserts. In the control, the holder commits.
+Expected: one sale, as on one server.
+Actual: two sales.
+Cause: the fence delays only the routine's commit, and a rollback leaves no key that it could conflict with.
+"""
+
+import concurrent.futures
+
+from harness import Cluster, execute, run_reproducer
+from isolation_support import try_execute
+from lock_release_support import SCHEMA
+
+ROUTINE_TIMEOUT_SECONDS = 20
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=2, dispatchers=1) as cluster:
+        cluster.execute(SCHEMA)
+        holder, worker, waiter = cluster.connect(replica=1), cluster.connect(replica=1), cluster.connect(replica=2)
+        execute(holder, "BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK TABLE shows IN EXCLUSIVE MODE")
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            future = executor.submit(try_execute, waiter, "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT sell_seat()")
+            concurrent.futures.wait([future], ROUTINE_TIMEOUT_SECONDS)
+            execute(worker, "INSERT INTO sales VALUES ('A')")
+            execute(holder, "COMMIT" if is_control else "ROLLBACK")
+        try_execute(waiter, "COMMIT")
+        buyers = [buyer for buyer, in execute(worker, "TABLE sales ORDER BY 1")]
+    return buyers == ["A"], f"buyers of the only seat: {buyers}"
+
+
+run_reproducer(reproduce)
