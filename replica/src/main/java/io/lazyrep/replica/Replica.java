@@ -51,7 +51,8 @@ public final class Replica implements RunningNode {
                 certifier,
                 context.metrics(),
                 this::onEngineFailure,
-                sessions));
+                sessions,
+                true));
     Rebuilder rebuilder =
         new Rebuilder(reactor, context.node().id(), () -> cluster, directory, imageWorker);
     diskMonitor = DiskMonitor.start(reactor, probeWorker, context.node().dataDirectory());

@@ -167,6 +167,10 @@ public final class CertifierState {
           drop.counterNames(),
           position.version(),
           backup == null ? 0 : backup.position().version());
+    } else if (command instanceof Command.StageCounters stage) {
+      if (position.version() == 0) {
+        counters.stageFields(stage);
+      }
     } else if (command instanceof Command.Seed seed) {
       return new CommandResult.Value(adoptBackup(seed.backup()) ? 1 : 0);
     } else if (command instanceof Command.RecordTime time) {
@@ -209,6 +213,7 @@ public final class CertifierState {
     if (position.version() == 0 && backup.position().version() > 0) {
       position = backup.position();
       storage = storage.withSeed(backup);
+      counters.adoptStagedFields(backup.id());
       conflicts.recordCommit(
           new Writeset(0, true, List.of(), List.of(), new byte[0]), position.version());
       newCommits.add(
@@ -340,6 +345,9 @@ public final class CertifierState {
   }
 
   private long commitWriteset(Writeset writeset) {
+    if (position.version() == 0) {
+      counters.discardStagedFields();
+    }
     CommittedWriteset committed = CommittedWriteset.append(position, writeset);
     position = committed.getPosition();
     logBytes += writeset.estimateBytes();

@@ -29,6 +29,9 @@ final class CounterTable {
   /** One grant takes at most this fraction of the remaining values, so that none runs out early. */
   private static final BigInteger MAX_GRANT_DIVISOR = BigInteger.valueOf(16);
 
+  /** Precedes the image id and the key of a staged field. No sequence has it in its name. */
+  private static final String STAGED_PREFIX = "\0staged ";
+
   private enum Field {
     /** The count of {@link Command.ReserveBlock}, which only logs of format 1 contain. */
     RESERVED_COUNT(""),
@@ -79,6 +82,41 @@ final class CounterTable {
     if (!key.startsWith(Field.DROP_NUMBER.prefix) && !key.startsWith(Field.DROP_VERSION.prefix)) {
       fields.merge(key, value, Math::max);
     }
+  }
+
+  void stageFields(Command.StageCounters command) {
+    String prefix = formatStagedPrefix(command.imageId());
+    command
+        .fields()
+        .forEach(
+            (key, value) -> {
+              raiseField(prefix + key, value);
+              if (command.resumes() && key.startsWith(Field.HIGHEST_REPLACED.prefix)) {
+                String name = key.substring(Field.HIGHEST_REPLACED.prefix.length());
+                raiseField(prefix + Field.IS_RESUMED.prefix + name, 1);
+              }
+            });
+  }
+
+  /** Makes counters of the fields that were staged for {@code imageId}, and discards the others. */
+  void adoptStagedFields(String imageId) {
+    String prefix = formatStagedPrefix(imageId);
+    exportImage()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(prefix)) {
+                raiseField(key.substring(prefix.length()), value);
+              }
+            });
+    discardStagedFields();
+  }
+
+  void discardStagedFields() {
+    fields.keySet().removeIf(key -> key.startsWith(STAGED_PREFIX));
+  }
+
+  private static String formatStagedPrefix(String imageId) {
+    return STAGED_PREFIX + imageId + " ";
   }
 
   long reserveBlock(Command.ReserveBlock block) {

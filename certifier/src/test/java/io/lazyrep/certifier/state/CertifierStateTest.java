@@ -2,6 +2,7 @@ package io.lazyrep.certifier.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
@@ -197,6 +198,25 @@ class CertifierStateTest {
     assertCommitted(certify(1, writeKeys("s.t", LongStream.range(0, 100_000).toArray())));
     assertAborted(certify(1, writeKeys("s.t", 99_999)), Cause.CONFLICT);
     assertThat(decide(earlier)).isEqualTo(new Verdict.Committed(1));
+  }
+
+  @Test
+  void seedAdoptsOnlyTheCountersOfItsImage() {
+    apply(new Command.StageCounters("interrupted", Map.of("value:s", -10L, "highest:s", 5L), true));
+    apply(new Command.StageCounters("installed", Map.of("value:s", -20L, "dropped:s", 1L), false));
+    apply(new Command.StageCounters("concurrent", Map.of("value:s", -15L), false));
+    apply(new Command.Seed(new BackupInfo("installed", new LogPosition(7, 1), 0, 0)));
+    apply(new Command.StageCounters("concurrent", Map.of("value:s", -15L), false));
+    apply(new Command.Seed(new BackupInfo("concurrent", new LogPosition(6, 1), 0, 0)));
+    assertThat(apply(new Command.ReadCounters()))
+        .isEqualTo(new CommandResult.Counters(Map.of("value:s", -20L)));
+  }
+
+  @Test
+  void firstCommitDiscardsTheCountersOfAnInterruptedRestore() {
+    apply(new Command.StageCounters("interrupted", Map.of("value:s", 10L), false));
+    assertCommitted(certify(0, writeKeys("s.t", 1)));
+    assertThat(apply(new Command.ReadCounters())).isEqualTo(new CommandResult.Counters(Map.of()));
   }
 
   @Test

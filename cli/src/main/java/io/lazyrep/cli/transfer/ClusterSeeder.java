@@ -25,18 +25,19 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * Makes the state of a {@link StagingEngine} the first state of a running, empty cluster.
  *
- * <p>The image is uploaded to every certifier, and one logged command then makes it the cluster's
- * base backup. Until that command the cluster stays empty. After it, the replicas find the log
- * truncated and rebuild themselves from the backup.
+ * <p>The image and its counters are uploaded to every certifier, and one logged command then makes
+ * them the cluster's base backup and counters. Until that command the cluster stays empty. After
+ * it, the replicas find the log truncated and rebuild themselves from the backup.
  */
 public final class ClusterSeeder {
   private static final int BLOCKS_IN_FLIGHT = 16;
   private static final int BLOCKS_PER_SYNC = 128;
-  private static final int COUNTERS_IN_FLIGHT = 1000;
+  private static final int FIELDS_PER_COMMAND = 500;
   private static final Duration CERTIFIER_TIMEOUT = Duration.ofSeconds(15);
 
   private final BlockingReactor loop;
@@ -92,10 +93,7 @@ public final class ClusterSeeder {
             () -> (uploadedBytes.get() >> 20) + " MB uploaded")) {
       manifest = uploadImage(engine.openImage(), position);
     }
-    raiseCounters(counters);
-    if (areCountersNewer) {
-      BlockingReactor.waitForResult(loop.submitCommand(new Command.ResumeCounters()));
-    }
+    stageCounters(manifest.id(), counters, areCountersNewer);
     installImage(new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), 0));
     ReplicaComparison.compareImage(loop.getCluster(), position.version(), checksums);
   }
@@ -180,15 +178,16 @@ public final class ClusterSeeder {
                     .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private void raiseCounters(Map<String, Long> counters) {
-    Deque<CompletableFuture<CommandResult>> results = new ArrayDeque<>();
-    counters.forEach(
-        (name, value) -> {
-          results.add(loop.submitCommand(new Command.RaiseCounter(name, value)));
-          if (results.size() > COUNTERS_IN_FLIGHT) {
-            BlockingReactor.waitForResult(results.remove());
-          }
-        });
-    results.forEach(BlockingReactor::waitForResult);
+  private void stageCounters(String imageId, Map<String, Long> counters, boolean resumes) {
+    List<Map.Entry<String, Long>> fields = List.copyOf(counters.entrySet());
+    for (int index = 0; index < fields.size(); index += FIELDS_PER_COMMAND) {
+      Map<String, Long> part =
+          fields.stream()
+              .skip(index)
+              .limit(FIELDS_PER_COMMAND)
+              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+      BlockingReactor.waitForResult(
+          loop.submitCommand(new Command.StageCounters(imageId, part, resumes)));
+    }
   }
 }

@@ -23,7 +23,6 @@ import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
-import io.lazyrep.replica.sequence.SequenceAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
@@ -82,9 +81,7 @@ public final class H2Engine implements Engine {
             context.reactor(),
             workers,
             this::getState,
-            new SequenceAllocator(
-                context.reactor(),
-                (command, callback) -> context.certifier().submit(command, callback)),
+            context.createSequenceAllocator(),
             ThreadLocal.withInitial(() -> new Planner(cluster.database())),
             new HeapGuard(),
             new LocalRowLocks());

@@ -1,9 +1,11 @@
 package io.lazyrep.replica.engine;
 
 import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.replica.activity.SessionDirectory;
+import io.lazyrep.replica.sequence.SequenceAllocator;
 import io.lazyrep.transport.NettyReactor;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
  * @param certifier for sequence values; belongs to {@code reactor}
  * @param failureHandler takes the replica out of service and restarts the engine; called on {@code
  *     reactor} when the database dies or stops responding
+ * @param isReplica false if the engine's state is not that of the cluster of {@code certifier}
  */
 public record EngineContext(
     ClusterConfig cluster,
@@ -27,8 +30,9 @@ public record EngineContext(
     CertifierClient certifier,
     MeterRegistry metrics,
     Consumer<Throwable> failureHandler,
-    SessionDirectory sessions) {
-  /** Creates the context of an engine that no dispatcher uses. */
+    SessionDirectory sessions,
+    boolean isReplica) {
+  /** Creates the context of an engine that is no replica, and that no dispatcher uses. */
   public EngineContext(
       ClusterConfig cluster,
       NodeConfig node,
@@ -45,6 +49,17 @@ public record EngineContext(
         certifier,
         metrics,
         failureHandler,
-        new SessionDirectory(reactor, List::of));
+        new SessionDirectory(reactor, List::of),
+        false);
+  }
+
+  /** A sequence that another engine than a replica drops can still exist in the cluster. */
+  public SequenceAllocator createSequenceAllocator() {
+    return new SequenceAllocator(
+        reactor,
+        (command, callback) ->
+            isReplica || !(command instanceof Command.DropCounters)
+                ? certifier.submit(command, callback)
+                : () -> {});
   }
 }

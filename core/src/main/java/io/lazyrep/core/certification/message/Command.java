@@ -75,6 +75,18 @@ public sealed interface Command {
   @Tag(0x2bfd)
   record Seed(BackupInfo backup) implements Command {}
 
+  /**
+   * Stores {@code fields} of {@link ReadCounters}, which become counters only with the {@link Seed}
+   * of {@code imageId}. It has no effect once the cluster has a version.
+   *
+   * @param resumes whether each counter continues after the furthest position that it has had. A
+   *     restore to an earlier version needs that, because a later {@link SetValue} may have moved
+   *     the counter back.
+   */
+  @Tag(0x5e0c)
+  record StageCounters(String imageId, Map<String, Long> fields, boolean resumes)
+      implements Command {}
+
   /** Returns the stored fields of every sequence counter. */
   @Tag(0x2e6d)
   record ReadCounters() implements Command {}
@@ -146,10 +158,7 @@ public sealed interface Command {
   @Tag(0x5e05)
   record DropCounters(List<String> counterNames) implements Command {}
 
-  /**
-   * Makes each counter continue after the furthest position that it has had. A restore to an
-   * earlier version needs that, because a later {@link SetValue} may have moved the counter back.
-   */
+  /** As {@link StageCounters#resumes}, for all counters. Only logs of formats 1 to 3 contain it. */
   @Tag(0x5e06)
   record ResumeCounters() implements Command {}
 

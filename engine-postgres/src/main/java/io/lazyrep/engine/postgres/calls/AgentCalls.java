@@ -40,7 +40,7 @@ public final class AgentCalls {
     this.backendSessions = backendSessions;
     sessionDirectory.setBackendSource(backendSessions::listActivities);
     this.socketDirectory = socketDirectory;
-    sequences = new SequenceAllocator(context.reactor(), context.certifier()::submit);
+    sequences = context.createSequenceAllocator();
   }
 
   /** Must follow the start. {@code connection} is a superuser's. */
