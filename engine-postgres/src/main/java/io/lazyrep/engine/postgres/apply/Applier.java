@@ -261,21 +261,43 @@ public final class Applier {
     }
     earlyApplier.onBatchStarting(batch);
 
-    LogPosition target = batch.get(batch.size() - 1).getPosition();
     return submitJob(
         () ->
-            (incompleteEpoch == null
-                    ? applyBesidePendingIndexes(batch, target)
-                    : completeEpoch(incompleteEpoch, batch)
-                        .thenCompose(completed -> earlyApplier.recoverTransactions(connection)))
-                .thenRun(
-                    () -> {
-                      replacements.recordUnlessInspected(batch);
-                      position = target;
-                      incompleteEpoch = null;
-                      getGate().open();
-                      earlyApplier.onBatchApplied(batch);
-                    }));
+            incompleteEpoch == null
+                ? applyWithinLockTable(batch)
+                : completeEpoch(incompleteEpoch, batch)
+                    .thenCompose(completed -> earlyApplier.recoverTransactions(connection))
+                    .thenRun(() -> recordAppliedBatch(batch)));
+  }
+
+  /** The locks of writesets that have committed separately need not fit the lock table together. */
+  private CompletableFuture<Void> applyWithinLockTable(List<CommittedWriteset> batch) {
+    return applyBesidePendingIndexes(batch, batch.get(batch.size() - 1).getPosition())
+        .thenRun(() -> recordAppliedBatch(batch))
+        .exceptionallyCompose(
+            failure -> {
+              if (batch.size() == 1
+                  || !(Futures.unwrap(failure) instanceof PostgresException error)
+                  || !error.isLockTableFull()
+                  || getGate().isCommitting()) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              // The lanes of an epoch have rolled back.
+              getGate().open();
+              return rollBack()
+                  .thenCompose(
+                      rolledBack ->
+                          Futures.forEachInOrder(
+                              batch, writeset -> applyWithinLockTable(List.of(writeset))));
+            });
+  }
+
+  private void recordAppliedBatch(List<CommittedWriteset> batch) {
+    replacements.recordUnlessInspected(batch);
+    position = batch.get(batch.size() - 1).getPosition();
+    incompleteEpoch = null;
+    getGate().open();
+    earlyApplier.onBatchApplied(batch);
   }
 
   private CompletableFuture<Void> commitLarge(

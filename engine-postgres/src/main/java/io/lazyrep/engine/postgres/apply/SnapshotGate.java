@@ -172,6 +172,11 @@ public final class SnapshotGate {
     return ended.thenRun(() -> timeout.cancel(false));
   }
 
+  /** Whether some lanes of the current epoch can have committed. */
+  boolean isCommitting() {
+    return opening != null;
+  }
+
   void open() {
     CompletableFuture<Void> waiters = opening;
     if (waiters != null) {

@@ -140,6 +140,50 @@ class EngineFailureTest {
     }
   }
 
+  /** Returns a connection that holds the advisory locks from 1 on. */
+  private static BackendConnection fillLockTable(TestReplica replica) throws Exception {
+    // Session locks survive the error, so that exactly no entry remains free.
+    BackendConnection filler = replica.connectSuperuser();
+    replica.await(
+        () ->
+            filler.executeScript(
+                "CREATE FUNCTION pg_temp.take_lock(int8) RETURNS void LANGUAGE internal AS 'pg_advisory_lock_int8'"));
+    assertThatThrownBy(
+            () ->
+                replica.await(
+                    () ->
+                        filler.executeScript(
+                            "SELECT count(pg_temp.take_lock(key)) FROM generate_series(1, 100000) key")))
+        .hasMessageContaining("53200");
+    return filler;
+  }
+
+  @Test
+  void appliesABatchWhoseLocksExceedTheLockTable(@TempDir Path directory) throws Exception {
+    try (TestReplica replica =
+        new TestReplica(directory, Map.of(PostgresSettings.MAX_CONNECTIONS.key(), "16"))) {
+      TestSession session = replica.openSession();
+      session.query(
+          "DO $$BEGIN FOR i IN 0..99 LOOP EXECUTE format('CREATE TABLE sales_%s (code text PRIMARY KEY)', i); END LOOP; END$$");
+      Writeset[] writesets = new Writeset[100];
+      for (int index = 0; index < writesets.length; index++) {
+        TestSession.Transaction loader = session.begin();
+        loader.query("TRUNCATE sales_" + index, "INSERT INTO sales_" + index + " VALUES ('a')");
+        writesets[index] = loader.finishWithoutCommit();
+      }
+      BackendConnection filler = fillLockTable(replica);
+      replica.await(
+          () ->
+              filler.executeScript(
+                  "SELECT count(lazyrep_pg_advisory_unlock(key::int8)) FROM generate_series(1, 100) key"));
+
+      replica.startBatch(writesets).get(2, TimeUnit.MINUTES);
+
+      assertThat(session.query("TABLE sales_0 UNION ALL TABLE sales_99")).containsExactly("a", "a");
+      assertThat(replica.failures).isEmpty();
+    }
+  }
+
   @Test
   void applyAbortsOnlyTheTransactionThatFillsTheLockTable(@TempDir Path directory)
       throws Exception {
@@ -160,19 +204,7 @@ class EngineFailureTest {
       TestSession.Transaction loader = replica.openSession().begin();
       loader.query(savepoints);
 
-      // Session locks survive the error, so that exactly no entry remains free.
-      BackendConnection filler = replica.connectSuperuser();
-      replica.await(
-          () ->
-              filler.executeScript(
-                  "CREATE FUNCTION pg_temp.take_lock(int8) RETURNS void LANGUAGE internal AS 'pg_advisory_lock_int8'"));
-      assertThatThrownBy(
-              () ->
-                  replica.await(
-                      () ->
-                          filler.executeScript(
-                              "SELECT count(pg_temp.take_lock(key)) FROM generate_series(1, 100000) key")))
-          .hasMessageContaining("53200");
+      fillLockTable(replica);
       replica.commit(writeset, version -> {});
 
       assertThat(loader.run("SELECT 1").getSqlState()).isEqualTo("53200");
