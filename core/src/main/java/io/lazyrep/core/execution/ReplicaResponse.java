@@ -89,8 +89,16 @@ public sealed interface ReplicaResponse {
   record Analyzed(long requestId, Analysis analysis, long schemaVersion)
       implements ReplicaResponse {}
 
-  /** The reply to ResolveTables, with the settings that it has read from the attempt. */
-  record TablesResolved(long requestId, List<String> tables, Map<String, String> settings)
+  /**
+   * The reply to ResolveTables, with the settings that it has read from the attempt.
+   *
+   * @param treeMembers describes those of {@code tables} that have a parent or a child
+   */
+  record TablesResolved(
+      long requestId,
+      List<String> tables,
+      List<TreeMember> treeMembers,
+      Map<String, String> settings)
       implements ReplicaResponse {}
 
   /** The reply to AdvanceIndexChange. */

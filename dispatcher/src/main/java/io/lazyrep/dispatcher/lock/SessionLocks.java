@@ -139,13 +139,31 @@ public final class SessionLocks {
         .min(Comparator.naturalOrder());
   }
 
+  /**
+   * Returns the first of {@code treeLocks} that the session lacks. The holder of a table's fence
+   * takes none, because the holder of a tree's lock can be waiting for that fence.
+   */
+  public Optional<LockMode> findMissingTreeLock(List<LockMode> treeLocks) {
+    return fences.stream().anyMatch(fence -> fence.name() instanceof LockName.QualifiedFence)
+        ? Optional.empty()
+        : treeLocks.stream().filter(lock -> !fences.contains(lock)).findFirst();
+  }
+
   /** Fences a table. {@code grantCallback} gets the last version that accessed it. */
   public Cancellable acquireFence(
       String table,
       @Nullable WaitLimit limit,
       LongConsumer grantCallback,
       Consumer<SqlError> errorCallback) {
-    LockMode fence = toFence(table);
+    return acquireFence(toFence(table), limit, grantCallback, errorCallback);
+  }
+
+  /** Takes a lock that has the lifetime of a fence. */
+  public Cancellable acquireFence(
+      LockMode fence,
+      @Nullable WaitLimit limit,
+      LongConsumer grantCallback,
+      Consumer<SqlError> errorCallback) {
     return acquireMode(
         fence,
         limit,

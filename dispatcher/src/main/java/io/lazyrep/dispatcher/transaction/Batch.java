@@ -1,8 +1,11 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TreeMember;
+import io.lazyrep.dispatcher.lock.LockMode;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
@@ -14,7 +17,9 @@ import io.lazyrep.sql.TokenCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that one Run sends to a replica. */
@@ -218,6 +223,30 @@ public final class Batch {
                 statement ->
                     statement.kind() == StatementKind.LOCK
                         || statement.fences().tables().isEmpty());
+  }
+
+  /**
+   * Returns its locks for the trees of {@code members}, which it fences, in lock order. Only
+   * truncations of partitions can commit beside each other.
+   */
+  List<LockMode> listTreeLocks(List<TreeMember> members) {
+    if (onlyFencesForLocks()) {
+      return List.of();
+    }
+    boolean onlyTruncates =
+        statements.stream()
+            .allMatch(
+                statement ->
+                    statement.kind() == StatementKind.TRUNCATE
+                        || statement.fences().tables().isEmpty());
+    Map<String, Boolean> isSharedByRoot = new TreeMap<>();
+    for (TreeMember member : members) {
+      isSharedByRoot.merge(
+          member.rootName(), onlyTruncates && member.isLeafPartition(), Boolean::logicalAnd);
+    }
+    return isSharedByRoot.entrySet().stream()
+        .map(tree -> new LockMode(new LockName.TableTree(tree.getKey()), tree.getValue()))
+        .toList();
   }
 
   FenceRequest getFences() {

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.lock.LockMode;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
@@ -48,6 +49,8 @@ final class Preconditions {
 
   /** The tables to fence, named {@code schema.name}. */
   private Set<String> fences = Set.of();
+
+  private List<LockMode> treeLocks = List.of();
 
   /** Those that the open attempt had before the batch, which a function can have changed. */
   private Map<String, String> attemptSettings = Map.of();
@@ -128,12 +131,16 @@ final class Preconditions {
         hasDeferredFences || fences.isEmpty()
             ? Optional.empty()
             : session.getLocks().findMissingFence(fences);
+    Optional<LockMode> treeLock =
+        table.isEmpty() ? Optional.empty() : session.getLocks().findMissingTreeLock(treeLocks);
     if (!hasDeferredFences && !unresolvedTables.isEmpty()) {
       machine.transitionTo(Phase.AWAITING_FENCE);
       setTimedWait(
           cluster.barriers().await(guard.wrapCallback(this::resolveTables)),
           cluster.timeouts().startNanos(),
           ClusterErrors.NO_QUORUM);
+    } else if (treeLock.isPresent()) {
+      acquireTreeLock(treeLock.get());
     } else if (table.isPresent()) {
       acquireFence(table.get());
     } else if (transaction.hasStarted()
@@ -392,6 +399,7 @@ final class Preconditions {
     unresolvedTables = List.of();
     batch.fencedTables = reply.tables();
     addFences(reply.tables());
+    treeLocks = batch.listTreeLocks(reply.treeMembers());
     if (batch.getStatements().stream()
         .noneMatch(statement -> statement.kind() == StatementKind.SET)) {
       attemptSettings = reply.settings();
@@ -409,18 +417,28 @@ final class Preconditions {
         tracked.transaction());
   }
 
+  private @Nullable WaitLimit createFenceLimit() {
+    return batch.getFences().waits()
+        ? LockLimits.create(session, getTimeoutSettings(), arrivalNanos)
+        : WaitLimit.ofNoWait(arrivalNanos);
+  }
+
+  private void acquireTreeLock(LockMode lock) {
+    machine.transitionTo(Phase.AWAITING_FENCE);
+    pending =
+        session
+            .getLocks()
+            .acquireFence(lock, createFenceLimit(), version -> await(), errorCallback);
+  }
+
   private void acquireFence(String table) {
     machine.transitionTo(Phase.AWAITING_FENCE);
-    WaitLimit limit =
-        batch.getFences().waits()
-            ? LockLimits.create(session, getTimeoutSettings(), arrivalNanos)
-            : WaitLimit.ofNoWait(arrivalNanos);
     pending =
         session
             .getLocks()
             .acquireFence(
                 table,
-                limit,
+                createFenceLimit(),
                 version -> {
                   fencedVersions = fencedVersions.isEmpty() ? new HashMap<>() : fencedVersions;
                   fencedVersions.put(table, version);

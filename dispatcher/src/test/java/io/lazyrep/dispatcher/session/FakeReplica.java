@@ -132,6 +132,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
           new ReplicaResponse.TablesResolved(
               lookup.requestId(),
               lookup.references().stream().map(table -> "public." + table.name()).toList(),
+              List.of(),
               Map.of()));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
       source.send(new ReplicaResponse.PermitGranted(acquire.requestId(), 0));

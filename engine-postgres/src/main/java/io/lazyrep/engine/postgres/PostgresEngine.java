@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -39,6 +40,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -238,6 +240,11 @@ public final class PostgresEngine implements Engine {
   public CompletableFuture<List<String>> resolveTables(
       SessionState state, boolean isPinned, List<TableReference> references) {
     return getExecutor().resolveTables(state, isPinned, references);
+  }
+
+  @Override
+  public List<TreeMember> findTreeMembers(List<String> tables) {
+    return getExecutor().getDatabase().getCatalog().findTreeMembers(Set.copyOf(tables));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import java.util.List;
@@ -61,6 +62,13 @@ public interface Engine extends AutoCloseable {
   default CompletableFuture<List<String>> resolveTables(
       SessionState state, boolean isPinned, List<TableReference> references) {
     return CompletableFuture.completedFuture(List.of());
+  }
+
+  /**
+   * Describes those of the {@code tables} of {@link #resolveTables} that have a parent or a child.
+   */
+  default List<TreeMember> findTreeMembers(List<String> tables) {
+    return List.of();
   }
 
   /** The applied version at the start of its oldest running index build, or the maximum. */

@@ -198,7 +198,11 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
             request.references())
         .thenApply(
             tables ->
-                new ReplicaResponse.TablesResolved(request.requestId(), tables, attemptSettings));
+                new ReplicaResponse.TablesResolved(
+                    request.requestId(),
+                    tables,
+                    agent.getEngine().findTreeMembers(tables),
+                    attemptSettings));
   }
 
   private void acquirePermit(ReplicaRequest.AcquirePermit request) {

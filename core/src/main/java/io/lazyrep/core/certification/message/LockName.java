@@ -24,4 +24,11 @@ public sealed interface LockName {
    */
   @Tag(0x5c3e)
   record QualifiedFence(String table) implements LockName {}
+
+  /**
+   * Orders the schema changes and truncations of the members of one partition or inheritance tree,
+   * which would conflict at their commits. It delays no other writer. Safety never needs it.
+   */
+  @Tag(0x5c3f)
+  record TableTree(String rootName) implements LockName {}
 }

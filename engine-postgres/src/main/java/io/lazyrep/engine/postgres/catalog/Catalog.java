@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.catalog;
 
+import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.DataType;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -94,6 +95,15 @@ public final class Catalog {
         .map(Map.Entry::getValue)
         .findAny()
         .orElse(name);
+  }
+
+  /** Describes those of the tables {@code names} that have a parent or a child. */
+  public List<TreeMember> findTreeMembers(Set<String> names) {
+    return treeRootNames.entrySet().stream()
+        .filter(member -> names.contains(String.valueOf(findName(member.getKey()))))
+        .map(
+            member -> new TreeMember(member.getValue(), findPartitionName(member.getKey()) != null))
+        .toList();
   }
 
   /** Returns the relations whose root has {@code rootName}, including that root. */
