@@ -104,6 +104,32 @@ class SequenceStorageTest {
   }
 
   @Test
+  void drawsTheLastIdentityValueBesideAnotherIdentity() throws SQLException {
+    execute(
+        first,
+        "CREATE TABLE bounded (n int, id int GENERATED ALWAYS AS IDENTITY (MAXVALUE 8),"
+            + " serial_number int GENERATED ALWAYS AS IDENTITY)");
+    execute(first, "INSERT INTO bounded (n) SELECT generate_series(1, 8)");
+    assertThat(
+            queryValue(second, "SELECT count(*) FROM bounded WHERE id = n AND serial_number = n"))
+        .isEqualTo("8");
+  }
+
+  @Test
+  void continuesDrawsAfterAlteringAnotherSequenceInTheStatement() throws SQLException {
+    execute(first, "CREATE SEQUENCE leased; CREATE SEQUENCE altered");
+    execute(
+        first,
+        """
+        DO $$ BEGIN
+          PERFORM nextval('leased') FROM generate_series(1, 3);
+          ALTER SEQUENCE altered INCREMENT 2;
+          PERFORM nextval('leased');
+        END $$""");
+    assertThat(queryValue(first, "SELECT currval('leased')")).isEqualTo("4");
+  }
+
+  @Test
   void skipsNoIdentityValueOfAHashPartitionKey() throws SQLException {
     execute(
         first,

@@ -143,6 +143,7 @@ final class SequenceCalls {
     plannedDraws.clear();
   }
 
+  /** Replies with the new epoch. */
   void setValue(String[] fields, Consumer<String> reply, BooleanSupplier isAwaited) {
     Sequence sequence = Sequence.parse(fields);
     long value = Long.parseLong(fields[ARGUMENT_INDEX]);
@@ -156,7 +157,7 @@ final class SequenceCalls {
         epoch -> {
           effects.removeCachedEpochs(sequence.name());
           recordPosition(sequence, epoch, value, isCalled);
-          reply.accept("");
+          reply.accept(epoch.toString());
         });
   }
 

@@ -217,9 +217,7 @@ BEGIN
     AND pg_sequence_last_value(sequence)::numeric + seqincrement NOT BETWEEN seqmin AND seqmax AND NOT seqcycle;
   IF NOT FOUND THEN
     RETURN;
-  ELSIF stored_epoch < split_part(
-    lazyrep_internal.call_agent('position ' || lazyrep_internal.describe_sequence(sequence)), ' ', 3)::bigint
-  THEN
+  ELSIF stored_epoch < (lazyrep_internal.read_position(lazyrep_internal.describe_sequence(sequence))).epoch THEN
     PERFORM lazyrep_internal.align_storage(sequence);
   END IF;
 END $$;

@@ -137,6 +137,51 @@ BEGIN
   RETURN value;
 END $$;
 
+-- For the requests that end the statement's leases. The new ticket invalidates their copies.
+CREATE OR REPLACE FUNCTION lazyrep_internal.call_agent_without_leases(request text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM lazyrep_internal.report_temporary_draw();
+  PERFORM lazyrep_nextval('lazyrep_internal.draw_tickets');
+  RETURN lazyrep_internal.call_agent(request);
+END $$;
+
+-- The position of a counter. description is that of describe_sequence.
+CREATE OR REPLACE FUNCTION lazyrep_internal.read_position(
+  description text, OUT value bigint, OUT is_called boolean, OUT epoch bigint)
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  fields text[] := string_to_array(lazyrep_internal.call_agent_without_leases('position ' || description), ' ');
+BEGIN
+  value := fields[1];
+  is_called := fields[2];
+  epoch := fields[3];
+END $$;
+
+-- Implements setval. The storage moves only after the counter, because nothing moves it back within an epoch.
+CREATE OR REPLACE FUNCTION lazyrep_internal.set_value(sequence regclass, value bigint, is_called boolean)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+  description text;
+  new_epoch bigint;
+BEGIN
+  -- It takes the lock of the original without reading the storage.
+  PERFORM lazyrep_internal.find_native_value(sequence);
+  description := lazyrep_internal.describe_sequence(sequence);
+  -- For a value outside the bounds, the original raises the error.
+  IF description IS NOT NULL
+    AND EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence AND value BETWEEN seqmin AND seqmax)
+  THEN
+    new_epoch := lazyrep_internal.call_agent_without_leases(concat_ws(' ', 'setval', description, value, is_called));
+  END IF;
+  PERFORM lazyrep_setval(sequence, value, is_called);
+  -- The applier can have stored a later setval since the reply.
+  IF new_epoch < (lazyrep_internal.read_position(description)).epoch THEN
+    PERFORM lazyrep_internal.skip_native_value(sequence);
+    PERFORM lazyrep_internal.align_storage(sequence);
+  END IF;
+END $$;
+
 -- A SECURITY DEFINER function cannot tell who called it. A column default can, and clients may not
 -- assign this column.
 CREATE OR REPLACE VIEW lazyrep_internal.sequence_calls AS
@@ -148,7 +193,6 @@ GRANT SELECT, INSERT (sequence, value, is_called) ON lazyrep_internal.sequence_c
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_sequence_call() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  description text;
   call_name text := CASE WHEN NEW.value IS NULL THEN 'current' ELSE 'assigned' END;
 BEGIN
   IF NOT has_sequence_privilege(NEW.caller, NEW.sequence,
@@ -172,14 +216,7 @@ BEGIN
     NEW.is_called := true;
   ELSE
     PERFORM lazyrep_internal.report_temporary_draw();
-    description := lazyrep_internal.describe_sequence(NEW.sequence);
-    -- The original checks the value's bounds.
-    PERFORM lazyrep_setval(NEW.sequence, NEW.value, NEW.is_called);
-    IF description IS NOT NULL THEN
-      -- The new ticket invalidates the statement's leases.
-      PERFORM lazyrep_nextval('lazyrep_internal.draw_tickets'),
-        lazyrep_internal.call_agent(concat_ws(' ', 'setval', description, NEW.value, NEW.is_called));
-    END IF;
+    PERFORM lazyrep_internal.set_value(NEW.sequence, NEW.value, NEW.is_called);
   END IF;
   PERFORM lazyrep_internal.skip_native_value(NEW.sequence);
   IF NEW.is_called THEN
@@ -322,7 +359,6 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.align_storage(sequence regclass) RET
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   description text := lazyrep_internal.describe_sequence(sequence);
-  reply text;
 BEGIN
   IF description IS NULL THEN
     RETURN;
@@ -330,11 +366,7 @@ BEGIN
   IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
     PERFORM lazyrep_internal.assign_pending_identities();
   END IF;
-  PERFORM lazyrep_internal.report_temporary_draw();
-  reply := lazyrep_internal.call_agent('position ' || description);
-  -- The call has ended the statement's leases, and the new ticket invalidates their copies.
-  PERFORM lazyrep_nextval('lazyrep_internal.draw_tickets'),
-    lazyrep_setval(sequence, split_part(reply, ' ', 1)::bigint, split_part(reply, ' ', 2)::boolean);
+  PERFORM lazyrep_setval(sequence, value, is_called) FROM lazyrep_internal.read_position(description);
   PERFORM lazyrep_internal.skip_native_value(sequence);
 END $$;
 
@@ -383,7 +415,7 @@ DECLARE
   sequence regclass;
   context text;
   candidate_ids oid[];
-  current_value text;
+  current_value bigint;
 BEGIN
   IF TG_EVENT = 'ddl_command_start' THEN
     GET DIAGNOSTICS context = PG_CONTEXT;
@@ -403,10 +435,9 @@ BEGIN
     CONTINUE WHEN pg_sequence_last_value(sequence) IS NULL
       AND sequence::oid = ANY (current_setting('lazyrep_internal.restart_candidates')::oid[]);
     PERFORM lazyrep_internal.relink_sequence(sequence);
-    current_value := split_part(
-      lazyrep_internal.call_agent('position ' || lazyrep_internal.describe_sequence(sequence)), ' ', 1);
+    current_value := (lazyrep_internal.read_position(lazyrep_internal.describe_sequence(sequence))).value;
     IF EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence
-               AND current_value::bigint NOT BETWEEN seqmin AND seqmax) THEN
+               AND current_value NOT BETWEEN seqmin AND seqmax) THEN
       RAISE invalid_parameter_value USING MESSAGE = format(
         'the current value (%s) of sequence %s is outside its new bounds', current_value, sequence);
     END IF;
@@ -529,5 +560,6 @@ REVOKE ALL ON FUNCTION
   lazyrep_internal.register_sequence, lazyrep_internal.store_position,
   lazyrep_internal.run_sequence_call, lazyrep_internal.relink_sequence,
   lazyrep_internal.follow_altered_sequences, lazyrep_internal.align_storage,
-  lazyrep_internal.refresh_storage
+  lazyrep_internal.refresh_storage, lazyrep_internal.call_agent_without_leases,
+  lazyrep_internal.read_position, lazyrep_internal.set_value
 FROM PUBLIC;
