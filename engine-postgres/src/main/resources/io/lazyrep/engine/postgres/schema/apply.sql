@@ -377,6 +377,7 @@ BEGIN
         -- A session keeps this setting after its configuration was renamed or dropped.
         settings := settings - 'default_text_search_config';
     END;
+    PERFORM lazyrep_internal.create_missing_roles((settings ->> 'lazyrep_internal.local_roles')::name[]);
     PERFORM lazyrep_internal.run_ddl_beside_pending_indexes(
         settings || '{"enable_seqscan": "on"}', statement, is_trial, first_id);
     last_id := lazyrep_internal.take_oid();

@@ -95,7 +95,9 @@ BEGIN
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks('');
     INSERT INTO lazyrep_internal.events (kind, first_value, second_value)
-    VALUES ('[', lazyrep_internal.encode_fields(settings, is_nested::text), convert_to(source, 'UTF8'));
+    VALUES ('[',
+        lazyrep_internal.encode_fields(lazyrep_internal.add_local_roles(settings::jsonb, source)::text, is_nested::text),
+        convert_to(source, 'UTF8'));
     IF source ~* '\malter\M.*\mtype\M' THEN
         PERFORM lazyrep_internal.record_object_references();
     END IF;

@@ -79,6 +79,46 @@ LANGUAGE sql AS $$
     ON CONFLICT (role_id) DO UPDATE SET role_key = excluded.role_key
 $$;
 
+-- Those of the roles that source can name, and that may exist only on this server, because they have no
+-- key from the log. Null if there is none.
+CREATE OR REPLACE FUNCTION lazyrep_internal.find_local_roles(source text, role_ids oid[], role_names name[])
+RETURNS name[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        WITH unkeyed AS MATERIALIZED (
+            SELECT role_name FROM unnest(role_ids, role_names) roles (id, role_name)
+            WHERE id >= 16384 AND id NOT IN (SELECT role_id FROM lazyrep_internal.assigned_role_keys
+                UNION ALL SELECT datdba FROM pg_database WHERE datname = current_database()))
+        SELECT array_agg(role_name) FROM unkeyed
+        WHERE source ~* 'u&"' OR lazyrep_internal.list_words(role_name) <@ (SELECT lazyrep_internal.list_words(source)));
+END $$;
+
+-- Adds them to the settings of a DDL step, which name roles too.
+CREATE OR REPLACE FUNCTION lazyrep_internal.add_local_roles(settings jsonb, source text) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN settings || jsonb_strip_nulls(jsonb_build_object('lazyrep_internal.local_roles', (
+        SELECT lazyrep_internal.find_local_roles(
+            concat_ws(' ', settings ->> 'role', settings ->> 'session_authorization', source),
+            array_agg(oid), array_agg(rolname))::text
+        FROM pg_authid)));
+END $$;
+
+-- Precedes the steps that name them. A server that lacks one gets a role without login.
+CREATE OR REPLACE FUNCTION lazyrep_internal.create_missing_roles(role_names name[]) RETURNS void
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    role_name name;
+BEGIN
+    FOR role_name IN SELECT unnest(role_names) EXCEPT SELECT rolname FROM pg_authid LOOP
+        EXECUTE format('CREATE ROLE %I', role_name);
+    END LOOP;
+    IF FOUND THEN
+        -- finish_confined_change keeps the stored state.
+        UPDATE lazyrep_internal.applied_shared_objects SET objects = lazyrep_internal.read_shared_objects();
+    END IF;
+END $$;
+
 -- The dispatchers enforce a connection limit for sessions. The server would apply it to pooled backends,
 -- so it is stored as a number below -1, which the server ignores.
 CREATE OR REPLACE FUNCTION lazyrep_internal.encode_connection_limits() RETURNS void
@@ -202,6 +242,8 @@ DECLARE
     old_state jsonb;
     new_state jsonb;
     statement text;
+    statements text[] := '{}';
+    local_roles name[];
     interim_prefix text;
 BEGIN
     IF NOT lazyrep_internal.may_have_written(
@@ -257,6 +299,18 @@ BEGIN
                 'only the settings, privileges and comment of this database can be changed',
                 'The cluster configuration determines its name and owner.');
         END IF;
+        statements := statements || statement;
+    END LOOP;
+    -- A role that was dropped directly on this server must fail the trial, or other servers would lose theirs.
+    SELECT lazyrep_internal.find_local_roles(
+        array_to_string(statements, ' '), array_agg(identity::oid), array_agg(role_name::name))
+    INTO local_roles FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state)
+    WHERE rank = 1 AND (pg_stat_get_xact_tuples_deleted('pg_authid'::regclass) > 0
+        OR identity IN (SELECT oid::text FROM pg_authid));
+    IF local_roles IS NOT NULL THEN
+        statements := format('SELECT lazyrep_internal.create_missing_roles(%L)', local_roles) || statements;
+    END IF;
+    FOREACH statement IN ARRAY statements LOOP
         PERFORM lazyrep_internal.record_agent_statement(statement);
     END LOOP;
     INSERT INTO lazyrep_internal.events (kind, first_value)

@@ -1,0 +1,52 @@
+#!/usr/bin/python3
+"""A GRANT to a role that was created directly on one server commits, and the backup then does not restore.
+
+Class: backup that does not restore. Promises: G5, O20.
+Trigger: the operator creates roles on an attached server, which docs/operations.md allows, and names them in statements
+  through a dispatcher. There is no fault. The control creates the roles through the dispatcher.
+Expected: `restore` succeeds, and the roles have their privileges.
+Actual: `backup` exits with 0, and `restore` fails with 42704.
+Cause: the trial apply runs on the origin, which has the roles. The log did not create them.
+"""
+
+from attached_support import attach_server
+from harness import Cluster, run_reproducer
+from operator_support import execute_on_server
+
+CREATE_ROLES = "; ".join(f"CREATE ROLE {name} LOGIN" for name in (
+    "exporter", '"Audit Log"', "revoked", "member", "renamed", "dropped", "unused"))
+STATEMENTS = [
+    "CREATE TABLE sales (id int PRIMARY KEY)",
+    "CREATE ROLE reader",
+    "GRANT reader TO member",
+    "ALTER ROLE renamed RENAME TO successor",
+    "DROP ROLE dropped",
+    "REVOKE ALL ON sales FROM revoked",
+    "DO $$BEGIN EXECUTE format('CREATE POLICY audit ON sales TO %I USING (true)', 'Audit Log'); END$$",
+    "GRANT SELECT ON sales TO EXPORTER",
+    "INSERT INTO sales VALUES (1)"]
+CHECK_QUERY = """
+    SELECT has_table_privilege('exporter', 'sales', 'SELECT'), pg_has_role('member', 'reader', 'MEMBER'),
+      to_regrole('successor') IS NOT NULL, to_regrole('dropped') IS NULL, (to_regrole('unused') IS NOT NULL) = %s"""
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster, attach_server(cluster, {}):
+        if is_control:
+            cluster.retry_transaction(CREATE_ROLES)
+        else:
+            execute_on_server(cluster, "replica-1", f"SET TRANSACTION READ WRITE; {CREATE_ROLES}; COMMIT")
+        cluster.retry_transaction("CREATE SCHEMA shop")
+        for statement in STATEMENTS:
+            cluster.retry_transaction(statement)
+        backup_directory = f"{cluster.work_directory}/backup"
+        cluster.run_command("backup", "--to", backup_directory)
+        with Cluster(launcher, port + 200, replicas=1, dispatchers=1) as target:
+            result = target.run_command("restore", "--from", backup_directory, check=False)
+            if result.returncode != 0:
+                return False, f"restore exited with {result.returncode}, expected 0: {result.stderr[-300:]}"
+            [checks] = target.retry_transaction(CHECK_QUERY % is_control)
+    return all(checks), f"the checks of the restored roles gave {checks}"
+
+
+run_reproducer(reproduce)
