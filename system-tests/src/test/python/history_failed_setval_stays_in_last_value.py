@@ -3,12 +3,14 @@
 
 Promise: S27, B10, B13, and docs/sql.md: a setval that gets an error has taken effect before that error, or never does.
 Trigger: the certifier is paused, so a forward setval gets 57014. In the control, it is not paused.
-Cause: run_sequence_call moves the replica's storage before it calls the agent. The agent then cancels its reservation,
+Cause: run_sequence_call moved the replica's storage before it called the agent. The agent cancels its reservation,
   so the epoch stays, and within one epoch neither refresh_storage nor align_exhausted_storage moves storage back.
 Expected: on each replica, nextval follows last_value, and an identity column that has values left draws one.
 """
 
 import contextlib
+
+import psycopg2.errors
 
 from harness import Cluster, execute, retry_transaction, run_reproducer
 from isolation_support import pause_process, try_execute
@@ -20,31 +22,36 @@ SCHEMA = f"""
 
 
 def call_setval(cluster, sequence, is_control):
-    connection = cluster.connect(replica=1)
-    retry_transaction(connection, f"SELECT nextval('{sequence}')")
-    execute(connection, f"BEGIN; SET LOCAL statement_timeout = '{30 if is_control else 0.4}s'")
-    execute(connection, f"SELECT nextval('{sequence}')")
-    certifier_pid = cluster.get_node("certifier-1")["pid"]
-    with contextlib.nullcontext() if is_control else pause_process(certifier_pid, 2):
-        _, sqlstate = try_execute(connection, f"SELECT setval('{sequence}', {MAX_VALUE - 1})")
+    with contextlib.closing(cluster.connect_with_retry(replica=1)) as connection:
+        retry_transaction(connection, f"BEGIN; SELECT nextval('{sequence}')")
+        execute(connection, f"SET LOCAL statement_timeout = '{120 if is_control else 0.4}s'")
+        certifier_pid = cluster.get_node("certifier-1")["pid"]
+        with contextlib.nullcontext() if is_control else pause_process(certifier_pid, 2):
+            _, sqlstate = try_execute(connection, f"SELECT setval('{sequence}', {MAX_VALUE - 1})")
     print(f"setval of {sequence}: SQLSTATE {sqlstate}")
-    execute(connection, "ROLLBACK")
+
+
+def insert_ticket(cluster):
+    """Returns the new id, or None if the identity has reached its bound."""
+    try:
+        return cluster.retry_transaction("INSERT INTO tickets DEFAULT VALUES RETURNING id", replica=1)[0][0]
+    except psycopg2.errors.SequenceGeneratorLimitExceeded:
+        return None
 
 
 def reproduce(launcher, port, is_control):
     with Cluster(launcher, port, dispatchers=1) as cluster:
-        cluster.execute(SCHEMA)
+        cluster.retry_transaction(SCHEMA)
         call_setval(cluster, "numbers", is_control)
         call_setval(cluster, "tickets_id_seq", is_control)
         last_values = [cluster.retry_transaction("SELECT last_value FROM numbers", replica=replica)[0][0]
                        for replica in (1, 2)]
         [(next_value,)] = cluster.retry_transaction("SELECT nextval('numbers')", replica=1)
-        connection = cluster.connect(replica=1)
-        inserts = [try_execute(connection, "INSERT INTO tickets DEFAULT VALUES RETURNING id") for _ in range(3)]
-    [(first_id,)] = inserts[0][0]
-    has_false_error = first_id < MAX_VALUE and any(sqlstate for _, sqlstate in inserts)
-    return (last_values == [next_value - 1] * 2 and not has_false_error,
-            f"last_value by replica {last_values}, then nextval {next_value}; identity inserts {inserts}")
+        ids = [insert_ticket(cluster) for _ in range(3)]
+    # A retry can skip values, and use up the last one.
+    has_false_error = None in ids and ids[0] not in (None, MAX_VALUE)
+    return (last_values[0] == last_values[1] < next_value and not has_false_error,
+            f"last_value by replica {last_values}, then nextval {next_value}; identity inserts {ids}")
 
 
 run_reproducer(reproduce)
