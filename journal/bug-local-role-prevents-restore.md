@@ -10,6 +10,10 @@ succeeded, and `restore` failed with 42704. A replica without the role was rebui
 **Fix.** The origin lists the roles without a key whose names occur in a DDL command, its settings or a change of roles. Before that
 step, the applier creates the missing ones, without login. `verify` ignores them, as it does the original.
 
+**A second bug.** The next change of roles through a dispatcher also recorded what the operator had changed since the last schema change.
+It got 0A000 after a local `CREATE ROLE`, and would have logged a local password. It now records only catalog rows of its own transaction.
+After a local `DROP ROLE` or `REVOKE` there is no such row, so those are still recorded: the first gives 0A000 until a schema change such as `CREATE SCHEMA`.
+
 **Rejected.** Refusing a dependency on such a role: the roles from before format 4 have no key either, and `REVOKE` names a role
 without depending on it.
 

@@ -16,9 +16,9 @@ from operator_support import execute_on_server
 CREATE_ROLES = "; ".join(f"CREATE ROLE {name} LOGIN" for name in (
     "exporter", '"Audit Log"', "revoked", "member", "renamed", "dropped", "unused"))
 STATEMENTS = [
+    # This is the first change of roles since the operator's, which it must not repeat.
+    "CREATE ROLE reader ROLE member",
     "CREATE TABLE sales (id int PRIMARY KEY)",
-    "CREATE ROLE reader",
-    "GRANT reader TO member",
     "ALTER ROLE renamed RENAME TO successor",
     "DROP ROLE dropped",
     "REVOKE ALL ON sales FROM revoked",
@@ -36,7 +36,6 @@ def reproduce(launcher, port, is_control):
             cluster.retry_transaction(CREATE_ROLES)
         else:
             execute_on_server(cluster, "replica-1", f"SET TRANSACTION READ WRITE; {CREATE_ROLES}; COMMIT")
-        cluster.retry_transaction("CREATE SCHEMA shop")
         for statement in STATEMENTS:
             cluster.retry_transaction(statement)
         backup_directory = f"{cluster.work_directory}/backup"

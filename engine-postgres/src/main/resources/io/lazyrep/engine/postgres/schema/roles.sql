@@ -131,9 +131,9 @@ SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, r
 FROM pg_authid LEFT JOIN pg_db_role_setting ON oid = setrole AND setdatabase = 0;
 
 -- One row for each object, with the statements that establish and remove it. An object without
--- apply_sql must not change.
+-- apply_sql must not change. row_xmin is that of the object's own catalog row, if it has one.
 CREATE OR REPLACE VIEW lazyrep_internal.shared_objects
-    (rank, identity, role_name, apply_sql, drop_sql) AS
+    (rank, identity, role_name, apply_sql, drop_sql, row_xmin) AS
 WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database())
 SELECT 1, oid::text, rolname::text,
     format('ALTER ROLE %I %sINHERIT %sCREATEROLE %sCREATEDB %sBYPASSRLS %sLOGIN CONNECTION LIMIT %s PASSWORD %L',
@@ -142,7 +142,7 @@ SELECT 1, oid::text, rolname::text,
         CASE WHEN NOT rolcanlogin THEN 'NO' END,
         (SELECT rolconnlimit FROM pg_roles r WHERE r.oid = pg_authid.oid), rolpassword)
         || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), ''),
-    format('DROP ROLE %I', rolname)
+    format('DROP ROLE %I', rolname), xmin
 FROM pg_authid WHERE oid >= 16384
 UNION ALL
 SELECT 2, concat_ws(' ', lpad(options ->> 'oid', 10, '0'), roleid, member), NULL,
@@ -152,7 +152,7 @@ SELECT 2, concat_ws(' ', lpad(options ->> 'oid', 10, '0'), roleid, member), NULL
             options ->> 'set_option', granted_by)
         ELSE format('REVOKE %1$s FROM %2$s; GRANT %1$s TO %2$s%3$s', roleid::regrole,
             member::regrole, CASE WHEN admin_option THEN ' WITH ADMIN OPTION' END) END,
-    format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, granted_by)
+    format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, granted_by), membership.xmin
 FROM pg_auth_members membership, to_jsonb(membership) options,
     -- Since PostgreSQL 16, a membership has an id, more options and a grantor that matters.
     LATERAL (SELECT ' GRANTED BY ' || grantor::regrole::text WHERE options ? 'set_option'
@@ -162,25 +162,25 @@ UNION ALL
 SELECT 3, concat_ws(' ', setdatabase, setrole), NULL,
     CASE WHEN setdatabase IN (0, (SELECT oid FROM this_database))
         THEN format('%s%L)', call_prefix, setconfig) END,
-    call_prefix || 'NULL)'
+    call_prefix || 'NULL)', xmin
 FROM pg_db_role_setting,
     format('SELECT lazyrep_internal.store_role_settings(%L::regrole, %L, ', setrole::regrole,
         setdatabase <> 0) call_prefix
 UNION ALL
 SELECT 4, concat_ws(' ', grantee::regrole, grantor::regrole, privilege_type, grantee, grantor), NULL,
-    format('%s%L)', call_prefix, is_grantable), call_prefix || 'NULL)'
+    format('%s%L)', call_prefix, is_grantable), call_prefix || 'NULL)', NULL
 FROM this_database, aclexplode(coalesce(datacl, acldefault('d', datdba))),
     format('SELECT lazyrep_internal.store_database_privilege(%L, %L, %L, ', grantee::regrole,
         grantor::regrole, privilege_type) call_prefix
 UNION ALL
 SELECT 5, concat_ws(' ', classoid, objoid), NULL,
     format('COMMENT ON %s %s IS %L', object.type, object.identity, description),
-    format('COMMENT ON %s %s IS NULL', object.type, object.identity)
+    format('COMMENT ON %s %s IS NULL', object.type, object.identity), xmin
 FROM pg_shdescription, pg_identify_object(classoid, objoid, 0) object
 WHERE objoid >= 16384
 UNION ALL
 SELECT 6, concat_ws(' ', datname, datdba, datconnlimit, datistemplate, datallowconn), NULL, NULL,
-    NULL
+    NULL, NULL
 FROM this_database;
 
 -- The state at the applied version. The applier maintains it.
@@ -189,7 +189,7 @@ CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_shared_objects (objects json
 CREATE OR REPLACE FUNCTION lazyrep_internal.read_shared_objects() RETURNS jsonb
 LANGUAGE plpgsql @OUTPUT_SETTINGS@ AS $$
 BEGIN
-    RETURN (SELECT jsonb_agg(object ORDER BY rank, identity)
+    RETURN (SELECT jsonb_agg(to_jsonb(object) - 'row_xmin' ORDER BY rank, identity)
         FROM lazyrep_internal.shared_objects object);
 END $$;
 
@@ -290,8 +290,11 @@ BEGIN
         -- Another role can take the name of a renamed one, so all of those names are released first.
         JOIN (VALUES (true), (false)) phases (releases_name)
             ON NOT releases_name OR later.role_name <> earlier.role_name
-        WHERE later.rank IS NULL OR earlier.rank IS NULL
-            OR later.apply_sql IS DISTINCT FROM earlier.apply_sql
+        WHERE later.rank IS NULL OR (
+            (earlier.rank IS NULL OR later.apply_sql IS DISTINCT FROM earlier.apply_sql)
+            -- The old state lacks what an operator has changed directly on this server since then.
+            AND (later.rank, later.identity) IN (SELECT rank, identity FROM lazyrep_internal.shared_objects
+                WHERE row_xmin IS NULL OR lazyrep_internal.is_own_row(row_xmin)))
         ORDER BY later.rank NULLS FIRST, releases_name DESC, later.identity, earlier.rank DESC, earlier.identity DESC
     LOOP
         IF statement IS NULL THEN
@@ -302,11 +305,14 @@ BEGIN
         statements := statements || statement;
     END LOOP;
     -- A role that was dropped directly on this server must fail the trial, or other servers would lose theirs.
-    SELECT lazyrep_internal.find_local_roles(
-        array_to_string(statements, ' '), array_agg(identity::oid), array_agg(role_name::name))
-    INTO local_roles FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state)
-    WHERE rank = 1 AND (pg_stat_get_xact_tuples_deleted('pg_authid'::regclass) > 0
-        OR identity IN (SELECT oid::text FROM pg_authid));
+    SELECT lazyrep_internal.find_local_roles(array_to_string(statements, ' '), array_agg(oid), array_agg(rolname))
+    INTO local_roles FROM (
+        SELECT identity::oid, role_name::name
+        FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state)
+        WHERE rank = 1 AND (pg_stat_get_xact_tuples_deleted('pg_authid'::regclass) > 0
+            OR identity IN (SELECT oid::text FROM pg_authid))
+        UNION SELECT oid, rolname FROM pg_authid WHERE NOT lazyrep_internal.is_own_row(xmin)
+    ) earlier_roles (oid, rolname);
     IF local_roles IS NOT NULL THEN
         statements := format('SELECT lazyrep_internal.create_missing_roles(%L)', local_roles) || statements;
     END IF;
