@@ -1,0 +1,11 @@
+# The renumbering of an upgrade fails for a large schema (open)
+
+Found by a model that tested upgrades, with 1,000 partitions of 16 indexes each.
+
+**Symptom.** `CALL lazyrep_internal.renumber_relations()` gets `53200`. Nothing changes, so the old ids still differ by replica.
+
+**Cause.** One transaction locks each relation, and the placeholder of each old id.
+
+**Not attempted.** The call could take a limit, and be repeated. Each part must then keep the order of a table's indexes.
+
+**Test.** `operator_renumbering_exhausts_lock_table.py`, an expected failure.
