@@ -16,3 +16,6 @@ such a session names another index than the stored one.
 
 **Tests.** `operator_restore_loses_clustered_index.py` and `operator_replay_loses_read_only_cluster.py`.
 `PostgresCornerCasesTest` checks that the other forms still work.
+
+**Third fix.** A model that tested upgrades found that `verify` accepted replicas whose choice differed because of an old log.
+The checksum now includes `indisclustered`, so such a cluster needs the changelog's repair. `ChecksumSnapshotTest` shows it.
