@@ -74,8 +74,13 @@ public final class RaftConsensus implements Consensus {
    * @throws IllegalStateException unless the node is known to have lost data
    */
   public static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node) throws IOException {
+    return acceptDataLoss(cluster, node, Instant.now());
+  }
+
+  static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node, Instant currentTime)
+      throws IOException {
     // The lost disks may have been the only ones that knew the previous history's id.
-    long historyId = Math.max(1, Instant.now().getEpochSecond());
+    long historyId = Math.max(1, currentTime.getEpochSecond());
     return NodeStorage.format(
         createStorageConfig(cluster, node, FileOpener.DEFAULT), Terms.getFirstTerm(historyId));
   }

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -134,8 +135,8 @@ final class ConsensusCluster implements AutoCloseable {
     configsByNode.put(id, config.withSettings(settings));
   }
 
-  void acceptDataLoss(String id) throws IOException {
-    RaftConsensus.acceptDataLoss(config, config.getNode(id));
+  void acceptDataLoss(String id, Instant currentTime) throws IOException {
+    RaftConsensus.acceptDataLoss(config, config.getNode(id), currentTime);
   }
 
   void formatNode(String id) {

@@ -10,6 +10,7 @@ import io.lazyrep.core.certification.message.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -116,11 +117,36 @@ public class DiskFaultTest {
 
       wipedIds.forEach(cluster::stopNode);
       for (String id : wipedIds) {
-        cluster.acceptDataLoss(id);
+        cluster.acceptDataLoss(id, Instant.now());
       }
       cluster.startNodes(wipedIds);
       cluster.assertConvergence();
       assertThat(Terms.getHistoryId(survivor.getConfirmedTerm())).isPositive();
+    }
+  }
+
+  @Test
+  void eachAcceptedDataLossRaisesHistoryIdDespiteEarlierClock() throws IOException {
+    try (var cluster = new ConsensusCluster(directory, 3)) {
+      cluster.assertConvergence();
+      List<String> wipedIds = List.of("certifier-1", "certifier-2");
+      long previousHistoryId = 0;
+      for (long epochSecond : new long[] {2000, 1000}) {
+        for (String id : cluster.getIds()) {
+          cluster.cutPower(id);
+        }
+        for (String id : wipedIds) {
+          cluster.wipeDisk(id);
+          cluster.acceptDataLoss(id, Instant.ofEpochSecond(epochSecond));
+        }
+        cluster.startNodes(cluster.getIds());
+        cluster.assertConvergence();
+
+        long historyId =
+            Terms.getHistoryId(cluster.getNode("certifier-3").consensus().getConfirmedTerm());
+        assertThat(historyId).isGreaterThan(previousHistoryId);
+        previousHistoryId = historyId;
+      }
     }
   }
 

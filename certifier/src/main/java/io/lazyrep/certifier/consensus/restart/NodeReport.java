@@ -1,5 +1,7 @@
 package io.lazyrep.certifier.consensus.restart;
 
+import io.lazyrep.core.certification.message.Terms;
+
 /**
  * A node's state, read after a probe arrived.
  *
@@ -8,4 +10,11 @@ package io.lazyrep.certifier.consensus.restart;
  * @param lostId see {@link VoterState#getLostId}
  */
 public record NodeReport(
-    boolean isConfirmed, boolean isLeader, long term, EntryId lastId, EntryId lostId) {}
+    boolean isConfirmed, boolean isLeader, long term, EntryId lastId, EntryId lostId) {
+  /**
+   * Whether the node is unconfirmed, and has the first term of a history after an accepted loss.
+   */
+  boolean hasAcceptedDataLoss() {
+    return !isConfirmed && term > 0 && Terms.getElectionCount(term) == 0;
+  }
+}

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.consensus.restart;
 
+import io.lazyrep.core.certification.message.Terms;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -133,14 +134,36 @@ public final class RestartRule {
     EntryId longestId = computeMaximum(reports, new Floor(0, EntryId.ZERO)).lastId();
     damagedNodeCount =
         (int) reports.stream().filter(report -> !longestId.isAtLeast(report.lostId())).count();
-    Floor floor =
-        previousRoundFloor == null || hasTooManyDamagedNodes()
-            ? null
-            : computeMaximum(roundReports.values(), previousRoundFloor);
+    Floor floor = null;
+    if (previousRoundFloor != null && !hasTooManyDamagedNodes()) {
+      long term = Math.max(previousRoundFloor.term(), computeMinimumTerm(reports, longestId));
+      floor = computeMaximum(roundReports.values(), new Floor(term, previousRoundFloor.lastId()));
+    }
     previousRoundFloor = computeMaximum(roundReports.values(), new Floor(0, EntryId.ZERO));
     roundReports.clear();
     round++;
     return floor;
+  }
+
+  /**
+   * Returns a term above every history with a reported election if {@code reports} show an accepted
+   * data loss that no leader has followed yet, and otherwise 0. The id that {@code format} has
+   * taken from the clock can be below those histories.
+   */
+  private long computeMinimumTerm(List<NodeReport> reports, EntryId longestId) {
+    long lostDiskCount =
+        reports.stream()
+            .filter(report -> report.hasAcceptedDataLoss() || !longestId.isAtLeast(report.lostId()))
+            .count();
+    if (lostDiskCount <= peerCount / 2) {
+      return 0;
+    }
+    long lastElectionTerm =
+        reports.stream()
+            .mapToLong(NodeReport::term)
+            .filter(term -> Terms.getElectionCount(term) > 0)
+            .reduce(longestId.term(), Math::max);
+    return Terms.getFirstTermOfNextHistory(lastElectionTerm);
   }
 
   private static Floor computeMaximum(Collection<NodeReport> reports, Floor initial) {

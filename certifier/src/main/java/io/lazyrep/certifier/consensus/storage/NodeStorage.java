@@ -5,6 +5,7 @@ import io.lazyrep.certifier.consensus.restart.EntryId;
 import io.lazyrep.certifier.consensus.restart.Floor;
 import io.lazyrep.certifier.consensus.restart.Generations;
 import io.lazyrep.certifier.consensus.restart.VoterState;
+import io.lazyrep.core.certification.message.Terms;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +41,8 @@ public final class NodeStorage implements Closeable {
 
   /**
    * Makes a node that has no data, or has lost some, a voter with the log that it has. No later
-   * leader that it votes for has a term below {@code minimumTerm}.
+   * leader that it votes for has a term below {@code minimumTerm}. Unless that is 0, the node also
+   * leaves the history of its stored term.
    *
    * @return whether the log and the snapshot are empty
    */
@@ -51,9 +53,11 @@ public final class NodeStorage implements Closeable {
         throw new IllegalStateException(config.getRaftDirectory() + " is already formatted");
       }
       Files.deleteIfExists(config.sharedMemoryFile());
-      VoterFile.writeState(
-          config,
-          VoterState.FORMATTED.withVote(Math.max(voter.term(), minimumTerm), voter.votedFor()));
+      long term =
+          minimumTerm == 0
+              ? voter.term()
+              : Math.max(minimumTerm, Terms.getFirstTermOfNextHistory(voter.term()));
+      VoterFile.writeState(config, VoterState.FORMATTED.withVote(term, voter.votedFor()));
       return storage.getLastId().index() == 0;
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.lazyrep.core.certification.message.Terms;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -130,6 +131,28 @@ class RestartRuleTest {
 
     rule.onProbeReply("a", rule.createProbe(), leader);
     assertThat(rule.computeFloor(local)).isEqualTo(new Floor(3, new EntryId(3, 7)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false, 21", "20, false, 21", "30, false, 30", "20, true, 20"})
+  void floorLeavesSurvivorsHistoryUntilFormattedPeerIsConfirmed(
+      long formattedHistoryId, boolean isPeerConfirmed, long expectedHistoryId) {
+    RestartRule rule = new RestartRule(2, new Random(1));
+    long survivorTerm = Terms.getFirstTerm(20) + 1;
+    long formattedTerm = Terms.getFirstTerm(formattedHistoryId);
+    NodeReport survivor =
+        new NodeReport(true, false, survivorTerm, new EntryId(survivorTerm, 7), EntryId.ZERO);
+    NodeReport peer =
+        new NodeReport(isPeerConfirmed, false, formattedTerm, EntryId.ZERO, EntryId.ZERO);
+    NodeReport local = new NodeReport(false, false, formattedTerm, EntryId.ZERO, EntryId.ZERO);
+    Floor floor = null;
+    for (int round = 0; round < 2; round++) {
+      rule.onProbeReply("a", rule.createProbe(), survivor);
+      rule.onProbeReply("b", rule.createProbe(), peer);
+      floor = rule.computeFloor(local);
+    }
+    long expectedTerm = Math.max(survivorTerm, Terms.getFirstTerm(expectedHistoryId));
+    assertThat(floor).isEqualTo(new Floor(expectedTerm, survivor.lastId()));
   }
 
   @Test

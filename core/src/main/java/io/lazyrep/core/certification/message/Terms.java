@@ -18,6 +18,10 @@ public final class Terms {
     return historyId << ELECTION_BITS;
   }
 
+  public static long getFirstTermOfNextHistory(long term) {
+    return getFirstTerm(getHistoryId(term) + 1);
+  }
+
   /**
    * Returns the number of {@code term} within its history. A negative term is returned as it is.
    */
