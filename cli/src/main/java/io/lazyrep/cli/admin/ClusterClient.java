@@ -72,7 +72,8 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns the offers of those of {@code nodeIds} that respond. */
   CompletableFuture<Map<String, ImageResponse.Offer>> collectOffers(List<String> nodeIds) {
-    return CompletableFuture.supplyAsync(() -> ImageClient.collectOffers(reactor, nodeIds), reactor)
+    return CompletableFuture.supplyAsync(
+            () -> ImageClient.collectOffersWithRetry(reactor, nodeIds), reactor)
         .thenCompose(offers -> offers);
   }
 

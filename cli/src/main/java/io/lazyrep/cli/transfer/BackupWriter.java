@@ -81,7 +81,9 @@ public final class BackupWriter {
     LogPosition base = LogPosition.START;
     Map.Entry<String, ImageManifest> latest = null;
     for (var offer :
-        loop.runStep(() -> ImageClient.collectOffers(loop.getReactor(), loop.listCertifierIds()))
+        loop.runStep(
+                () ->
+                    ImageClient.collectOffersWithRetry(loop.getReactor(), loop.listCertifierIds()))
             .entrySet()) {
       for (ImageManifest image : offer.getValue().backups()) {
         LogPosition position = Objects.requireNonNull(image.position());

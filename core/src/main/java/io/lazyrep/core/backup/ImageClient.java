@@ -22,6 +22,7 @@ public final class ImageClient implements AutoCloseable {
   private static final int MAX_SILENT_TICKS = 10;
 
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_DESCRIBE_TIMEOUT = Duration.ofSeconds(16);
 
   private final String nodeId;
   private final Map<Long, CompletableFuture<ImageResponse>> pendingCalls = new LinkedHashMap<>();
@@ -48,11 +49,45 @@ public final class ImageClient implements AutoCloseable {
   /** Returns the offers of the nodes that answer within a second, in the order of the ids. */
   public static CompletableFuture<Map<String, ImageResponse.Offer>> collectOffers(
       Reactor reactor, List<String> nodeIds) {
+    return collectOffers(reactor, nodeIds, DESCRIBE_TIMEOUT);
+  }
+
+  /**
+   * Like {@link #collectOffers}, but retries with a doubled timeout until a majority answers. The
+   * last attempt accepts a minority, because {@code nodeIds} can include nodes that have not
+   * joined. Fails with an {@link ImageTransferException} if no node answers it.
+   */
+  public static CompletableFuture<Map<String, ImageResponse.Offer>> collectOffersWithRetry(
+      Reactor reactor, List<String> nodeIds) {
+    return collectOffersWithRetry(reactor, nodeIds, DESCRIBE_TIMEOUT);
+  }
+
+  private static CompletableFuture<Map<String, ImageResponse.Offer>> collectOffersWithRetry(
+      Reactor reactor, List<String> nodeIds, Duration timeout) {
+    boolean isLastAttempt = timeout.compareTo(MAX_DESCRIBE_TIMEOUT) >= 0;
+    CompletableFuture<Boolean> expiry = new CompletableFuture<>();
+    reactor.schedule(timeout, () -> expiry.complete(true));
+    return collectOffers(reactor, nodeIds, timeout)
+        .thenCompose(
+            offers -> {
+              if (offers.size() > (isLastAttempt ? 0 : nodeIds.size() / 2)) {
+                return CompletableFuture.completedFuture(offers);
+              }
+              return isLastAttempt
+                  ? CompletableFuture.failedFuture(
+                      new ImageTransferException("none of " + nodeIds + " listed its base backups"))
+                  : expiry.thenCompose(
+                      ignored -> collectOffersWithRetry(reactor, nodeIds, timeout.multipliedBy(2)));
+            });
+  }
+
+  private static CompletableFuture<Map<String, ImageResponse.Offer>> collectOffers(
+      Reactor reactor, List<String> nodeIds, Duration timeout) {
     CompletableFuture<Map<String, ImageResponse.Offer>> result =
         CompletableFuture.completedFuture(new LinkedHashMap<>());
     for (String nodeId : nodeIds) {
       ImageClient client = new ImageClient(reactor, nodeId);
-      reactor.schedule(DESCRIBE_TIMEOUT, client::close);
+      reactor.schedule(timeout, client::close);
       result =
           result.thenCombine(
               client

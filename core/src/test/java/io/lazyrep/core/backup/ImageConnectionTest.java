@@ -7,6 +7,7 @@ import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.core.storage.DiskHealth;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,30 @@ class ImageConnectionTest {
 
     network.runFor(DiskHealth.TIMEOUT);
     assertThat(backup).isCompletedExceptionally();
+  }
+
+  @Test
+  void retryWaitsForAMajorityOfOffers() {
+    diskWaitTime = DiskHealth.STALL_THRESHOLD;
+    var offers = ImageClient.collectOffersWithRetry(target, List.of("source"));
+    network.runFor(Duration.ofSeconds(5));
+    assertThat(offers).isNotDone();
+
+    diskWaitTime = Duration.ZERO;
+    network.runFor(Duration.ofSeconds(5));
+    assertThat(offers.getNow(Map.of())).containsOnlyKeys("source");
+  }
+
+  @Test
+  void lastAttemptAcceptsAMinorityAndFailsWithoutOffers() {
+    var minorityOffers = ImageClient.collectOffersWithRetry(target, List.of("source", "absent"));
+    var missingOffers = ImageClient.collectOffersWithRetry(target, List.of("absent"));
+    network.runFor(Duration.ofSeconds(10));
+    assertThat(minorityOffers).isNotDone();
+
+    network.runFor(Duration.ofMinutes(1));
+    assertThat(minorityOffers.getNow(Map.of())).containsOnlyKeys("source");
+    assertThat(missingOffers).isCompletedExceptionally();
   }
 
   @Test
