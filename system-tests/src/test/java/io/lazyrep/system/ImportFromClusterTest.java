@@ -16,9 +16,15 @@ class ImportFromClusterTest {
       source.execute(
           "CREATE TABLE fans (id serial PRIMARY KEY, name text)",
           "INSERT INTO fans (name) VALUES ('a'), ('b')",
-          "CREATE ROLE reader; GRANT SELECT ON fans TO reader");
+          "CREATE ROLE reader; GRANT SELECT ON fans TO reader",
+          "CREATE TABLE secrets (id int PRIMARY KEY)",
+          "ALTER TABLE secrets ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
 
       String from = "--from=postgresql://lazyrep@" + source.getSqlAddresses().get(0) + "/lazyrep";
+      assertThat(target.runOnDirectory("import", from, "--check").stdout())
+          .contains(
+              "cannot be replicated: row security applies to role lazyrep on table public.secrets");
+      source.execute("ALTER ROLE lazyrep BYPASSRLS");
       assertThat(target.runOnDirectory("import", from).requireSuccess())
           .contains("equal      table public.fans: 2 rows")
           .doesNotContain("lazyrep_");

@@ -23,6 +23,16 @@ class ImportTest {
       ALTER ROLE shop SET search_path = sales, public;
       ALTER ROLE shop SET session_replication_role = replica;
       ALTER ROLE shop SET log_replication_commands = on;
+      CREATE ROLE lead;
+      CREATE ROLE guest LOGIN PASSWORD 'guest-password';
+      CREATE ROLE deputy LOGIN IN ROLE admin;
+      COMMENT ON ROLE guest IS E'Can''t\\nconnect';
+      REVOKE CONNECT ON DATABASE postgres FROM PUBLIC;
+      GRANT CONNECT ON DATABASE postgres TO lead WITH GRANT OPTION;
+      GRANT CONNECT ON DATABASE postgres TO pg_read_all_data;
+      SET ROLE lead;
+      GRANT CONNECT ON DATABASE postgres TO shop;
+      RESET ROLE;
       CREATE EXTENSION citext;
       CREATE EXTENSION pg_stat_statements;
       CREATE SCHEMA sales AUTHORIZATION shop;
@@ -49,6 +59,7 @@ class ImportTest {
       CREATE RULE announce AS ON INSERT TO scratch DO NOTIFY changes;
       CREATE TABLE expiring (expires timestamptz CONSTRAINT in_future CHECK (expires > now()));
       SELECT lo_create(0);
+      REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC;
       """;
 
   @Test
@@ -67,6 +78,8 @@ class ImportTest {
               "Call pg_notify(channel, payload). In: CREATE RULE announce",
               "1 large objects",
               "extension pg_stat_statements is left out",
+              "role deputy loses LOGIN",
+              "every role may use language plpgsql",
               "role auditor loses the attribute REPLICATION",
               "session_replication_role of role shop is left out");
       assertThat(cluster.getStatus().committedVersion()).isZero();
@@ -94,6 +107,7 @@ class ImportTest {
               "equal to the copy");
 
       checkImportedDatabase(cluster);
+      checkImportedPrivileges(cluster);
       try (Connection connection = cluster.connect()) {
         String idQuery =
             "SELECT ARRAY['sales'::regnamespace::oid, 'sales.fans'::regclass, 'sales.fans_pkey'::regclass]::text";
@@ -157,6 +171,24 @@ class ImportTest {
         "ALTER ROLE auditor NOLOGIN",
         "DROP EXTENSION citext CASCADE");
     cluster.assertReplicasIdentical();
+  }
+
+  private static void checkImportedPrivileges(TestCluster cluster) throws SQLException {
+    String loginQuery =
+        "SELECT rolname FROM pg_roles WHERE rolcanlogin AND NOT rolsuper"
+            + " AND has_database_privilege(oid, 'lazyrep', 'CONNECT') ORDER BY 1";
+    try (Connection owner = cluster.connect()) {
+      assertThat(Sql.queryColumn(owner, loginQuery))
+          .containsExactly("admin", "lazyrep", "postgres", "shop");
+      Sql.execute(owner, "GRANT CONNECT ON DATABASE lazyrep TO guest");
+      Sql.execute(owner, "REVOKE CONNECT ON DATABASE lazyrep FROM lead CASCADE");
+      Sql.execute(owner, "ALTER ROLE auditor LOGIN");
+      assertThat(Sql.queryColumn(owner, loginQuery))
+          .containsExactly("admin", "auditor", "guest", "lazyrep", "postgres");
+      assertThat(Sql.queryValue(owner, "SELECT shobj_description('guest'::regrole, 'pg_authid')"))
+          .isEqualTo("Can't\nconnect");
+      Sql.execute(owner, "CREATE PROCEDURE do_nothing() LANGUAGE plpgsql AS 'BEGIN END'");
+    }
   }
 
   /** The server has none of the agent's objects. Returns its connection string. */

@@ -70,6 +70,7 @@ public record SourceCheck(DatabaseLocale locale, List<String> tables, List<Strin
       refusals.addAll(database.checkSchema(source, work.resolve("schema")));
       check = new SourceCheck(locale.locale(), database.listTables(), database.listSummaryNames());
     }
+    refusals.addAll(source.listRowSecurityRefusals(check.tables));
     differences.forEach(difference -> System.out.println("  differs: " + difference));
     if (publication != null) {
       refusals.addAll(publication.listRefusals(check.tables));

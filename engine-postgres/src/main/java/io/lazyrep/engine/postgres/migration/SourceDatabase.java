@@ -38,6 +38,15 @@ public final class SourceDatabase implements AutoCloseable {
           setting_name LIKE '%.%')
         AND (setrole, setting_name) <> (0, 'default_transaction_read_only'))""";
 
+  /**
+   * Whether a row of {@code roles} lacks CONNECT, which the cluster grants to one of its groups.
+   */
+  private static final String WOULD_GAIN_CONNECT =
+      """
+      (NOT has_database_privilege(roles.oid, current_database(), 'CONNECT') AND EXISTS (
+        SELECT FROM pg_roles parent
+        WHERE (parent.rolsuper OR parent.rolname = @OWNER@) AND pg_has_role(roles.oid, parent.oid, 'USAGE')))""";
+
   /** The result of server-defaults.sql, as a table. */
   private static final String SERVER_DEFAULTS =
       "json_to_recordset(:'server_defaults')"
@@ -158,6 +167,16 @@ public final class SourceDatabase implements AutoCloseable {
             .formatted(Connector.SUPERUSER));
   }
 
+  /** Returns a refusal for each of {@code tables}, given as SQL names, that pg_dump cannot read. */
+  public List<String> listRowSecurityRefusals(List<String> tables) throws IOException {
+    return session.queryColumn(
+        """
+        SELECT format('row security applies to role %%1$I on table %%2$s. Run ALTER ROLE %%1$I BYPASSRLS.',
+          current_user, oid::regclass)
+        FROM pg_class WHERE relrowsecurity AND row_security_active(oid) AND oid::regclass::text = ANY (%s)"""
+            .formatted(formatTextArray(tables)));
+  }
+
   /** Returns what the import changes or leaves out. */
   public List<String> listDifferences() throws IOException {
     List<String> differences =
@@ -198,11 +217,13 @@ public final class SourceDatabase implements AutoCloseable {
   List<String> listPrivilegeTags(List<String> extensions) throws IOException {
     return session.queryColumn(
         PsqlSession.readScript("omitted-privileges.sql")
-            .replace(
-                "@EXTENSIONS@",
-                extensions.stream()
-                    .map(SqlText::quoteLiteral)
-                    .collect(Collectors.joining(", ", "ARRAY[", "]::name[]"))));
+            .replace("@EXTENSIONS@", formatTextArray(extensions)));
+  }
+
+  private static String formatTextArray(List<String> values) {
+    return values.stream()
+        .map(SqlText::quoteLiteral)
+        .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
   }
 
   public SchemaFingerprint fetchFingerprint(boolean excludesLargeObjects) throws IOException {
@@ -310,6 +331,7 @@ public final class SourceDatabase implements AutoCloseable {
   private String readQuery(String name) throws IOException {
     return PsqlSession.readScript(name)
         .replace("@IS_IMPORTED_SETTING@", IS_IMPORTED_SETTING)
+        .replace("@WOULD_GAIN_CONNECT@", WOULD_GAIN_CONNECT)
         .replace("@SERVER_DEFAULTS@", SERVER_DEFAULTS)
         .replace("@AGENT@", SqlText.quoteLiteral(Connector.SUPERUSER))
         .replace("@OWNER@", SqlText.quoteLiteral(cluster.owner()))

@@ -1,6 +1,6 @@
 -- For each member of the omitted extensions, the schema and tag under which pg_restore --list shows its
--- privileges. All privileges in pg_catalog are omitted too: the agent's SQL relies on the default ones,
--- and no client could restore them.
+-- privileges. All privileges in pg_catalog and on languages are omitted too: the agent's SQL relies on the
+-- default ones, and no client could restore them.
 WITH members AS (
   SELECT classid, objid, object.*
   FROM pg_depend JOIN pg_extension e ON (e.tableoid, e.oid) = (refclassid, refobjid),
@@ -18,4 +18,4 @@ UNION ALL
 SELECT format('%s COLUMN %s.%I', (parse_ident(schema))[1], name, attname)
 FROM members JOIN pg_attribute ON classid = 'pg_class'::regclass AND attrelid = objid WHERE attacl IS NOT NULL
 UNION ALL
-SELECT 'pg_catalog'
+SELECT unnest(ARRAY['pg_catalog', '- LANGUAGE'])

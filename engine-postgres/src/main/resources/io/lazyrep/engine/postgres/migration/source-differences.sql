@@ -15,6 +15,12 @@ SELECT format('from PostgreSQL 16 on, role %I administers only the roles for whi
 FROM pg_roles
 WHERE rolcreaterole AND NOT rolsuper AND rolname <> @OWNER@ AND current_setting('server_version_num')::integer < 160000
 UNION ALL
+SELECT format('role %I loses LOGIN, because it would inherit CONNECT in the cluster', rolname)
+FROM pg_roles roles WHERE rolcanlogin AND rolname <> @OWNER@ AND @WOULD_GAIN_CONNECT@
+UNION ALL
+SELECT format('every role may use language %I', lanname)
+FROM pg_language WHERE lanpltrusted AND NOT has_language_privilege('public', oid, 'USAGE')
+UNION ALL
 SELECT 'every role may create temporary tables'
 WHERE NOT has_database_privilege('public', current_database(), 'TEMPORARY')
 UNION ALL

@@ -2,6 +2,15 @@
 -- database. No role keeps an attribute with which it could write without being replicated.
 WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database()),
 roles AS (SELECT * FROM pg_roles WHERE rolname !~ '^pg_' AND rolname NOT IN (@OWNER@, @AGENT@)),
+source_privileges AS (
+  SELECT entry.* FROM this_database, aclexplode(coalesce(datacl, acldefault('d', datdba))) entry),
+-- A superuser needs no entry in the source, and a predefined role loses its members.
+role_privileges AS (
+  SELECT roles.oid AS grantee, grantor, privilege_type, is_grantable
+  FROM source_privileges JOIN roles ON roles.oid = grantee
+    OR CASE WHEN pg_get_userbyid(grantee) ~ '^pg_' THEN pg_has_role(roles.oid, grantee, 'USAGE') END
+  UNION ALL SELECT oid, 0::oid, unnest(ARRAY['CONNECT', 'CREATE']), false FROM roles WHERE rolsuper
+  UNION ALL SELECT grantee, grantor, privilege_type, is_grantable FROM source_privileges WHERE grantee = 0),
 own_settings AS (
   SELECT setrole, setdatabase, setting, setting_name
   FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) setting_name
@@ -25,8 +34,7 @@ stored_settings AS (
 SELECT statement FROM (
   SELECT 1, format('CREATE ROLE %I %sINHERIT %sCREATEROLE %sLOGIN CONNECTION LIMIT %s', rolname,
       CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
-      CASE WHEN NOT (rolcanlogin AND has_database_privilege(oid, current_database(), 'CONNECT'))
-        THEN 'NO' END,
+      CASE WHEN NOT rolcanlogin OR @WOULD_GAIN_CONNECT@ THEN 'NO' END,
       rolconnlimit) || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), '')
   FROM roles
   UNION ALL
@@ -44,8 +52,16 @@ SELECT statement FROM (
   WHERE pg_get_userbyid(roleid) !~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'
   GROUP BY roleid, member
   UNION ALL
-  SELECT 3, format('GRANT CREATE ON DATABASE %I TO %I', @DATABASE@, rolname)
-  FROM roles WHERE has_database_privilege(oid, current_database(), 'CREATE')
+  SELECT 2, format('COMMENT ON ROLE %I IS %L', rolname, description)
+  FROM roles JOIN pg_shdescription ON objoid = roles.oid AND classoid = 'pg_authid'::regclass
+  UNION ALL
+  SELECT 2, format('REVOKE CONNECT ON DATABASE %I FROM PUBLIC', @DATABASE@)
+  UNION ALL
+  -- The cluster's owner replaces the source's as a grantor.
+  SELECT 3, format('SELECT lazyrep_internal.store_database_privilege(%L, %L, %L, %L)',
+    grantee::regrole, quote_ident(coalesce(rolname, @OWNER@)), privilege_type, bool_or(is_grantable))
+  FROM role_privileges LEFT JOIN roles ON roles.oid = grantor AND grantor <> (SELECT datdba FROM this_database)
+  WHERE privilege_type <> 'TEMPORARY' GROUP BY grantee, rolname, privilege_type
   UNION ALL
   -- The schema belongs to pg_database_owner, which stands for the cluster's owner from now on.
   SELECT 4, format('GRANT ALL ON SCHEMA public TO %I', rolname)
