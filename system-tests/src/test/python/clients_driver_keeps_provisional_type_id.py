@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""A connection that has used a type in its creating transaction cannot use that type afterwards.
+
+Promise: C1, S1. Trigger: a migration creates an enum and inserts an array of it, and the application then uses the same
+pooled connection. pgjdbc (createArrayOf) and psycopg (register_enum) keep the id, and get XX000 until they reconnect.
+Cause: the type gets another id at the commit, and the dispatcher does not translate the provisional one in Parse or Bind.
+The control commits the type before the driver reads its id.
+"""
+
+import enum
+
+import psycopg
+from psycopg.types.enum import EnumInfo, register_enum
+
+from harness import Cluster, run_reproducer
+
+SeatState = enum.Enum("SeatState", "free sold")
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster:
+        connection = psycopg.connect(**cluster.get_connection_options())
+        connection.execute("CREATE TYPE seat_state AS ENUM ('free', 'sold'); CREATE TABLE seats (state seat_state)")
+        if is_control:
+            connection.commit()
+        register_enum(EnumInfo.fetch(connection, "seat_state"), connection, SeatState)
+        connection.execute("INSERT INTO seats VALUES (%s)", [SeatState.free])
+        connection.commit()
+        state = connection.execute("SELECT state FROM seats").fetchone()[0]
+        try:
+            outcome = connection.execute("INSERT INTO seats VALUES (%s)", [SeatState.sold]).statusmessage
+        except psycopg.Error as error:
+            outcome = f"{error.sqlstate} {error}"
+        return (state, outcome) == (SeatState.free, "INSERT 0 1"), f"decoded {state!r}; second insert: {outcome}"
+
+
+if __name__ == "__main__":
+    run_reproducer(reproduce)
