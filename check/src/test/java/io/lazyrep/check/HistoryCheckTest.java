@@ -31,7 +31,7 @@ class HistoryCheckTest {
   @BeforeEach
   void chooseSmallRun() {
     settings.durationSeconds = 2;
-    settings.minTransactionCount = 2000;
+    settings.minTransactionCount = 6000;
     settings.clientCount = 6;
   }
 
@@ -119,6 +119,8 @@ class HistoryCheckTest {
 
   @Test
   void flagsFalseStatusAndMissingId() throws Exception {
+    // Only about one transaction in 1,200 asks for its status before its COMMIT.
+    settings.minTransactionCount = 25_000;
     createStatusFunctions("RETURN 'committed'");
     assertThat(findAnomalyKinds(ModelKind.UNIQUE, () -> injectUnknownOutcomes("'none'")))
         .contains("lost_write", "missing_transaction_id", "wrong_status");

@@ -29,9 +29,10 @@ class ClusterCommandTest {
   @EnumSource(EngineKind.class)
   void statusDescribesEveryNode(EngineKind engine) throws Exception {
     TestCluster cluster = CLUSTERS.get(engine);
+    // A slow CREATE TABLE takes several versions.
+    cluster.execute("CREATE TABLE counted (id integer PRIMARY KEY)");
     long version = cluster.getStatus().committedVersion();
-    cluster.execute(
-        "CREATE TABLE counted (id integer PRIMARY KEY)", "INSERT INTO counted VALUES (1)");
+    cluster.execute("INSERT INTO counted VALUES (1)", "INSERT INTO counted VALUES (2)");
     JsonNode status = readStatus(cluster);
     assertThat(status.get("committed_version").asLong()).isEqualTo(version + 2);
     assertThat(status.findValuesAsText("id"))
