@@ -12,3 +12,6 @@ Found by a model that tested the drivers.
 **Cost.** They are refused also for values without trailing spaces.
 
 **Test.** `OperationsTest.refusesAListInWhichPostgresComparesTextAsChar`.
+
+**Retest.** Another model found two more forms, which get `0A000` too: an untyped parameter as a subquery's result, and a value that is no `char`
+against a list of `char` and other types.

@@ -207,7 +207,13 @@ class OperationsTest extends EngineTest {
             "c IN (SELECT $1::varchar UNION ALL SELECT 'b')")) {
       assertThat(runWithParameter(query + condition, 25, "a ")).as(condition).isEqualTo("refused");
     }
-    assertThat(runWithParameter(query + "c BETWEEN $1 AND 'b'::text", 0, "a ")).endsWith("refused");
+    for (String condition :
+        List.of(
+            "c BETWEEN $1 AND 'b'::text",
+            "c IN (SELECT $1 FROM u)",
+            "'a ' IN (c, CAST(c || $1 AS varchar))")) {
+      assertThat(runWithParameter(query + condition, 0, "a ")).as(condition).endsWith("refused");
+    }
     for (String condition :
         List.of("c NOT IN ($1)", "c BETWEEN ''::text AND $1", "c NOT IN (VALUES ($1), ('b'))")) {
       assertThat(runWithParameter(query + condition, 25, "a ")).as(condition).contains("| 1 |");

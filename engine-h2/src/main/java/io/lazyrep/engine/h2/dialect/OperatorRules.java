@@ -103,7 +103,9 @@ final class OperatorRules {
       Operand.listColumns(query).forEach(types::resolveAsText);
       List<Operand> fields = operands.get(0).expandRow();
       for (int index = 0; index < Math.min(fields.size(), query.getColumnCount()); index++) {
-        if (StringTypes.hidesVarchar(query, index)) {
+        // PostgreSQL resolves an untyped parameter as text before it sees the comparison.
+        if (StringTypes.hidesVarchar(query, index)
+            || query.getExpressions().get(index).getNonAliasExpression() instanceof Parameter) {
           TypeResolver.checkNotPadded(fields.get(index));
         }
       }

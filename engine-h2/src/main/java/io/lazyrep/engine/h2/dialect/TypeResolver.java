@@ -132,7 +132,9 @@ final class TypeResolver {
     boolean mixesVarchar =
         !varchars.isEmpty()
             && (parameterType.isPresent() || operands.stream().anyMatch(this::isTypedText));
-    if (operands.size() > 2 && (mixesText || mixesVarchar)) {
+    boolean mixesPadding =
+        !isPadded(operands.get(0)) && !operands.stream().skip(1).allMatch(TypeResolver::isPadded);
+    if (operands.size() > 2 && (mixesText || mixesVarchar || mixesPadding)) {
       // PostgreSQL selects one type for the parameters of a list, and one for each column in it.
       throw createPaddingRefusal();
     }
