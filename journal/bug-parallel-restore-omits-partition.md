@@ -18,6 +18,9 @@ need a proof for each command that it reads no other partition.
 
 **Not covered.** A `COPY` without `TRUNCATE`, as for a dump with `--load-via-partition-root`, takes no lock and can get 40001.
 
+**Retest.** Another model found that `ATTACH PARTITION`, and `TRUNCATE` in a `DO` block, now wait for the load of another partition. That is
+open (`guards_attach_waits_for_partition_load.py`). The fix stays, because a restore that omits rows is worse.
+
 **Cost.** One more request to the certifiers for such a statement. DDL on two members of a tree runs in turn; before, one was
 aborted and retried. `TablesResolved` has a new field, and `LockName` a new member.
 

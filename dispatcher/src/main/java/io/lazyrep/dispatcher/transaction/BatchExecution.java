@@ -522,7 +522,8 @@ public final class BatchExecution
     if (batch.continuesCopy()) {
       // The statement has started, so no barrier, claim or move applies.
       machine.transitionTo(new Running(open));
-      open.run(null, 0, batch.getOperations(), finish, LockUse.NONE, this);
+      LockUse lockUse = new LockUse(0, transaction.mayWaitForLocks(true));
+      open.run(null, 0, batch.getOperations(), finish, lockUse, this);
       return;
     }
     if (transaction.home.isAtHome()) {

@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""At READ COMMITTED, a routine that waited for a row must see the commits that precede the holder's ROLLBACK.
+
+Promise: each statement at READ COMMITTED is fresh. Code that locks, counts and inserts cannot oversell.
+Trigger: the holder runs at snapshot isolation away from home, and its locking clause is in a function, a view or a
+  DO block. In the control, the clause is in the statement.
+Expected: one sale, as on one server.
+Cause: Transaction.hasExplicitLock follows only ParsedStatement.locksRows, so the rollback has no barrier.
+"""
+
+from harness import Cluster, run_reproducer
+from lock_release_support import SCHEMA, sell_twice
+
+LOCK_SCHEMA = """
+    CREATE VIEW locked_shows AS TABLE shows FOR UPDATE;
+    CREATE FUNCTION lock_show() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM FROM shows FOR UPDATE; END$$"""
+INDIRECT_LOCKS = ["SELECT lock_show()", "TABLE locked_shows", "DO $$BEGIN PERFORM FROM shows FOR UPDATE; END$$"]
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, dispatchers=1) as cluster:
+        cluster.execute(f"{SCHEMA}; {LOCK_SCHEMA}")
+        buyers = {sql: sell_twice(cluster, "REPEATABLE READ", "ROLLBACK", sql)
+                  for sql in (["TABLE shows FOR UPDATE"] if is_control else INDIRECT_LOCKS)}
+    return all(names == ["A"] for names in buyers.values()), f"buyers of the only seat: {buyers}"
+
+
+run_reproducer(reproduce)
