@@ -24,3 +24,7 @@ forces the base backup that replaces the last intact data.
 **Tests.** `durability_zeroed_table_page_spreads.py` failed before the fix. `SourceSelectorTest` covers the selection.
 `RebuildTest` and `operator_backup_unrestorable_after_rebuild.py` expected the automatic copy. They now accept the version
 first, and keep all their assertions.
+
+**Retest.** Another model found that two blocked replicas each waited for the other as a witness after `accept-version`, and replayed
+the log until their rebuilds overlapped. An accepted peer now needs no absent witness
+(`SourceSelectorTest.copiesAnAcceptedPeerWhileAnotherReplicaIsBlocked`).

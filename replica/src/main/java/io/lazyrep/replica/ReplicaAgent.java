@@ -35,6 +35,7 @@ import io.lazyrep.replica.execution.DispatcherConnection;
 import io.lazyrep.replica.rebuild.ImageService;
 import io.lazyrep.replica.rebuild.RebuildCause;
 import io.lazyrep.replica.rebuild.Rebuilder;
+import io.lazyrep.replica.rebuild.Rebuilder.PeerVerdict;
 import io.lazyrep.replica.rebuild.RecoveryPolicy;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
@@ -531,20 +532,21 @@ public final class ReplicaAgent {
     }
 
     @Override
-    public CompletableFuture<Boolean> checkPeerSuspect() {
+    public CompletableFuture<PeerVerdict> fetchPeerVerdict() {
       long version = applyFailures.getBlockedVersion();
       if (version == 0) {
-        return CompletableFuture.completedFuture(false);
+        return CompletableFuture.completedFuture(PeerVerdict.NONE);
       }
-      CompletableFuture<Boolean> isSuspect = new CompletableFuture<>();
+      CompletableFuture<PeerVerdict> verdict = new CompletableFuture<>();
       certifier.submit(
           new Command.ReadCounters(),
           result -> {
             Map<String, Long> counters = ((CommandResult.Counters) result).values();
-            isSuspect.complete(
-                counters.getOrDefault(BackupCounters.UNREPLAYABLE_VERSION, 0L) < version);
+            long acceptedVersion = counters.getOrDefault(BackupCounters.UNREPLAYABLE_VERSION, 0L);
+            verdict.complete(
+                acceptedVersion < version ? PeerVerdict.SUSPECT : PeerVerdict.ACCEPTED);
           });
-      return isSuspect;
+      return verdict;
     }
 
     /** A restore would fail at the same version, so the certifiers need a later base backup. */

@@ -47,12 +47,20 @@ public final class Rebuilder {
   /** How often the source of an incomplete copy may be absent before the copy is discarded. */
   private static final int MAX_SOURCE_ABSENCES = 5;
 
+  /** What a version that this replica cannot apply says about a peer that has applied it. */
+  public enum PeerVerdict {
+    /** There is no such version. */
+    NONE,
+    SUSPECT,
+    /** An operator has accepted the version. */
+    ACCEPTED
+  }
+
   /** The agent's part of a rebuild. */
   public interface Listener {
     CompletableFuture<Long> fetchCommittedVersion();
 
-    /** Whether this replica has failed to apply a version that no operator has accepted. */
-    CompletableFuture<Boolean> checkPeerSuspect();
+    CompletableFuture<PeerVerdict> fetchPeerVerdict();
 
     /** A peer's copy is about to take the place of a replay of the log that has failed. */
     CompletableFuture<Void> reportFailedReplay();
@@ -132,8 +140,8 @@ public final class Rebuilder {
 
   private CompletableFuture<Map<String, Offer>> collectOffers(Listener listener) {
     return listener
-        .checkPeerSuspect()
-        .thenAccept(selector::setPeerSuspect)
+        .fetchPeerVerdict()
+        .thenAccept(selector::setPeerVerdict)
         .thenCompose(ignored -> ImageClient.collectOffers(reactor, listSourceIds()));
   }
 

@@ -2,6 +2,7 @@ package io.lazyrep.replica.rebuild;
 
 import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.backup.ImageResponse.Offer;
+import io.lazyrep.replica.rebuild.Rebuilder.PeerVerdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,7 +46,7 @@ final class SourceSelector {
   /** A version that no certifier can read, or 0. */
   private long lostVersion;
 
-  private boolean isPeerSuspect;
+  private PeerVerdict peerVerdict = PeerVerdict.NONE;
 
   /** Returns the usable sources, the best first. Ties keep the order of {@code offers}. */
   List<Source> listSources(
@@ -102,8 +103,7 @@ final class SourceSelector {
             .map(offers::get)
             .anyMatch(offer -> offer == null || !(offer.isServing() || offer.isRebuilding()));
     if (sources.isEmpty()
-        && !isPeerSuspect
-        && !canWitnessReturn
+        && (peerVerdict == PeerVerdict.ACCEPTED || (!isPeerSuspect() && !canWitnessReturn))
         && (certifierCount == certifierIds.size() || (hasMajority && hasReplayFailed()))) {
       peerIds.forEach(id -> sources.add(new Peer(id, false)));
     }
@@ -141,11 +141,11 @@ final class SourceSelector {
   }
 
   boolean isPeerSuspect() {
-    return isPeerSuspect;
+    return peerVerdict == PeerVerdict.SUSPECT;
   }
 
-  void setPeerSuspect(boolean isSuspect) {
-    isPeerSuspect = isSuspect;
+  void setPeerVerdict(PeerVerdict verdict) {
+    peerVerdict = verdict;
   }
 
   void recordLostVersion(long version) {

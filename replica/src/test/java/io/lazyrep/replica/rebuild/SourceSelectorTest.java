@@ -57,7 +57,7 @@ class SourceSelectorTest {
     Map<String, Offer> offers = Map.of("certifier-1", WITH_BACKUP, "replica-1", REPLICA);
     List<String> certifierIds = List.of("certifier-1");
     List<String> replicaIds = List.of("replica-1");
-    selector.setPeerSuspect(true);
+    selector.setPeerVerdict(Rebuilder.PeerVerdict.SUSPECT);
     assertThat(selector.hasUntriedSource(offers, certifierIds, replicaIds)).isTrue();
 
     selector.recordReplay(7);
@@ -65,6 +65,23 @@ class SourceSelectorTest {
     assertThat(listSources(offers)).containsExactly(new Backup("certifier-1", IMAGE));
     assertThat(listSources(Map.of("replica-1", REPLICA, "replica-2", REPLICA)))
         .containsExactly(new Peer("replica-1", true), new Peer("replica-2", true));
+  }
+
+  @Test
+  void copiesAnAcceptedPeerWhileAnotherReplicaIsBlocked() {
+    Offer blocked = new Offer(false, false, false, List.of(), List.of());
+    Map<String, Offer> offers =
+        Map.of("certifier-1", WITH_BACKUP, "replica-1", REPLICA, "replica-2", blocked);
+    selector.recordReplay(7);
+    selector.setPeerVerdict(Rebuilder.PeerVerdict.ACCEPTED);
+
+    assertThat(
+            selector.listSources(
+                offers,
+                List.of("certifier-1"),
+                List.of("replica-1", "replica-2"),
+                RebuildCause.Kind.DAMAGED))
+        .containsExactly(new Peer("replica-1", false));
   }
 
   @Test
