@@ -475,7 +475,7 @@ public final class ExpressionTranslator {
                     || token.type() == Token.Type.NUMBER
                     || token.type() == Token.Type.SYMBOL
                     || CONSTANT_TEXT_WORDS.stream().anyMatch(token::isWord))) {
-      throw Refusals.create("a separator of string_agg() that is no constant or text parameter");
+      throw Refusals.create("a separator of string_agg() that is no literal or text parameter");
     }
     return sql;
   }
