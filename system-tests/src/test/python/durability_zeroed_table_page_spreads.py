@@ -37,7 +37,7 @@ def reproduce(launcher, port, is_control):
 
         if not is_control:
             cluster.retry_transaction("INSERT INTO sales VALUES (1, 'second')", replica=1)
-            version = cluster.get_status()["committed_version"]
+            version = cluster.get_committed_version()
             wait_until(lambda: not is_node_up(cluster, "replica-2"), 60)
             wait_until(lambda: has_abandoned_rebuild(cluster) or is_node_up(cluster, "replica-2"), 240)
             if not is_node_up(cluster, "replica-2"):

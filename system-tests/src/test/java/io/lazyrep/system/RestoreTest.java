@@ -52,8 +52,11 @@ class RestoreTest {
             (engine == EngineKind.POSTGRES ? "SELECT setval('fans_id_seq', 1); " : "")
                 + "DROP TABLE fans");
       }
+      // A slow DROP TABLE takes several versions.
+      Long lastVersion = original.getStatus().committedVersion();
+      assertThat(lastVersion).isGreaterThan(versionBeforeMistake);
       assertThat(original.runOnDirectory("backup", "--to=" + firstBackup).stdout())
-          .contains("holds versions 1 to " + (versionBeforeMistake + 1));
+          .contains("holds versions 1 to " + lastVersion);
       assertThat(original.runOnDirectory("restore", "--from=" + firstBackup).stderr())
           .contains("expected a new cluster");
     }

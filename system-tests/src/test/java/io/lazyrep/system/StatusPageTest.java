@@ -3,6 +3,7 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.PostgresSettings;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,6 +21,8 @@ class StatusPageTest {
     try (TestCluster cluster =
             TestCluster.builder(engine)
                 .certifiers(1)
+                // The parts of a slow CREATE TABLE would shift the versions.
+                .set(PostgresSettings.SLOW_DDL.key(), Integer.MAX_VALUE)
                 .set("tls.directory", scheme.equals("https") ? "tls" : "")
                 .start();
         StatusBrowser browser = new StatusBrowser(cluster, scheme)) {
@@ -89,12 +92,14 @@ class StatusPageTest {
             for (int count = 0; count < 20; count++) {
               Sql.assertFails(connection, "INSERT INTO events VALUES (1, 0)", "23505");
             }
-            return browser.readText("commits").equals("0");
+            // The page shows only the latest interval, so the errors continue until all figures
+            // match.
+            return browser.readText("commits").equals("0")
+                && browser.readText("health").matches("(?s)Degraded.*100% of transactions fail.*")
+                && browser.readText("errors").matches("[1-9].*")
+                && browser.readText("p99").matches("≤.[0-9,.]+.ms");
           });
     }
-    assertThat(browser.readText("health")).contains("Degraded", "100% of transactions fail");
-    assertThat(browser.readText("errors")).matches("[1-9].*");
-    assertThat(browser.readText("p99")).matches("≤.[0-9,.]+.ms");
 
     // The dispatchers keep the history, so a new page has it.
     browser.openPage("dispatcher-2");
