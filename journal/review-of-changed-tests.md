@@ -26,3 +26,17 @@ A model that wrote none of the changes compared each test with its earlier form,
 
 `OnlineImportTest` changed afterwards: a closed source keeps one event trigger, which refuses DDL. The test requires exactly that object.
 Another model read the change, and found it as strict.
+
+A third model read the 111 test files that changed between dd68ccd and 659bb02. None was weaker without cause.
+
+- Four scripts, whose bug is an endless wait, now allow 20 to 90 s instead of 6 to 10 s. They no longer detect a late timeout.
+- `suspected_rebuild_repeats_stale_peer.py` allows 180 s instead of 45 s for the same reason.
+- `operator_health_ok_without_certifiers.py` writes only through the connected replica, with the same assertions.
+
+## Failures of a run at a load average of about 130
+
+| test | cause | change |
+|---|---|---|
+| `ClusterCommandTest` | A `CREATE TABLE` of over 200 ms takes three versions. | It counts the versions of inserts. `RestoreTest` and `StatusPageTest` had the same assumption. |
+| `HistoryCheckTest` | 2,000 transactions contain on average fewer than two early status queries. | 25,000 for that test, and 6,000 for the others |
+| `StatusPageTest` | It read a figure of the latest interval after the errors had ended. | The errors continue until all figures match. |
