@@ -17,6 +17,19 @@ The on-sale follows the host's load, and shows no cost at equal load. The new co
 The likely causes are a barrier before each write and a read of the WAL at each commit, which were not measured alone.
 Concurrent inserts with a serial key were 39 to 52% slower in single runs of 3 s on a loaded machine.
 
+With the later fixes, on a quieter host:
+
+| commit | on-sale per second | TPC-B at `READ COMMITTED` per second | seconds that the cores waited for the host |
+|---|---|---|---|
+| c1b740d | 41,289 | 2,263 | 50 |
+| f2d9dfe | 40,343 | 726 | 21 |
+| c1b740d | 52,917 | 2,514 | 1 |
+| f2d9dfe | 51,941 | 830 | 1 |
+| c1b740d | 43,837 | 2,182 | 46 |
+| f2d9dfe | 50,491 | 781 | 4 |
+
+In the quiet pair, the on-sale is 2% slower, and TPC-B keeps a third of its rate.
+
 ## Checks
 
 A model that wrote none of the fixes recorded clients' requests under kills, pauses, partitions and lost disks. It found no anomaly.
@@ -27,6 +40,10 @@ A model that wrote none of the fixes recorded clients' requests under kills, pau
 | c8de769 | PostgreSQL 18 | 23,697 | 25 |
 | c8de769 | embedded | 36,003 | 23 |
 | 4650157 | PostgreSQL 15 | 13,149 | 16 |
+| 3fa4088 | PostgreSQL 15, five certifiers | 14,224 | 25 |
+| 3fa4088 | PostgreSQL 15, power losses that discard unsynced writes | 15,041 | 5 |
+| 3fa4088 | embedded, five certifiers | 2,349 | 19 |
+| 3fa4088 | embedded, power losses | 18,074 | 7 |
 
 It also ran the on-sale on 16 PostgreSQL replicas at 500 per second, with a replica paused for 21 s and a killed leader. None of 35,289
 transactions failed or had an anomaly, and `verify` passed. Two observations are unexplained: one `XX000 could not open relation with OID`
