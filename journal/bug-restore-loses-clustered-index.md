@@ -17,5 +17,6 @@ such a session names another index than the stored one.
 **Tests.** `operator_restore_loses_clustered_index.py` and `operator_replay_loses_read_only_cluster.py`.
 `PostgresCornerCasesTest` checks that the other forms still work.
 
-**Third fix.** A model that tested upgrades found that `verify` accepted replicas whose choice differed because of an old log.
-The checksum now includes `indisclustered`, so such a cluster needs the changelog's repair. `ChecksumSnapshotTest` shows it.
+**Open.** A model that tested upgrades found that `verify` accepts replicas whose choice differs because of an old log. Adding
+`indisclustered` to the checksum showed that `CLUSTER ... USING` on a partitioned table also marks the partitions only where it runs.
+That change was undone, because the difference then failed base backups. `operator_verify_ignores_clustered_index.py` is an expected failure.

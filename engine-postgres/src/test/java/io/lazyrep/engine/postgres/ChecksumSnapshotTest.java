@@ -213,7 +213,6 @@ class ChecksumSnapshotTest {
             "ALTER TABLE fans ALTER email SET STATISTICS 10",
             "ALTER TABLE fans ALTER email SET (n_distinct = 10)",
             "ALTER TABLE fans REPLICA IDENTITY FULL",
-            "ALTER TABLE fans CLUSTER ON by_email",
             "ALTER INDEX by_email SET (fillfactor = 50)",
             "ALTER INDEX by_email ALTER 1 SET STATISTICS 10",
             "ALTER SEQUENCE fans_id_seq OWNED BY fans.email",
@@ -240,7 +239,6 @@ class ChecksumSnapshotTest {
         "CREATE TABLE fans (id int PRIMARY KEY, email text) WITH (toast.autovacuum_enabled = off)",
         "CREATE INDEX by_email ON fans (lower(email)) WITH (fillfactor = 50)",
         "ALTER INDEX by_email ALTER 1 SET STATISTICS 10",
-        "ALTER TABLE fans CLUSTER ON by_email",
         "COMMENT ON INDEX by_email IS 'logged'",
         "COMMENT ON CONSTRAINT fans_pkey ON fans IS 'logged'",
         "CREATE STATISTICS pairs ON id, email FROM fans");

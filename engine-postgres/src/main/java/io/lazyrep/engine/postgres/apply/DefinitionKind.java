@@ -28,7 +28,7 @@ enum DefinitionKind {
       FROM pg_constraint WHERE conrelid = $1::oid
       UNION ALL
       SELECT 'indexes', concat(ROW(relname, amname, indisunique, indnullsnotdistinct, indnkeyatts, indoption,
-        indisreplident, indisclustered, reloptions, obj_description(indexrelid, 'pg_class'),
+        indisreplident, reloptions, obj_description(indexrelid, 'pg_class'),
         ARRAY(SELECT ROW(attstattarget, attoptions) FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum),
         pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid), ARRAY(
           SELECT ROW((SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[field]),

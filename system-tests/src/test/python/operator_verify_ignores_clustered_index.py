@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+"""Replicas differ in a partition's clustered index, and `verify` calls them identical.
+
+Promises: O12 and B13.
+Trigger: CLUSTER ... USING on a partitioned table. The control names the partition.
+Cause: PostgreSQL marks the partitions' indexes, but the log gets only the choice for the named table. The checksums
+  omit pg_index.indisclustered.
+Expected: the replicas agree, or `verify` reports the partition.
+"""
+
+from harness import Cluster, run_reproducer
+
+MARK_QUERY = "SELECT indisclustered, random() FROM pg_index WHERE indrelid = 'seats_1'::regclass"
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, dispatchers=1) as cluster:
+        cluster.retry_transaction("CREATE TABLE seats (id int PRIMARY KEY) PARTITION BY LIST (id);"
+                                  "CREATE TABLE seats_1 PARTITION OF seats DEFAULT")
+        table = "seats_1" if is_control else "seats"
+        cluster.retry_transaction(f"CLUSTER {table} USING {table}_pkey")
+        marks = [cluster.retry_transaction(MARK_QUERY, replica=replica)[0][0] for replica in (1, 2)]
+        if marks[0] == marks[1]:
+            return True, f"indisclustered is {marks}"
+        exit_code = cluster.run_command("verify", "--no-rebuild", check=False).returncode
+        return exit_code != 0, f"indisclustered is {marks}, and verify exited with {exit_code}"
+
+
+run_reproducer(reproduce)
