@@ -18,5 +18,5 @@ such a session names another index than the stored one.
 `PostgresCornerCasesTest` checks that the other forms still work.
 
 **Open.** A model that tested upgrades found that `verify` accepts replicas whose choice differs because of an old log. Adding
-`indisclustered` to the checksum showed that `CLUSTER ... USING` on a partitioned table also marks the partitions only where it runs.
+`indisclustered` to the checksum showed that `CLUSTER ... USING` on a partitioned table also marks the partitions only on the replicas that run it.
 That change was undone, because the difference then failed base backups. `operator_verify_ignores_clustered_index.py` is an expected failure.

@@ -2,12 +2,13 @@
 """Replicas differ in a partition's clustered index, and `verify` calls them identical.
 
 Promises: O12 and B13.
-Trigger: CLUSTER ... USING on a partitioned table. The control names the partition.
+Trigger: CLUSTER ... USING on a partitioned table while a replica is stopped. The control names the partition.
 Cause: PostgreSQL marks the partitions' indexes, but the log gets only the choice for the named table. The checksums
   omit pg_index.indisclustered.
 Expected: the replicas agree, or `verify` reports the partition.
 """
 
+from durability_support import start_nodes
 from harness import Cluster, run_reproducer
 
 MARK_QUERY = "SELECT indisclustered, random() FROM pg_index WHERE indrelid = 'seats_1'::regclass"
@@ -18,7 +19,10 @@ def reproduce(launcher, port, is_control):
         cluster.retry_transaction("CREATE TABLE seats (id int PRIMARY KEY) PARTITION BY LIST (id);"
                                   "CREATE TABLE seats_1 PARTITION OF seats DEFAULT")
         table = "seats_1" if is_control else "seats"
+        cluster.run_command("cluster", "stop-node", "replica-2")
         cluster.retry_transaction(f"CLUSTER {table} USING {table}_pkey")
+        start_nodes(cluster, "replica-2")
+        cluster.wait_for_replica(2)
         marks = [cluster.retry_transaction(MARK_QUERY, replica=replica)[0][0] for replica in (1, 2)]
         if marks[0] == marks[1]:
             return True, f"indisclustered is {marks}"
