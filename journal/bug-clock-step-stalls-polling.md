@@ -10,4 +10,4 @@ Found by a model that tested histories under faults, and reproduced from the cod
 | Rejected | No monotonic sleep was found in stock PostgreSQL, whose timeouts use the wall clock too. A wait for a native lock needs a connection that holds it before each call. A read from a FIFO ignores cancellation. |
 | Not fixed | Parallel mode forbids the function's subtransaction, and no way was found to test for that mode without an error. So `call_agent` keeps `pg_sleep` if a client's routine is neither `IMMUTABLE` nor `PARALLEL UNSAFE` and `max_parallel_workers_per_gather` is not 0. The scripts that an import runs in its source keep `pg_sleep` too. |
 | Cost (reasoned) | A subtransaction per sleep, a scan of the clients' routines per call that sleeps, and two listings of the backends per second. A step delays a sleeping backend by up to about 2 s. |
-| Test | `history_clock_step_stalls_advisory_lock.py` |
+| Test | `history_clock_step_stalls_advisory_lock.py`, and the expected failure `history_clock_step_stalls_beside_parallel_routine.py` |

@@ -10,8 +10,8 @@ above the last one with a reported election (`RestartRule.computeMinimumTerm`). 
 an election count, so that all nodes compute the same id, and a correct clock's id stays. `format` also leaves the history of the term on
 an old disk. No format or message changes.
 
-**What remains (reasoned).** The clock still decides if no remaining certifier has seen an election of the previous history. Running
-nodes then ignore the leader of a lower history. They miss the loss if a survivor had that history's id, but had seen none of its elections.
+**What remained.** The clock still decided if no remaining certifier had seen an election of the previous history
+([bug-second-data-loss-reuses-history-id.md](bug-second-data-loss-reuses-history-id.md)).
 
 **Tests.** `DiskFaultTest.eachAcceptedDataLossRaisesHistoryIdDespiteEarlierClock` and
 `RestartRuleTest.floorLeavesSurvivorsHistoryUntilFormattedPeerIsConfirmed`.

@@ -1,15 +1,19 @@
-# A home whose applier stalls delays writers for 2.3 s (open)
+# A home whose applier stalls delays writers for 2.3 s
 
 Found by a model that measured the documented time bounds. The promise is 2 s.
 
 **Cause.** `HomeTracker` replaces a home after a reported lag of 2 s. The report and the change take another 0.3 s.
 
-**Not changed.** A limit of 1.6 s would meet the bound. But each change of the home aborts the holders of row locks, so it would
-trade 0.3 s in a rare fault for more `40001` after bursts of writes. That effect was not measured.
+**Fix.** A home that trails the commits and has applied none for 1.4 s also gives way, if another replica is healthy. The limit for a
+home that advances stays at 2 s: each change of the home aborts the holders of row locks, so a lower one would cause more `40001`
+after bursts of writes. With a paused applier, the script that showed the bug measured 1.8, 1.7 and 1.7 s, on four cores of a shared machine.
 
-**Test.** `stall_home_applier_exceeds_bound.py`, an expected failure.
+**Cost.** A single batch that takes the home 1.4 to 2 s, after another replica has applied it, now changes the home.
 
-## All measured bounds
+**Test.** `HomeReplicaTest.aHomeThatStopsApplyingDelaysAWriterForLessThanTwoSeconds` failed without the fix. It uses simulated time,
+and replaces `stall_home_applier_exceeds_bound.py`, whose assertion on real time would fail on a loaded machine.
+
+## All bounds, measured before the fix
 
 `scripts/measure-stalls.py`, on an otherwise idle 32-core VM. Three alternating runs of each commit, with three pauses of each kind.
 

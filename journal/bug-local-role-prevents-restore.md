@@ -12,7 +12,7 @@ step, the applier creates the missing ones, without login. `verify` ignores them
 
 **A second bug.** The next change of roles through a dispatcher also recorded what the operator had changed since the last schema change.
 It got 0A000 after a local `CREATE ROLE`, and would have logged a local password. It now records only catalog rows of its own transaction.
-After a local `DROP ROLE` or `REVOKE` there is no such row, so those are still recorded: the first gives 0A000 until a schema change such as `CREATE SCHEMA`.
+After a local `REVOKE` there is no such row, so it is still recorded. A local `DROP ROLE` has [its own fix](bug-local-role-name-prevents-restore.md).
 
 **Rejected.** Refusing a dependency on such a role: the roles from before format 4 have no key either, and `REVOKE` names a role
 without depending on it.
@@ -23,3 +23,7 @@ on the server. A role that is created after the snapshot of the transaction that
 **Cost.** Each DDL command scans `pg_authid`. The names are compared as words, so a table with the name of such a role also creates it.
 
 **Test.** `operator_grant_to_local_role_prevents_restore.py`.
+
+**Expected failure.** `operator_local_privilege_prevents_restore.py`. No fix
+was built. A server cannot tell a local privilege from a logged one, so it cannot refuse the DDL. Logging the privileges of the
+command's role would give it rights on every server that the operator granted on one.

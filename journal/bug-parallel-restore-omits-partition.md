@@ -16,10 +16,11 @@ no ordinary writer. A transaction that already holds a fence takes none, because
 **Rejected.** The fence of the root would stop the writers of all partitions during each load. Certifying DDL by partition would
 need a proof for each command that it reads no other partition.
 
-**Not covered.** A `COPY` without `TRUNCATE`, as for a dump with `--load-via-partition-root`, takes no lock and can get 40001.
+**Not covered.** A `COPY` without `TRUNCATE`, as for a dump with `--load-via-partition-root`, needed [another fix](bug-ddl-aborts-copy-into-partition-root.md).
 
-**Retest.** Another model found that `ATTACH PARTITION`, and `TRUNCATE` in a `DO` block, now wait for the load of another partition. That is
-open (`guards_attach_waits_for_partition_load.py`). The fix stays, because a restore that omits rows is worse.
+**Retest.** Another model found that `ATTACH PARTITION`, and `TRUNCATE` in a `DO` block, now wait for the load of another partition. The block now
+shares the lock (`FenceRequest.Purpose`). The wait of `ATTACH PARTITION` is open (`guards_attach_waits_for_partition_load.py`): it must
+wait for the load of a default partition, and `TablesResolved` does not tell whether there is one. The fix stays, because a restore that omits rows is worse.
 
 **Cost.** One more request to the certifiers for such a statement. DDL on two members of a tree runs in turn; before, one was
 aborted and retried. `TablesResolved` has a new field, and `LockName` a new member.

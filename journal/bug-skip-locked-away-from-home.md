@@ -16,7 +16,7 @@ waiters can hold.
 
 **Not fixed.** A plain write homes no table, so a later `NOWAIT` on another replica cannot see its lock. `isolation_nowait_misses_lock_on_other_replica.py`
 shows that. See the attempt below. The embedded engine
-has no home. By reasoning, a probe misses the text behind a SQL `EXECUTE` and the names after the first 5,000, and an open
+has no home. By reasoning, a probe misses the text behind a SQL `EXECUTE` ([since fixed](bug-locks-with-wrong-analysis.md)) and the names after the first 5,000, and an open
 transaction does not wait for one while its replica lacks the newest schema.
 
 **Failed attempt.** A prototype let every write of an interactive transaction claim its table, and the script passed. But it ends

@@ -20,8 +20,8 @@ paused never read the decision, and dispatchers kept results that they had cache
 **Rejected.** A check of all replicas, absent or not, would rebuild every replica that has skipped a version under an
 earlier release. A different hash for a skipped version would travel with the data, but changes every later position.
 
-**Not covered.** An old disk of a replica that was present during the command, after it had been started empty. `verify`
-finds that. Decisions of earlier releases name no absent replicas.
+**Not covered.** Decisions of earlier releases name no absent replicas. For replicas that the command does not name, see
+[bug-skipped-version-returns-with-added-replica.md](bug-skipped-version-returns-with-added-replica.md).
 
 **Cost.** One version for each skip, and one read of the counters for each replica that applies it.
 

@@ -17,3 +17,7 @@ assigned none, and neither did formats 1 to 3.
 
 **Tests.** `operator_verify_ignores_imported_roles.py` failed before the fix. `operator_verify_ignores_old_roles.py` is
 expected to fail.
+
+**Why no rule can decide it (reasoned).** In one history, an old log creates a role, and a fault changes it on one server. In another, the
+operator creates that role on each attached server, with those two definitions. Once the log is truncated, nothing records which one
+happened. `verify` must fail for the first and pass for the second. A rebuild copies such local roles to the agent's own servers too.

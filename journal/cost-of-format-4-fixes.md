@@ -30,6 +30,16 @@ With the later fixes, on a quieter host:
 
 In the quiet pair, the on-sale is 2% slower, and TPC-B keeps a third of its rate.
 
+The later fixes have no measurable cost for TPC-B. In three alternating runs, c02c6b9 made 580, 717 and 757 per second, and e307d7e
+651, 682 and 824.
+
+With certified reads, three more alternating runs of each showed no cost beyond the noise, and no anomaly:
+
+| commit | on-sale per second | TPC-B at `READ COMMITTED` per second |
+|---|---|---|
+| c02c6b9 | 40,355; 47,107; 37,637 | 763; 761; 727 |
+| fa8506e | 44,599; 51,976; 46,467 | 715; 803; 681 |
+
 ## Checks
 
 A model that wrote none of the fixes recorded clients' requests under kills, pauses, partitions and lost disks. It found no anomaly.
@@ -44,6 +54,10 @@ A model that wrote none of the fixes recorded clients' requests under kills, pau
 | 3fa4088 | PostgreSQL 15, power losses that discard unsynced writes | 15,041 | 5 |
 | 3fa4088 | embedded, five certifiers | 2,349 | 19 |
 | 3fa4088 | embedded, power losses | 18,074 | 7 |
+| c02c6b9 | PostgreSQL 15, 16 replicas | 24,309 | not recorded |
+| c02c6b9 | embedded | 50,695 | not recorded |
+| e307d7e | PostgreSQL, 16 replicas | 14,755 | not recorded |
+| e307d7e | embedded | 17,964 | not recorded |
 
 It also ran the on-sale on 16 PostgreSQL replicas at 500 per second, with a replica paused for 21 s and a killed leader. None of 35,289
 transactions failed or had an anomaly, and `verify` passed. Two observations are unexplained: one `XX000 could not open relation with OID`

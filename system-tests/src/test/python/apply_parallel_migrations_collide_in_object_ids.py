@@ -13,6 +13,7 @@ from isolation_support import try_execute
 
 SESSION_COUNT = 3
 TABLE_COUNT = 12
+LIST_IDS = "SELECT oid, relname FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY oid"
 
 
 def reproduce(launcher, port, is_control):
@@ -39,7 +40,9 @@ def reproduce(launcher, port, is_control):
         # Exceeds the default of postgres.slow_ddl_ms.
         time.sleep(0.3)
         sqlstates = list(executor.map(lambda connection: try_execute(connection, "COMMIT")[1], connections))
-        return not any(sqlstates), f"SQLSTATEs of the commits: {sqlstates}"
+        first_ids, second_ids = (cluster.retry_transaction(LIST_IDS, replica=replica) for replica in (1, 2))
+        return (not any(sqlstates) and first_ids == second_ids,
+                f"SQLSTATEs of the commits: {sqlstates}; equal ids on the replicas: {first_ids == second_ids}")
 
 
 run_reproducer(reproduce)

@@ -1,20 +1,18 @@
-"""A home replica that cannot write to /tmp refuses every locking transaction with a serial id, and stays the home.
+"""A home replica that cannot write to /tmp must report that, and another replica must become the home.
 
 Trigger: the home's agent cannot write its reply file. A directory with that file's name causes the same IOException as
 a full /tmp, and needs no mount.
 Cause: the agent answers nextval and advisory lock calls through a file in /tmp (AgentCalls.writeReply). A failed write
-gives that statement 57P03, but neither the heartbeat nor the status reports it, so routing keeps choosing the replica.
+gave that statement 57P03, but neither the heartbeat nor the status reported it, so routing kept choosing the replica.
+The replica still applies versions, so `verify` must compare it.
 """
 
-import collections
 import pathlib
-import time
 
-from durability_support import get_data_directory
-from harness import Cluster, execute, retry_transaction, run_reproducer, wait_for_result
+from durability_support import get_data_directory, is_node_up
+from harness import CONDITION_TIMEOUT_SECONDS, Cluster, execute, retry_transaction, run_reproducer, wait_for_result, wait_until
 from isolation_support import try_execute
 
-ATTEMPT_SECONDS = 15
 STATEMENTS = ("BEGIN", "SELECT * FROM shows FOR UPDATE", "INSERT INTO orders (note) VALUES ('a')", "COMMIT")
 
 
@@ -41,13 +39,26 @@ def reproduce(launcher, port, is_control):
         cluster.wait_for_replica(2)
         wait_for_result(lambda: run_transaction(connection) is None, "the first commit")
         [(home_id,)] = execute(connection, "SHOW lazyrep.last_replica")
+        home = cluster.connect_with_retry(replica=int(home_id.removeprefix("replica-")))
+        reply_path = get_socket_directory(cluster, home_id) / "reply.new"
         if not is_control:
-            (get_socket_directory(cluster, home_id) / "reply.new").mkdir()
-        outcomes, deadline = collections.Counter(), time.monotonic() + ATTEMPT_SECONDS
-        while not outcomes[None] and time.monotonic() < deadline:
-            outcomes[run_transaction(connection)] += 1
-            time.sleep(0.2)
-        return outcomes[None] > 0, f"SQLSTATEs of the locking transactions in {ATTEMPT_SECONDS} s: {dict(outcomes)}"
+            reply_path.mkdir()
+            # On a loaded machine the home can change before a locking transaction has met the fault.
+            if not wait_until(lambda: try_execute(home, "SELECT nextval('orders_id_seq')")[1]
+                              and "reply file" in cluster.get_node(home_id)["detail"], CONDITION_TIMEOUT_SECONDS):
+                return False, f"the status of {home_id} does not report the fault"
+            if is_node_up(cluster, home_id):
+                return False, f"/health of {home_id} is 200"
+        if not wait_until(lambda: run_transaction(connection) is None, CONDITION_TIMEOUT_SECONDS):
+            return False, "no locking transaction committed"
+        result = cluster.run_command("verify", check=False)
+        if result.returncode != 0:
+            return False, f"verify exited with {result.returncode}: {result.stdout}{result.stderr}"
+        if not is_control:
+            reply_path.rmdir()
+        wait_for_result(lambda: is_node_up(cluster, home_id), f"the recovery of {home_id}")
+        retry_transaction(home, "SELECT nextval('orders_id_seq')")
+        return True, f"a locking transaction committed, and {home_id} serves"
 
 
 run_reproducer(reproduce)

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""A replica whose table file is truncated after a crash returns too few rows, without an error.
+"""A replica whose table file is truncated after a crash does not return too few rows.
 
 Class: wrong answer. Promise: G16.
 Trigger: as in durability_truncated_table_file.py, but replica-1 is killed after a checkpoint.
 Expected: the query gets 40001 or all rows, and replica-1 is rebuilt.
-Cause: the agent knows the sizes of the files only after a clean shutdown.
+Cause: the agent knew the sizes of the files only after a clean shutdown.
 Control: the file keeps its size.
 """
 

@@ -22,9 +22,9 @@ def stop_replica(cluster):
     cluster.run_command("cluster", "stop-node", "replica-1")
 
 
-def reproduce(launcher, port, is_control, end_replica=stop_replica):
+def reproduce(launcher, port, is_control, end_replica=stop_replica, id_constraint="PRIMARY KEY"):
     with Cluster(launcher, port, dispatchers=1, settings={"postgres.shared_buffers_mb": 64}) as cluster:
-        cluster.retry_transaction("CREATE TABLE seats (id int PRIMARY KEY, holder int)")
+        cluster.retry_transaction(f"CREATE TABLE seats (id int {id_constraint}, holder int)")
         cluster.retry_transaction(f"INSERT INTO seats SELECT generate_series(1, {ROW_COUNT}), 7")
         cluster.retry_transaction("SELECT count(holder), now() FROM seats", replica=1)
         path = flush_table(cluster, "replica-1", "public.seats")

@@ -6,7 +6,7 @@ Promise: docs/sql.md says that TRUNCATE and ATTACH PARTITION conflict only with 
 Trigger: a transaction has truncated one partition and is still running. Other sessions have a lock_timeout. In the
   control, the transaction only inserts.
 Expected: all commit, as on one server and with c1b740d.
-Cause: Batch.listTreeLocks takes the tree's lock exclusively unless each fencing statement is a TRUNCATE.
+Cause: Batch.listTreeLocks takes the tree's lock exclusively for ATTACH PARTITION.
 """
 
 import concurrent.futures

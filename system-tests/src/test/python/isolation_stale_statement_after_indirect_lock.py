@@ -3,23 +3,26 @@
 
 Promise: each statement at READ COMMITTED is fresh. Code that locks, counts and inserts cannot oversell.
 Trigger: the holder runs at snapshot isolation away from home, and its locking clause is in a function, a view or a
-  DO block. In the control, the clause is in the statement.
+  DO block, or it has only written the row. In the control, the clause is in the statement.
 Expected: one sale, as on one server.
-Cause: Transaction.hasExplicitLock follows only ParsedStatement.locksRows, so the rollback has no barrier.
+Cause: only the dispatcher requested a barrier for a rollback, and only after a locking clause in the statement.
 """
 
 from harness import Cluster, run_reproducer
-from lock_release_support import SCHEMA, sell_twice
+from lock_release_support import NO_EARLY_APPLY_SETTINGS, SCHEMA, sell_twice
 
 LOCK_SCHEMA = """
     CREATE VIEW locked_shows AS TABLE shows FOR UPDATE;
     CREATE FUNCTION lock_show() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM FROM shows FOR UPDATE; END$$"""
-INDIRECT_LOCKS = ["SELECT lock_show()", "TABLE locked_shows", "DO $$BEGIN PERFORM FROM shows FOR UPDATE; END$$"]
+INDIRECT_LOCKS = ["SELECT lock_show()", "TABLE locked_shows", "DO $$BEGIN PERFORM FROM shows FOR UPDATE; END$$",
+                  "UPDATE shows SET id = 1"]
 
 
 def reproduce(launcher, port, is_control):
-    with Cluster(launcher, port, dispatchers=1) as cluster:
-        cluster.execute(f"{SCHEMA}; {LOCK_SCHEMA}")
+    with Cluster(launcher, port, dispatchers=1, settings=NO_EARLY_APPLY_SETTINGS) as cluster:
+        cluster.retry_transaction(f"{SCHEMA}; {LOCK_SCHEMA}")
+        cluster.wait_for_replica(1)
+        cluster.wait_for_replica(2)
         buyers = {sql: sell_twice(cluster, "REPEATABLE READ", "ROLLBACK", sql)
                   for sql in (["TABLE shows FOR UPDATE"] if is_control else INDIRECT_LOCKS)}
     return all(names == ["A"] for names in buyers.values()), f"buyers of the only seat: {buyers}"

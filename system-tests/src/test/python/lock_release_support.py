@@ -1,8 +1,9 @@
 """A client sells the last seat under a lock of another connection, while a routine waits for that lock."""
 
 import concurrent.futures
+import contextlib
 
-from harness import execute, wait_until
+from harness import execute, wait_for_result
 from isolation_support import find_applier_pid, pause_process, try_execute
 
 SCHEMA = """
@@ -12,6 +13,26 @@ SCHEMA = """
       PERFORM FROM shows FOR UPDATE;
       INSERT INTO sales SELECT 'B' WHERE NOT EXISTS (TABLE sales);
     END$$"""
+# On a loaded machine, CREATE TABLE would otherwise count as slow, and bypass the applier's backend.
+NO_EARLY_APPLY_SETTINGS = {"postgres.slow_ddl_ms": 600_000}
+LIST_WAITERS_SQL = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+
+
+@contextlib.contextmanager
+def start_waiting_statement(cluster, holder, waiter, sql):
+    """Yields the future of `try_execute(waiter, sql)` once it waits or has ended. On exit, closes `holder` and awaits it."""
+    with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.closing(holder):
+        future = executor.submit(try_execute, waiter, sql)
+        wait_for_result(lambda: future.done() or cluster.retry_transaction(LIST_WAITERS_SQL), "the lock wait")
+        yield future
+
+
+def start_waiter(executor, waiter, observer):
+    """Returns the future of a sale on the connection `waiter`, once `observer` sees it wait for the lock."""
+    execute(waiter, "BEGIN ISOLATION LEVEL READ COMMITTED")
+    future = executor.submit(try_execute, waiter, "SELECT sell_seat(); COMMIT")
+    wait_for_result(lambda: execute(observer, LIST_WAITERS_SQL), "the lock wait")
+    return future
 
 
 def sell_twice(cluster, level, release_sql, lock_sql="SAVEPOINT start; TABLE shows FOR UPDATE"):
@@ -20,11 +41,8 @@ def sell_twice(cluster, level, release_sql, lock_sql="SAVEPOINT start; TABLE sho
     execute(worker, "DELETE FROM sales")
     applier_pid = find_applier_pid(cluster, 2)
     execute(holder, f"BEGIN ISOLATION LEVEL {level}; {lock_sql}")
-    execute(waiter, "BEGIN ISOLATION LEVEL READ COMMITTED")
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        future = executor.submit(try_execute, waiter, "SELECT sell_seat(); COMMIT")
-        if not wait_until(lambda: execute(worker, "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), 20):
-            raise RuntimeError("the function did not wait for the lock")
+        future = start_waiter(executor, waiter, worker)
         with pause_process(applier_pid, 1):
             execute(worker, "INSERT INTO sales VALUES ('A')")
             if release_sql is None:

@@ -7,10 +7,12 @@ Trigger: the operator creates roles on an attached server, which docs/operations
 Expected: `restore` succeeds, and the roles have their privileges.
 Actual: `backup` exits with 0, and `restore` fails with 42704.
 Cause: the trial apply runs on the origin, which has the roles. The log did not create them.
+
+The backup also has a renamed owner, whose password `restore` must reset.
 """
 
 from attached_support import attach_server
-from harness import Cluster, run_reproducer
+from harness import PASSWORD, Cluster, run_reproducer
 from operator_support import execute_on_server
 
 CREATE_ROLES = "; ".join(f"CREATE ROLE {name} LOGIN" for name in (
@@ -24,7 +26,8 @@ STATEMENTS = [
     "REVOKE ALL ON sales FROM revoked",
     "DO $$BEGIN EXECUTE format('CREATE POLICY audit ON sales TO %I USING (true)', 'Audit Log'); END$$",
     "GRANT SELECT ON sales TO EXPORTER",
-    "INSERT INTO sales VALUES (1)"]
+    "INSERT INTO sales VALUES (1)",
+    f"CREATE ROLE administrator LOGIN CREATEROLE PASSWORD '{PASSWORD}'"]
 CHECK_QUERY = """
     SELECT has_table_privilege('exporter', 'sales', 'SELECT'), pg_has_role('member', 'reader', 'MEMBER'),
       to_regrole('successor') IS NOT NULL, to_regrole('dropped') IS NULL, (to_regrole('unused') IS NOT NULL) = %s"""
@@ -38,13 +41,14 @@ def reproduce(launcher, port, is_control):
             execute_on_server(cluster, "replica-1", f"SET TRANSACTION READ WRITE; {CREATE_ROLES}; COMMIT")
         for statement in STATEMENTS:
             cluster.retry_transaction(statement)
+        cluster.retry_transaction('ALTER ROLE lazyrep RENAME TO "New Owner"', user="administrator")
         backup_directory = f"{cluster.work_directory}/backup"
         cluster.run_command("backup", "--to", backup_directory)
         with Cluster(launcher, port + 200, replicas=1, dispatchers=1) as target:
             result = target.run_command("restore", "--from", backup_directory, check=False)
             if result.returncode != 0:
                 return False, f"restore exited with {result.returncode}, expected 0: {result.stderr[-300:]}"
-            [checks] = target.retry_transaction(CHECK_QUERY % is_control)
+            [checks] = target.retry_transaction(CHECK_QUERY % is_control, user="New Owner")
     return all(checks), f"the checks of the restored roles gave {checks}"
 
 

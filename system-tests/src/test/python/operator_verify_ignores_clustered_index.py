@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Replicas differ in a partition's clustered index, and `verify` calls them identical.
+"""A replica that has missed a CLUSTER gets the partition's clustered index from the log.
 
 Promises: O12 and B13.
 Trigger: CLUSTER ... USING on a partitioned table while a replica is stopped. The control names the partition.
-Cause: PostgreSQL marks the partitions' indexes, but the log gets only the choice for the named table. The checksums
+Cause: PostgreSQL marks the partitions' indexes, but the log got only the choice for the named table. The checksums
   omit pg_index.indisclustered.
 Expected: the replicas agree, or `verify` reports the partition.
 """

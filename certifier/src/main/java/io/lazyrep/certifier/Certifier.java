@@ -143,9 +143,13 @@ public final class Certifier implements RunningNode {
     RaftConsensus.format(cluster, node);
   }
 
-  /** Makes a node that has lost data a voter again, and begins a new history. */
-  public static void acceptDataLoss(ClusterConfig cluster, NodeConfig node) throws IOException {
-    boolean isLogEmpty = RaftConsensus.acceptDataLoss(cluster, node);
+  /**
+   * Makes a node that has lost data a voter again, and begins a history above {@code
+   * knownHistoryId}.
+   */
+  public static void acceptDataLoss(ClusterConfig cluster, NodeConfig node, long knownHistoryId)
+      throws IOException {
+    boolean isLogEmpty = RaftConsensus.acceptDataLoss(cluster, node, knownHistoryId);
     // Files that outlived a corrupt Raft log may hold versions that the new history reuses.
     for (String name : List.of(WRITESET_DIRECTORY, BACKUP_DIRECTORY)) {
       Path directory = node.dataDirectory().resolve(name);

@@ -1,10 +1,18 @@
 package io.lazyrep.cli;
 
+import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.transfer.BackupDirectory;
 import io.lazyrep.cli.transfer.BackupWriter;
 import io.lazyrep.cli.transfer.BlockingReactor;
+import io.lazyrep.core.admin.ApplyFailure;
+import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -15,6 +23,8 @@ import picocli.CommandLine.Option;
     description =
         "Copies the certifiers' base backup and log to a directory. On an earlier backup's directory, it appends the new versions.")
 final class BackupCommand implements Callable<Integer> {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+
   @ArgGroup(multiplicity = "1")
   private ClusterLocation location = new ClusterLocation();
 
@@ -27,14 +37,35 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (BlockingReactor loop = new BlockingReactor(location.readConfig())) {
+    ClusterConfig cluster = location.readConfig();
+    try (BlockingReactor loop = new BlockingReactor(cluster)) {
       BackupDirectory backup = new BackupDirectory(path);
       BackupDirectory.Manifest manifest = new BackupWriter(loop, backup).writeBackup();
       System.out.printf(
           "%s holds %s%n",
           path,
           backup.readTimes().describeRange(manifest.getFirstVersion(), manifest.end().version()));
+      requireNoApplyFailure(cluster, manifest);
     }
     return 0;
+  }
+
+  /** Follows the copy, because a restore of the versions before the failure needs the directory. */
+  private static void requireNoApplyFailure(
+      ClusterConfig cluster, BackupDirectory.Manifest manifest) {
+    List<String> replicaIds = cluster.getNodes(Role.REPLICA).stream().map(NodeConfig::id).toList();
+    try (ClusterClient client = new ClusterClient(cluster)) {
+      for (var state : client.fetchApplyStates(replicaIds, REPLY_TIMEOUT).entrySet()) {
+        ApplyFailure failure = state.getValue().failure();
+        if (failure != null
+            && failure.isRepeated()
+            && failure.position().version() > manifest.base().version()
+            && failure.position().version() <= manifest.end().version()) {
+          throw new CommandException(
+              "%s cannot apply version %d, so only the earlier versions of this backup may restore: %s"
+                  .formatted(state.getKey(), failure.position().version(), failure.error()));
+        }
+      }
+    }
   }
 }

@@ -13,6 +13,8 @@ import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,28 +44,49 @@ final class FormatCommand implements Callable<Integer> {
     if (node.role() != Role.CERTIFIER) {
       throw new CommandException(node.id() + " needs no formatting; only certifiers do");
     }
-    refuseExistingHistory(cluster, node);
+    OptionalLong lostHistoryId;
+    try (ClusterClient client = new ClusterClient(cluster)) {
+      ClusterStatus status = ClusterStatus.collect(client, PROBE_TIMEOUT, any -> true);
+      refuseExistingHistory(status, node);
+      lostHistoryId =
+          acceptsDataLoss
+              ? OptionalLong.of(
+                  client.fetchHighestHistoryId(listRunningReplicaIds(status), PROBE_TIMEOUT))
+              : OptionalLong.empty();
+    }
     if (!acceptsDataLoss && DataDirectory.hasState(node.dataDirectory())) {
       throw new CommandException("data directory " + node.dataDirectory() + " is not empty");
     }
     // Fails on any machine but the node's own.
     NodePorts.requireBindable(node);
-    Roles.formatCertifier(cluster, node, acceptsDataLoss);
+    Roles.formatCertifier(cluster, node, lostHistoryId);
     System.out.println("Formatted " + node.dataDirectory() + " for cluster " + cluster.clusterId());
     return 0;
   }
 
+  private static List<String> listRunningReplicaIds(ClusterStatus status) {
+    return status.getNodes(Role.REPLICA).stream()
+        .filter(replica -> replica.state() != ClusterStatus.State.UNREACHABLE)
+        .map(replica -> replica.config().id())
+        .toList();
+  }
+
   /** Catches the likely mistake. A history whose nodes are all unreachable cannot be detected. */
-  private void refuseExistingHistory(ClusterConfig cluster, NodeConfig node) {
-    try (ClusterClient client = new ClusterClient(cluster)) {
-      for (ClusterStatus.Node other :
-          ClusterStatus.collect(client, PROBE_TIMEOUT, any -> true).nodes()) {
-        Long version = other.status().appliedVersion();
-        if (other.status().isLeader() || (!acceptsDataLoss && version != null && version > 0)) {
-          throw new CommandException(
-              "the cluster is already formed (%s is at version %s); start %s without formatting"
-                  .formatted(other.config().id(), version, node.id()));
-        }
+  private void refuseExistingHistory(ClusterStatus status, NodeConfig node) {
+    for (ClusterStatus.Node other : status.nodes()) {
+      Long version = other.status().appliedVersion();
+      if (other.status().isLeader() || (!acceptsDataLoss && version != null && version > 0)) {
+        throw new CommandException(
+            "the cluster is already formed (%s is at version %s); start %s without formatting"
+                .formatted(other.config().id(), version, node.id()));
+      }
+    }
+    // A dispatcher reports no version, and only --accept-data-loss gives the history a new id.
+    for (ClusterStatus.Node dispatcher : status.getNodes(Role.DISPATCHER)) {
+      if (!acceptsDataLoss && dispatcher.state() != ClusterStatus.State.UNREACHABLE) {
+        throw new CommandException(
+            "%s is running, and may have served an earlier cluster; stop it before you format %s"
+                .formatted(dispatcher.config().id(), node.id()));
       }
     }
   }

@@ -3,10 +3,12 @@ package io.lazyrep.cli;
 import io.lazyrep.cli.admin.ClusterClient;
 import io.lazyrep.cli.admin.VersionSkipper;
 import io.lazyrep.core.admin.ApplyFailure;
+import io.lazyrep.core.writeset.LogPosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -49,6 +51,14 @@ final class SkipVersionCommand implements Callable<Integer> {
     try (ClusterClient client = new ClusterClient(location.readConfig())) {
       VersionSkipper skipper =
           new VersionSkipper(client, version, absentIds, Duration.ofSeconds(timeoutSeconds));
+      Optional<LogPosition> recordedPosition = skipper.findRecordedDecision();
+      if (recordedPosition.isPresent()) {
+        if (!isDryRun) {
+          skipper.announceDecision(recordedPosition.get());
+        }
+        System.out.println("Version " + version + " is already skipped.");
+        return 0;
+      }
       ApplyFailure failure = skipper.waitForCommonFailure();
       System.out.println("No replica can apply version " + version + ": " + failure.error());
       System.out.println(
@@ -57,7 +67,9 @@ final class SkipVersionCommand implements Callable<Integer> {
       if (!isDryRun) {
         skipper.recordDecision(failure.position());
         System.out.println("The certifiers have recorded that version " + version + " is skipped.");
-        skipper.waitForReplicas(skipper.announceDecision()).forEach(System.out::println);
+        skipper
+            .waitForReplicas(skipper.announceDecision(failure.position()))
+            .forEach(System.out::println);
       }
       return 0;
     }

@@ -84,7 +84,7 @@ public final class ReplicaAgent {
       new StallDetector(APPLY_STALL_TIMEOUT, ReplicaResponse.HEARTBEAT_INTERVAL);
   private final SemaphoreTable semaphores;
   private final HomeAdmission homeAdmission;
-  private final LockReleaseOrder lockReleaseOrder = new LockReleaseOrder();
+  private final LockReleaseOrder lockReleaseOrder;
   private final ApplyPacing pacing;
   private final ApplyLag applyLag;
   private final DistributionSummary batchSizes;
@@ -120,6 +120,7 @@ public final class ReplicaAgent {
     recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
     homeAdmission = new HomeAdmission(reactor, () -> isServing && engine.isFull());
+    lockReleaseOrder = new LockReleaseOrder(reactor, certifier, appliedVersion);
     pacing = new ApplyPacing(reactor);
     applyLag = new ApplyLag(reactor, metrics);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
@@ -136,6 +137,7 @@ public final class ReplicaAgent {
     reactor.serve(ReplicaRequest.PROTOCOL, () -> new DispatcherConnection(this));
     reactor.serve(ReplicaAdminRequest.PROTOCOL, () -> new AdminConnection(this));
     reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::onHeartbeatTimer);
+    reactor.scheduleRepeating(OPERATOR_POLL_INTERVAL, engine::recheckCallFailure);
     rebuilder.findUnfinishedRebuild(
         cause -> cause.ifPresentOrElse(this::rebuildData, this::startEngine));
   }
@@ -199,14 +201,16 @@ public final class ReplicaAgent {
         engine.getProcessId());
   }
 
-  /** Returns why a serving replica cannot advance, or an empty string. */
+  /** Returns why a serving replica cannot advance or answer calls, or an empty string. */
   private String describeStall() {
     if (!certifier.hasLeaderContact()) {
       return "no certifier leader answers";
     }
-    return stallDetector.isStalled()
-        ? "no version was applied for " + APPLY_STALL_TIMEOUT.toSeconds() + " s"
-        : "";
+    if (stallDetector.isStalled()) {
+      return "no version was applied for " + APPLY_STALL_TIMEOUT.toSeconds() + " s";
+    }
+    String callFailure = engine.getCallFailure();
+    return callFailure == null ? "" : NodeStatus.CALL_FAILURE_PREFIX + callFailure;
   }
 
   /**
@@ -395,7 +399,7 @@ public final class ReplicaAgent {
         oldestSnapshotVersion,
         isServing && engine.isDiskBound(),
         images.hasOpenImage(),
-        certifier.hasLeaderContact(),
+        certifier.hasLeaderContact() && engine.getCallFailure() == null,
         isServing && homeHandover != null && !homeHandover.isComplete());
   }
 

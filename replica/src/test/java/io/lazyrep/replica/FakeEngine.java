@@ -33,6 +33,9 @@ final class FakeEngine implements Engine {
   boolean failsApply;
   boolean stallsApply;
   boolean hasAbortedTransactions;
+  boolean hasEffects;
+  boolean blocksRuns;
+  int staleWaiterAbortCount;
   int abortCount;
   int imageBytes;
   long imageBytesRead;
@@ -53,10 +56,15 @@ final class FakeEngine implements Engine {
     return new EngineTransaction() {
       @Override
       public void run(List<Operation> operations, boolean finish) {
+        if (blocksRuns) {
+          return;
+        }
         listener.onComplete(
             new byte[0],
             Completion.of(
-                finish ? new Outcome.Finished(null, null, false, false) : new Outcome.Open(false),
+                finish
+                    ? new Outcome.Finished(null, null, false, false)
+                    : new Outcome.Open(hasEffects),
                 position.version()));
       }
 
@@ -65,6 +73,11 @@ final class FakeEngine implements Engine {
 
       @Override
       public void cancel() {}
+
+      @Override
+      public void abortStaleWaiters() {
+        staleWaiterAbortCount++;
+      }
 
       @Override
       public void abort() {

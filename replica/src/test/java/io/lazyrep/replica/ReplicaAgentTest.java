@@ -276,6 +276,54 @@ class ReplicaAgentTest {
     assertThat(engine.abortCount).isOne();
   }
 
+  @Test
+  void aWaiterThatFollowsAnAbortWaitsForABarrierOfTheReplica() {
+    engine.hasEffects = true;
+    startAttempt(1, 0, false);
+    startAttempt(2, 0, false);
+    holdApplyAndCommit();
+    link.send(new ReplicaRequest.Abort(1));
+    sendLaterRun(2, 0, new LockUse(0, true));
+    runOneSecond();
+    assertThat(engine.abortCount).isOne();
+    assertThat(completions).isEmpty();
+    adminLink.close();
+    runOneSecond();
+    assertThat(completions.get(2L).snapshotVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void anAbortBesideAWaiterWaitsForABarrierOfTheReplica() {
+    abortBesideWaiter();
+    adminLink.close();
+    runOneSecond();
+    assertThat(engine.abortCount).isOne();
+    assertThat(engine.staleWaiterAbortCount).isZero();
+  }
+
+  @Test
+  void anAbortOnAStalledReplicaAbortsTheStaleWaiters() {
+    abortBesideWaiter();
+    link.send(new ReplicaRequest.KeepAlive());
+    runOneSecond();
+    runOneSecond();
+    assertThat(engine.abortCount).isOne();
+    assertThat(engine.staleWaiterAbortCount).isOne();
+  }
+
+  private void abortBesideWaiter() {
+    engine.hasEffects = true;
+    startAttempt(1, 0, false);
+    startAttempt(2, 0, false);
+    runOneSecond();
+    engine.blocksRuns = true;
+    sendLaterRun(2, 0, new LockUse(0, true));
+    holdApplyAndCommit();
+    link.send(new ReplicaRequest.Abort(1));
+    runOneSecond();
+    assertThat(engine.abortCount).isZero();
+  }
+
   private void holdApplyAndCommit() {
     adminLink.send(new ReplicaAdminRequest.HoldApply("seats"));
     runOneSecond();

@@ -112,6 +112,11 @@ class AgentIsolationTest {
                   CREATE TABLE t (id int, n int) PARTITION BY RANGE ((@));
                   CREATE TABLE leaf PARTITION OF t FOR VALUES FROM (0) TO (1000)"""),
               Map.entry(
+                  "partition_identity",
+                  """
+                  CREATE TABLE t (id int, n int, i int GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE ((@ + i));
+                  CREATE TABLE leaf PARTITION OF t FOR VALUES FROM (0) TO (1000000)"""),
+              Map.entry(
                   "partition_bound",
                   """
                   CREATE TABLE t (id int, n int, d public.checked DEFAULT 1,

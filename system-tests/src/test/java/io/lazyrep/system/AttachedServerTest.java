@@ -56,7 +56,10 @@ class AttachedServerTest {
         startServer(
             cluster,
             "-c fsync=off -c max_connections=20 -c zero_damaged_pages=on"
-                + " -c restart_after_crash=on -c pg_trgm.similarity_threshold=0.9");
+                + " -c restart_after_crash=on -c pg_trgm.similarity_threshold=0.9"
+                + " -c track_activities=off -c log_statement_stats=on");
+        waitForDetail(cluster, "track_activities is \"off\", expected its default");
+        waitForDetail(cluster, "log_statement_stats is \"on\", expected its default");
         waitForDetail(cluster, "zero_damaged_pages is \"on\", expected its default");
         waitForDetail(cluster, "restart_after_crash is \"on\", expected \"off\"");
         waitForDetail(cluster, "pg_trgm.similarity_threshold is \"0.9\", expected its default");

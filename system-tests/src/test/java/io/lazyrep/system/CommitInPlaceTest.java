@@ -6,7 +6,10 @@ import io.lazyrep.bench.client.Parallel;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,107 @@ class CommitInPlaceTest {
       Sql.execute(holder, "INSERT INTO visits VALUES (2)");
 
       Sql.assertFails(holder, "COMMIT", "40001");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE IF EXISTS missing",
+        "RESET application_name",
+        "CREATE INDEX ON visits (id)"
+      })
+  void waiterForATableLockSeesACommitThatIsNotInPlace(String statement) throws Exception {
+    assertWaiterSeesVisit(
+        () -> connectTo("replica-1"),
+        statement,
+        "INSERT INTO orders SELECT count(*) FROM visits RETURNING id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count_visits()",
+        "SELECT evaluate_query('SELECT count_' || 'visits()')",
+        "SAVEPOINT before_query; SELECT count(*) FROM visits; ROLLBACK TO before_query"
+      })
+  void waiterThatReleasesItsTableLockSeesACommitThatIsNotInPlace(String query) throws Exception {
+    cluster.execute(
+        """
+        CREATE FUNCTION count_visits() RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE visit_count int;
+        BEGIN
+          SELECT count(*) INTO visit_count FROM visits;
+          RAISE no_data_found;
+        EXCEPTION WHEN no_data_found THEN RETURN visit_count;
+        END $$
+        """,
+        """
+        CREATE FUNCTION evaluate_query(query text, OUT result int) LANGUAGE plpgsql
+        AS 'BEGIN EXECUTE query INTO result; END'
+        """);
+    try {
+      // With lazyrep.replica, the statements after a savepoint could not be repeated.
+      assertWaiterSeesVisit(cluster::connect, "DROP TABLE IF EXISTS missing", query);
+    } finally {
+      cluster.execute("DROP FUNCTION count_visits, evaluate_query");
+    }
+  }
+
+  /** On the old rows, the first query fails. The second leaves no lock either. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 / count(*), now() FROM visits",
+        "SELECT count(*), now() FROM visits; COMMIT"
+      })
+  void waiterThatEndsWithoutLocksSeesACommitThatIsNotInPlace(String query) throws Exception {
+    try (Connection connection = connectTo("replica-1")) {
+      // Only a query with a cached analysis is sent together with its rollback.
+      Sql.execute(connection, "SELECT count(*), now() FROM visits");
+    }
+    assertWaiterSeesVisit(() -> connectTo("replica-1"), "RESET application_name", query);
+  }
+
+  /** The holder runs {@code statement}, and {@code countQuery} waits for its table lock. */
+  private void assertWaiterSeesVisit(
+      Callable<Connection> connector, String statement, String countQuery) throws Exception {
+    try (Connection holder = connector.call();
+        Connection waiter = connector.call();
+        Connection observer = connectTo("replica-2")) {
+      String waiterPid = Sql.queryValue(waiter, "SELECT pg_backend_pid()");
+      Sql.execute(holder, "SET application_name = 'holder'");
+      Sql.execute(holder, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      Sql.execute(holder, "LOCK TABLE visits");
+      Sql.execute(holder, statement);
+      Sql.execute(holder, "INSERT INTO visits VALUES (1)");
+      Sql.execute(waiter, "BEGIN ISOLATION LEVEL READ COMMITTED");
+      FutureTask<String> visitCount = new FutureTask<>(() -> queryFirstResult(waiter, countQuery));
+      new Thread(visitCount).start();
+      cluster.waitUntil("the statement waits for the lock", () -> hasBlocker(observer, waiterPid));
+
+      Sql.execute(holder, "COMMIT");
+
+      assertThat(visitCount.get()).isEqualTo("1");
+    }
+  }
+
+  private static String queryFirstResult(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      if (!statement.execute(sql)) {
+        statement.getMoreResults();
+      }
+      ResultSet rows = statement.getResultSet();
+      rows.next();
+      return rows.getString(1);
+    }
+  }
+
+  private static boolean hasBlocker(Connection observer, String pid) {
+    try {
+      return !"{}".equals(Sql.queryValue(observer, "SELECT pg_blocking_pids(" + pid + ")::text"));
+    } catch (SQLException exception) {
+      throw new IllegalStateException(exception);
     }
   }
 

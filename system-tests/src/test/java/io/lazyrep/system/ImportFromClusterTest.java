@@ -29,7 +29,14 @@ class ImportFromClusterTest {
           .contains("equal      table public.fans: 2 rows")
           .doesNotContain("lazyrep_");
 
-      try (Connection connection = target.connect()) {
+      try (Connection sourceConnection = source.connect();
+          Connection connection = target.connect()) {
+        String inheritanceQuery = "SELECT pg_has_role('reader', 'USAGE')";
+        // A membership has no INHERIT option before version 16.
+        if (connection.getMetaData().getDatabaseMajorVersion() >= 16) {
+          assertThat(Sql.queryValue(connection, inheritanceQuery))
+              .isEqualTo(Sql.queryValue(sourceConnection, inheritanceQuery));
+        }
         Sql.execute(connection, "INSERT INTO fans (name) VALUES ('c'); SET ROLE reader");
         assertThat(Sql.queryColumn(connection, "SELECT id || name FROM fans ORDER BY id"))
             .containsExactly("1a", "2b", "3c");

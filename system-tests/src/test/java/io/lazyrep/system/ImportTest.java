@@ -59,7 +59,27 @@ class ImportTest {
       CREATE RULE announce AS ON INSERT TO scratch DO NOTIFY changes;
       CREATE TABLE expiring (expires timestamptz CONSTRAINT in_future CHECK (expires > now()));
       SELECT lo_create(0);
+      CREATE ROLE "App";
+      ALTER DATABASE postgres OWNER TO "App";
+      ALTER DATABASE postgres CONNECTION LIMIT 50;
+      CREATE SCHEMA office;
+      CREATE TABLE office.notes (id serial, body text);
+      INSERT INTO office.notes (body) VALUES ('visible'), ('hidden');
+      ALTER TABLE office.notes ENABLE ROW LEVEL SECURITY;
+      CREATE POLICY all_rows ON office.notes TO pg_database_owner, lead USING (true);
+      CREATE POLICY first_row ON office.notes AS RESTRICTIVE TO pg_database_owner USING (id = 1);
+      GRANT USAGE ON SCHEMA office TO pg_database_owner;
+      GRANT SELECT (body) ON office.notes TO pg_database_owner;
+      GRANT USAGE ON office.notes_id_seq TO pg_database_owner;
+      CREATE UNIQUE INDEX enforced ON expiring (expires);
+      CREATE INDEX unfinished ON office.notes (id);
+      UPDATE pg_index SET indisvalid = false WHERE indexrelid IN ('enforced'::regclass, 'office.unfinished'::regclass);
       REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC;
+      CREATE TABLE tickets (id int);
+      CREATE TABLE seated_tickets (seat int) INHERITS (tickets);
+      ALTER TABLE tickets ADD price int;
+      CREATE TABLE box_tickets () INHERITS (seated_tickets);
+      CREATE TABLE standing_tickets (area int) INHERITS (tickets);
       """;
 
   @Test
@@ -77,11 +97,18 @@ class ImportTest {
               "check constraint in_future",
               "Call pg_notify(channel, payload). In: CREATE RULE announce",
               "1 large objects",
+              "unique index public.enforced is enforced but invalid",
+              "invalid index office.unfinished is left out",
+              "connection limit of 50 is left out",
+              "role \"App\" no longer owns the database",
               "extension pg_stat_statements is left out",
               "role deputy loses LOGIN",
               "every role may use language plpgsql",
               "role auditor loses the attribute REPLICATION",
-              "session_replication_role of role shop is left out");
+              "table public.seated_tickets (id, price, seat) has this new column order",
+              "table public.box_tickets (id, price, seat) has this new column order",
+              "session_replication_role of role shop is left out")
+          .doesNotContain("standing_tickets");
       assertThat(cluster.getStatus().committedVersion()).isZero();
 
       cluster.kill("certifier-3");
@@ -188,6 +215,10 @@ class ImportTest {
       assertThat(Sql.queryValue(owner, "SELECT shobj_description('guest'::regrole, 'pg_authid')"))
           .isEqualTo("Can't\nconnect");
       Sql.execute(owner, "CREATE PROCEDURE do_nothing() LANGUAGE plpgsql AS 'BEGIN END'");
+      Sql.execute(owner, "SET ROLE \"App\"");
+      assertThat(Sql.queryColumn(owner, "SELECT body FROM office.notes"))
+          .containsExactly("visible");
+      assertThat(Sql.queryValue(owner, "SELECT nextval('office.notes_id_seq')")).isEqualTo("3");
     }
   }
 

@@ -119,6 +119,28 @@ class PostgresCornerCasesTest {
   }
 
   @Test
+  void logsTheIndexesThatClusterChoosesForPartitions() throws SQLException {
+    execute(
+        first,
+        """
+        CREATE TABLE halls (id int PRIMARY KEY, seat int) PARTITION BY LIST (id);
+        CREATE INDEX halls_by_seat ON halls (seat);
+        CREATE TABLE "halls 1" PARTITION OF halls FOR VALUES IN (1);
+        CREATE TABLE halls_rest PARTITION OF halls DEFAULT PARTITION BY LIST (id);
+        CREATE SCHEMA annex; CREATE TABLE annex.halls_2 PARTITION OF halls_rest DEFAULT""");
+    String query =
+        "SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisclustered AND relname LIKE 'halls%' ORDER BY 1";
+    execute(first, "CLUSTER halls USING halls_pkey");
+    assertOnBothReplicas(query, "halls 1_pkey", "halls_2_pkey");
+    execute(first, "CLUSTER halls USING halls_by_seat");
+    assertOnBothReplicas(query, "halls 1_seat_idx", "halls_2_seat_idx");
+    execute(first, "SET default_transaction_read_only = on");
+    execute(first, "CLUSTER halls USING halls_by_seat");
+    Sql.assertFails(first, "CLUSTER halls USING halls_pkey", "0A000");
+    assertOnBothReplicas(query, "halls 1_seat_idx", "halls_2_seat_idx");
+  }
+
+  @Test
   void refusesAClusteredIndexThatTheLogWouldLack() throws SQLException {
     execute(
         first,

@@ -207,6 +207,17 @@ class PostgresSessionTest {
   }
 
   @Test
+  void refusesAModeChangeAfterASavepoint() throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "BEGIN; SAVEPOINT a; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      assertFails(connection, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "25001");
+      execute(connection, "ROLLBACK TO a");
+      execute(connection, "RELEASE a; SET TRANSACTION ISOLATION LEVEL READ COMMITTED, DEFERRABLE");
+      assertThat(queryValue(connection, "SHOW transaction_isolation")).isEqualTo("read committed");
+    }
+  }
+
+  @Test
   void refusesReadOnlyModeAfterPermanentAndTemporaryWrites() throws SQLException {
     cluster.execute("CREATE TABLE divisors (id int PRIMARY KEY)");
     try (Connection connection = cluster.connect()) {

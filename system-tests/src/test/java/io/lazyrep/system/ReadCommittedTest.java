@@ -31,6 +31,8 @@ class ReadCommittedTest {
 
   private static final String BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED";
 
+  private static final String SELL_SEAT = "INSERT INTO sales VALUES (7)";
+
   /** A replay gives another result, so the client gets every conflict. */
   private static final String PREVENT_REPLAY = "SELECT clock_timestamp()";
 
@@ -310,6 +312,36 @@ class ReadCommittedTest {
     assertThat(Sql.queryColumn(writer, "TABLE scans UNION TABLE visits")).contains("-1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''        | INSERT INTO visits SELECT 7 WHERE NOT EXISTS (TABLE holds) | 1
+          ''        | DELETE FROM holds                                          | 0
+          replica-1 | DELETE FROM holds                                          | 0
+          """)
+  void autocommitWriteSeesTheCommitOfTheTableLockThatItWaitedFor(
+      String replicaId, String statement, int expectedRowCount) throws Exception {
+    cluster.execute("CREATE TABLE holds (id int PRIMARY KEY)");
+    Connection holder = connectTo(replicaId);
+    Connection waiter = connectTo(replicaId);
+    executeEach(waiter, "SET default_transaction_isolation = 'read committed'");
+    // The dispatcher then has the analysis of the statement.
+    for (int count = 0; count < 20; count++) {
+      executeEach(waiter, statement);
+    }
+    executeEach(holder, "DELETE FROM visits", BEGIN, "LOCK holds", "INSERT INTO holds VALUES (7)");
+    CompletableFuture<String> result = Sql.startStatement(waiter, statement);
+    waitForLockWaiter(Sql.queryValue(holder, "SHOW lazyrep.last_replica"));
+
+    executeEach(holder, "COMMIT");
+
+    assertThat(result.get()).isEmpty();
+    assertThat(Sql.queryColumn(remote, "TABLE holds UNION ALL TABLE visits"))
+        .hasSize(expectedRowCount);
+  }
+
   /** The procedure waits for a seat while another transaction inserts a scan. */
   @Test
   void routineThatReadsAndThenLocksATableLosesNoRow() throws Exception {
@@ -574,6 +606,59 @@ class ReadCommittedTest {
     }
 
     assertThat(Sql.queryColumn(remote, "SELECT code FROM seats")).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          READ COMMITTED  | TABLE holds
+          READ COMMITTED  | SELECT now() FROM holds
+          READ COMMITTED  | DELETE FROM holds
+          REPEATABLE READ | TABLE holds
+          """)
+  void writerConflictsWithTableLockThatItsReadHasPassed(String level, String read)
+      throws Exception {
+    createHoldsAndSales(remote, level, read);
+    executeEach(
+        local, "BEGIN ISOLATION LEVEL " + level, "LOCK holds", "INSERT INTO holds VALUES (7)");
+    executeEach(remote, "BEGIN ISOLATION LEVEL " + level, read);
+    executeEach(local, "COMMIT");
+    executeEach(remote, SELL_SEAT);
+
+    Sql.assertFails(remote, "COMMIT", "40001");
+  }
+
+  /** Both commit in place at home, but the leading read has left no lock there. */
+  @Test
+  void tableLockConflictsWithWriterWhoseLeadingReadPrecedesIt() throws Exception {
+    Connection holder = connectTo("");
+    Connection seller = connectTo("");
+    // After a recent LOCK TABLE of the same name, the seller would wait.
+    cluster.execute("CREATE TABLE first_holds (seat int)");
+    createHoldsAndSales(seller, "READ COMMITTED", "TABLE first_holds");
+    cluster.waitUntil(
+        "the leading read keeps no lock",
+        () -> {
+          Sql.startStatement(holder, "ROLLBACK").join();
+          List.of("ROLLBACK", BEGIN, "TABLE first_holds")
+              .forEach(sql -> Sql.startStatement(seller, sql).join());
+          return Sql.startStatement(holder, BEGIN + "; LOCK first_holds NOWAIT").join().isEmpty();
+        });
+    executeEach(holder, "INSERT INTO first_holds SELECT 7 WHERE NOT EXISTS (TABLE sales)");
+    executeEach(seller, SELL_SEAT, "COMMIT");
+
+    Sql.assertFails(holder, "COMMIT", "40001");
+  }
+
+  /** The server itself reports the locks of a statement that is not analyzed yet. */
+  private void createHoldsAndSales(Connection seller, String level, String read)
+      throws SQLException {
+    cluster.execute("CREATE TABLE holds (seat int); CREATE TABLE sales (seat int)");
+    for (int count = 0; count < 10; count++) {
+      executeEach(seller, "BEGIN ISOLATION LEVEL " + level, read, SELL_SEAT, "ROLLBACK");
+    }
   }
 
   private void waitForLockWaiter() throws SQLException {

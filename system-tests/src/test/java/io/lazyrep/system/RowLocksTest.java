@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lazyrep.core.config.EngineKind;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGobject;
 
 /** Lock waits and isolation levels, between the sessions of two dispatchers. */
 class RowLocksTest {
@@ -142,6 +145,10 @@ class RowLocksTest {
         "SELECT read_locked_items()",
         "SELECT id FROM lock_items() id",
         "SELECT call_lock_items()",
+        "SELECT lock_items() FROM pg_database LIMIT 1",
+        "SET LOCAL search_path = tenant, locking|SELECT lock_tenant_items()",
+        "SET LOCAL search_path = tenant, locking; TABLE requests",
+        "SELECT set_config('search_path', 'tenant, locking', true)|TABLE requests",
         "CALL run_lock_items()",
         "INSERT INTO requests VALUES (1)",
         "DO 'BEGIN PERFORM 1 / count(*) FROM locked_items; END'",
@@ -158,10 +165,81 @@ class RowLocksTest {
         .isEqualTo("22012");
   }
 
-  /** Runs {@code sql} in two open transactions, and returns the SQLSTATE of the second. */
-  private String runOnBothReplicas(String sql, String waitPolicy) throws SQLException {
-    cluster.execute(
-        """
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET LOCAL search_path = tenant, locking|SELECT lock_tenant_items()",
+        "SET LOCAL search_path = tenant, locking|TABLE requests"
+      })
+  void aLockingClauseWithoutAnAnalysisWaits(String script) throws SQLException {
+    assertThat(runOnBothReplicas(session -> executeWithLockTimeout(session, script), ""))
+        .isEqualTo("55P03");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PREPARE locker AS SELECT lock_items(); EXECUTE locker, NOWAIT, 55P03",
+    "PREPARE locker AS SELECT lock_items(); EXECUTE locker, SKIP LOCKED, 22012",
+    "PREPARE locker AS SELECT 1 / count(*) FROM (TABLE items FOR UPDATE %s) available|EXECUTE locker, NOWAIT, 55P03",
+    "PREPARE locker AS SELECT 1 / count(*) FROM (TABLE items FOR UPDATE %s) available|EXECUTE locker, SKIP LOCKED, 22012",
+    "PREPARE locker AS TABLE items FOR UPDATE|EXECUTE locker, '', 55P03"
+  })
+  void anExecuteSeesTheLocksAtHome(String template, String waitPolicy, String expectedSqlState)
+      throws SQLException {
+    String script = template.formatted(waitPolicy);
+    SessionAction lockItems =
+        waitPolicy.isEmpty()
+            ? session -> executeWithLockTimeout(session, script)
+            : session -> executeScript(session, script);
+    // With the locking trigger, or without a volatile result, an EXECUTE could move to the home
+    // regardless of its prepared text.
+    cluster.execute(formatLockingSchema(waitPolicy) + "; DROP TRIGGER on_request ON requests");
+
+    assertThat(runAfterQuery("SELECT random() < 2 FROM stock", lockItems))
+        .isEqualTo(expectedSqlState);
+  }
+
+  private void executeWithLockTimeout(Connection session, String script) throws SQLException {
+    executeEach(session, "SET LOCAL lock_timeout = " + (session.equals(second) ? 100 : 0));
+    executeScript(session, script);
+  }
+
+  @Test
+  void aFunctionWithAnEnumParameterSeesTheLocksAtHome() throws SQLException {
+    SessionAction callFunction =
+        session -> {
+          PGobject section = new PGobject();
+          section.setType("section");
+          section.setValue("stalls");
+          try (PreparedStatement call = session.prepareStatement("SELECT lock_section(?)")) {
+            call.setObject(1, section);
+            call.execute();
+          }
+        };
+
+    assertThat(runOnBothReplicas(callFunction, "NOWAIT")).isEqualTo("55P03");
+  }
+
+  private interface SessionAction {
+    void run(Connection session) throws SQLException;
+  }
+
+  /** A vertical bar separates the messages of {@code script}. */
+  private static void executeScript(Connection session, String script) throws SQLException {
+    executeEach(session, script.split("\\|", -1));
+  }
+
+  private String runOnBothReplicas(String script, String waitPolicy) throws SQLException {
+    return runOnBothReplicas(session -> executeScript(session, script), waitPolicy);
+  }
+
+  private String runOnBothReplicas(SessionAction action, String waitPolicy) throws SQLException {
+    cluster.execute(formatLockingSchema(waitPolicy));
+    return runAfterQuery(READ_FIRST, action);
+  }
+
+  private static String formatLockingSchema(String waitPolicy) {
+    return """
         CREATE SCHEMA locking; SET LOCAL search_path = locking, public;
         CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1);
         CREATE VIEW locked_items AS SELECT id FROM items FOR UPDATE %1$s;
@@ -173,22 +251,40 @@ class RowLocksTest {
         CREATE FUNCTION call_lock_items() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN lock_items(); END';
         CREATE FUNCTION on_request() RETURNS trigger LANGUAGE plpgsql
           AS 'BEGIN PERFORM lock_items(); RETURN NULL; END';
+        CREATE TYPE section AS ENUM ('stalls');
+        CREATE FUNCTION lock_section(section) RETURNS int LANGUAGE sql AS 'SELECT lock_items()';
+        CREATE SCHEMA tenant;
+        CREATE VIEW tenant.requests AS SELECT 1 / count(*) FROM (TABLE items FOR UPDATE %1$s) available;
+        CREATE FUNCTION tenant.lock_tenant_items() RETURNS int LANGUAGE sql
+          AS 'SELECT 1 / count(*) FROM (TABLE items FOR UPDATE %1$s) available';
         CREATE TABLE requests (id int);
         CREATE TRIGGER on_request AFTER INSERT ON requests EXECUTE FUNCTION on_request()"""
-            .formatted(waitPolicy));
+        .formatted(waitPolicy);
+  }
+
+  /**
+   * Runs {@code action} in two transactions that {@code firstQuery} has started on different
+   * replicas, and returns the SQLSTATE of the second. Drops the objects of {@link
+   * #formatLockingSchema}.
+   */
+  private String runAfterQuery(String firstQuery, SessionAction action) throws SQLException {
     try {
       executeEach(first, "SET lazyrep.replica = 'replica-1'");
       executeEach(second, "SET lazyrep.replica = 'replica-2'");
       for (Connection session : List.of(first, second)) {
         executeEach(session, "SET search_path = locking, public");
-        executeEach(session, "BEGIN", READ_FIRST, "RESET lazyrep.replica");
+        executeEach(session, "BEGIN", firstQuery, "RESET lazyrep.replica");
       }
-      executeEach(first, sql);
-
-      return Sql.startStatement(second, sql).join();
+      action.run(first);
+      try {
+        action.run(second);
+        return "00000";
+      } catch (SQLException exception) {
+        return exception.getSQLState();
+      }
     } finally {
       executeEach(first, "ROLLBACK");
-      executeEach(second, "ROLLBACK", "DROP SCHEMA locking CASCADE");
+      executeEach(second, "ROLLBACK", "DROP SCHEMA locking, tenant CASCADE");
     }
   }
 
@@ -469,6 +565,91 @@ class RowLocksTest {
   /** An idle transaction would lose its fences. */
   private void keepFences(Connection session) {
     assertWaits(executor.submit(() -> Sql.queryValue(session, "SELECT pg_sleep(30)")));
+  }
+
+  @Test
+  void theWaiterForARowThatIsOnlyLockedSeesTheHoldersCommit() throws Exception {
+    // The replica knows the lock's key only once it has analyzed the query in the background.
+    int maxRowCount = 100;
+    int expectedCommitCount = 5;
+    int consecutiveCommitCount = 0;
+    for (int rowCount = 3;
+        rowCount < maxRowCount && consecutiveCommitCount < expectedCommitCount;
+        rowCount++) {
+      executeEach(first, "BEGIN", LOCK_FIRST, "INSERT INTO stock VALUES (" + rowCount + ")");
+      Future<String> waiter = startLockWaiter("BEGIN", LOCK_FIRST);
+      executeEach(first, "COMMIT");
+      assertThat(waiter.get()).isEqualTo("1");
+      if (Integer.toString(rowCount).equals(Sql.queryValue(second, "SELECT count(*) FROM stock"))) {
+        rowCount++;
+        executeEach(second, "INSERT INTO stock VALUES (" + rowCount + ")", "COMMIT");
+        consecutiveCommitCount++;
+      } else {
+        executeEach(second, "ROLLBACK");
+        consecutiveCommitCount = 0;
+      }
+    }
+    assertThat(consecutiveCommitCount).isEqualTo(expectedCommitCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ_FIRST + " FOR UPDATE", SELL_FIRST})
+  void theWaiterForAHolderWithDdlSeesItsCommit(String lockStatement) throws Exception {
+    // An apply that takes 1.4 s can change the home, and after 5 s EarlyLockReleases stops waiting.
+    int maxAttemptCount = 3;
+    for (int attemptCount = 1; ; attemptCount++) {
+      long startNanos = System.nanoTime();
+      try {
+        assertWaiterSeesCommitWithDdl(lockStatement);
+        return;
+      } catch (AssertionError | ExecutionException | SQLException failure) {
+        Duration applyTimeout = Duration.ofMillis(failure instanceof AssertionError ? 5000 : 1400);
+        if (System.nanoTime() - startNanos < applyTimeout.toNanos()
+            || attemptCount == maxAttemptCount) {
+          throw failure;
+        }
+      }
+      executeEach(first, "ROLLBACK");
+      executeEach(second, "ROLLBACK", "DELETE FROM stock WHERE id = 3");
+    }
+  }
+
+  private void assertWaiterSeesCommitWithDdl(String lockStatement) throws Exception {
+    executeEach(first, BEGIN_READ_COMMITTED, "CREATE TABLE migrated (id int)");
+    String expectedSold = Sql.queryValue(first, lockStatement);
+    Future<String> waiter = startLockWaiter(BEGIN_READ_COMMITTED, READ_FIRST + " FOR UPDATE");
+    executeEach(first, "INSERT INTO stock VALUES (3)");
+    // A count that starts after the reply to COMMIT would be fresh even after an early release.
+    Future<String> commit = Sql.startStatement(first, "COMMIT");
+    try {
+      assertThat(waiter.get()).isEqualTo(expectedSold);
+      assertThat(Sql.queryValue(second, "SELECT count(*) FROM stock")).isEqualTo("3");
+      executeEach(second, "COMMIT");
+    } finally {
+      assertThat(commit.get()).isEmpty();
+      cluster.execute("DROP TABLE migrated");
+    }
+  }
+
+  /** Runs {@code lockQuery} in the second session, and returns once it waits for a lock. */
+  private Future<String> startLockWaiter(String begin, String lockQuery) throws Exception {
+    String waitQuery =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid' AND pid = "
+            + Sql.queryValue(second, "SELECT pg_backend_pid()");
+    executeEach(second, begin);
+    Future<String> waiter = executor.submit(() -> Sql.queryValue(second, lockQuery));
+    try (Connection observer = cluster.connect()) {
+      cluster.waitUntil("the query waits for the lock", () -> hasWaiter(observer, waitQuery));
+    }
+    return waiter;
+  }
+
+  private static boolean hasWaiter(Connection observer, String waitQuery) {
+    try {
+      return "1".equals(Sql.queryValue(observer, waitQuery));
+    } catch (SQLException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 
   private static void assertWaits(Future<?> statement) {

@@ -1,6 +1,8 @@
 package io.lazyrep.system;
 
+import static io.lazyrep.system.Sql.assertFails;
 import static io.lazyrep.system.Sql.execute;
+import static io.lazyrep.system.Sql.queryColumn;
 import static io.lazyrep.system.Sql.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What depends on a sequence's storage also reflects the uncommitted draws of another replica. */
 class SequenceStorageTest {
@@ -58,6 +62,95 @@ class SequenceStorageTest {
     execute(second, "COMMIT; BEGIN; ALTER SEQUENCE shown RESTART -100");
     assertThat(queryValue(second, "TABLE shown")).isEqualTo("-100");
     execute(second, "COMMIT");
+  }
+
+  @Test
+  void keepsTheIdentityOfARowThatChangesItsPartition() throws SQLException {
+    createPartitionedOrders("moved");
+    execute(first, "BEGIN; INSERT INTO moved (fan) VALUES ('a'); SAVEPOINT s");
+    assertFails(first, "INSERT INTO moved (fan) VALUES (NULL)", "23502");
+    execute(first, "ROLLBACK TO s; UPDATE moved SET is_paid = true; COMMIT");
+    assertThat(queryColumn(first, "SELECT id FROM moved")).containsExactly("2");
+  }
+
+  @Test
+  void keepsTheIdentityOfARowThatARoutineMoves() throws SQLException {
+    createPartitionedOrders("routed");
+    execute(first, "CREATE TABLE failures (id int GENERATED ALWAYS AS IDENTITY)");
+    execute(
+        first,
+        """
+        DO $$ BEGIN
+          INSERT INTO routed (fan) VALUES ('a');
+          BEGIN
+            INSERT INTO routed (fan) VALUES (NULL);
+          EXCEPTION WHEN not_null_violation THEN
+            INSERT INTO failures DEFAULT VALUES;
+          END;
+          UPDATE routed SET is_paid = true;
+        END $$""");
+    assertThat(queryColumn(first, "SELECT id FROM routed")).containsExactly("2");
+  }
+
+  @Test
+  void drawsASharedValueForARowWhoseExpressionUpdatesItsTable() throws SQLException {
+    createPartitionedOrders("nested");
+    String update = "UPDATE nested SET fan = 'b' RETURNING fan";
+    execute(first, "CREATE FUNCTION rename_fan() RETURNS text LANGUAGE sql AS $$" + update + "$$");
+    String insert = "INSERT INTO nested (fan) VALUES (coalesce(%s, 'a')) RETURNING id";
+    execute(first, "BEGIN");
+    assertThat(queryValue(first, "WITH u AS (" + update + ") " + insert.formatted("(TABLE u)")))
+        .isEqualTo("2");
+    assertThat(queryValue(first, insert.formatted("rename_fan()"))).isEqualTo("3");
+    execute(first, "COMMIT");
+  }
+
+  /** Leaves the storage of replica-1 one value behind the shared counter. */
+  private void createPartitionedOrders(String table) throws SQLException {
+    execute(
+        first,
+        """
+        CREATE TABLE @ (id int GENERATED ALWAYS AS IDENTITY, is_paid boolean DEFAULT false,
+          fan text NOT NULL) PARTITION BY LIST (is_paid);
+        CREATE TABLE @_held PARTITION OF @ FOR VALUES IN (false);
+        CREATE TABLE @_paid PARTITION OF @ FOR VALUES IN (true)"""
+            .replace("@", table));
+    execute(second, "BEGIN; INSERT INTO " + table + " (fan) VALUES ('other'); ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"by_operator, id % 2", "by_function, get_parity(id)"})
+  void routesRowsByAnExpressionOfAnIdentityColumn(String schema, String key) throws SQLException {
+    execute(first, "CREATE SCHEMA " + schema + "; SET search_path = " + schema);
+    // The body of get_parity needs the session's search_path.
+    execute(
+        first,
+        """
+        CREATE FUNCTION get_modulus() RETURNS int IMMUTABLE RETURN 2;
+        CREATE FUNCTION get_parity(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 % get_modulus()';
+        CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY) PARTITION BY LIST ((@));
+        CREATE TABLE even_orders PARTITION OF orders FOR VALUES IN (0);
+        CREATE TABLE odd_orders PARTITION OF orders FOR VALUES IN (1)"""
+            .replace("@", key));
+    execute(second, "BEGIN; SELECT nextval('" + schema + ".orders_id_seq'); ROLLBACK");
+    assertThat(queryColumn(first, "INSERT INTO orders VALUES (DEFAULT), (DEFAULT) RETURNING id"))
+        .containsExactly("2", "3");
+  }
+
+  @Test
+  void skipsSharedValuesThatAKeyExpressionRoutesElsewhere() throws SQLException {
+    execute(
+        first,
+        """
+        CREATE TABLE skipping (drawn bigint, id int GENERATED ALWAYS AS IDENTITY) PARTITION BY LIST ((id % 2));
+        CREATE TABLE skipping_even PARTITION OF skipping FOR VALUES IN (0);
+        CREATE TABLE skipping_odd PARTITION OF skipping FOR VALUES IN (1)""");
+    // Like a concurrent session, nextval advances the counter after the statement has begun.
+    assertThat(
+            queryValue(
+                first,
+                "INSERT INTO skipping VALUES (nextval('skipping_id_seq')) RETURNING id > drawn"))
+        .isEqualTo("t");
   }
 
   @Test

@@ -2,11 +2,15 @@ package io.lazyrep.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.cli.admin.VersionSkipper;
 import io.lazyrep.cli.transfer.BackupDirectory;
 import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.PostgresSettings;
@@ -14,9 +18,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -64,6 +70,67 @@ class SkipVersionTest {
       restored.runOnDirectory("restore", "--from=" + backup).requireSuccess();
       assertThat(readNames(restored)).containsExactly("Ann", "Bob");
     }
+  }
+
+  @Test
+  void replicasAnnounceTheDecisionOfAnInterruptedCommand(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = startCluster(EngineKind.EMBEDDED, 2)) {
+      commitDuplicateKey(cluster, directory);
+      VersionSkipper skipper =
+          new VersionSkipper(cluster.getClient(), 3, List.of(), Duration.ofMinutes(2));
+      LogPosition position = skipper.waitForCommonFailure().position();
+      skipper.recordDecision(position);
+      var absence =
+          (Command.RaiseCounter) SkippedVersions.createAbsenceCommand("replica-1", position);
+      var counters =
+          (CommandResult.Counters)
+              cluster.getClient().submitCommand(new Command.ReadCounters()).join();
+      assertThat(counters.values())
+          .as("the counter that the previous release acknowledges")
+          .containsKey(absence.name());
+
+      cluster.waitUntilUp();
+      assertThat(cluster.getClient().requestCommittedVersion().join()).isEqualTo(4);
+      assertThat(cluster.runOnDirectory("skip-version", "3").requireSuccess())
+          .contains("already skipped");
+      assertThat(cluster.getClient().requestCommittedVersion().join()).isEqualTo(4);
+      assertThat(readNames(cluster)).containsExactly("Ann");
+      for (String replicaId : List.of("replica-1", "replica-2")) {
+        assertThat(cluster.readLog(replicaId)).doesNotContain("in this replica's absence");
+      }
+    }
+  }
+
+  @Test
+  void restoresReadsWhileCertifiersRefuseUpdates(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = startCluster(EngineKind.EMBEDDED, 1)) {
+      commitDuplicateKey(cluster, directory);
+      cluster.kill("certifier-1");
+      // This command fails with a timeout, because the replica cannot apply version 3.
+      cluster.runOnDirectory(
+          "cluster", "up", "--timeout=1", "--set=certifier.min_free_disk_mb=" + Integer.MAX_VALUE);
+      waitForLowDisk(cluster);
+
+      cluster.runOnDirectory("skip-version", "3").requireSuccess();
+      cluster.waitUntilUp();
+      assertThat(readNames(cluster)).containsExactly("Ann");
+      waitForLowDisk(cluster);
+    }
+  }
+
+  private static void waitForLowDisk(TestCluster cluster) {
+    cluster.waitUntil(
+        "the certifier refuses updates",
+        () -> cluster.getStatus().toJson().findPath("low_disk").asBoolean());
+  }
+
+  /** Commits three versions, of which no replica can apply the last. */
+  private static void commitDuplicateKey(TestCluster cluster, Path directory)
+      throws IOException, SQLException {
+    cluster.execute(
+        "CREATE TABLE fans (id int PRIMARY KEY, name text)", "INSERT INTO fans VALUES (1, 'Ann')");
+    List<CommittedWriteset> log = readLog(cluster, directory.resolve("backup"));
+    commitAgain(cluster, log.get(1), createTransactionId(cluster));
   }
 
   private static TestCluster startCluster(EngineKind engine, int replicaCount) {

@@ -9,6 +9,7 @@ import io.lazyrep.core.certification.message.HeldLock;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
@@ -301,12 +302,22 @@ public final class CertifierState {
     uploads.removeUpload(command.id());
     Verdict known = findVerdict(command.id());
     if (known instanceof Verdict.Expired && command.cause() == Cause.RESOLVED) {
-      return committedIds.findVerdict(command.id(), createAbort(Cause.RESOLVED, ""));
+      return findEvictedVerdict(command.id());
     } else if (known != null) {
       return known;
     }
     recordOutcome(command.id(), encodeCause(command.cause()));
     return createAbort(command.cause(), "");
+  }
+
+  /** Only a range is known for the version of the commit, and a skipped one has no effect. */
+  private Verdict findEvictedVerdict(TransactionId id) {
+    Verdict verdict = committedIds.findVerdict(id, createAbort(Cause.RESOLVED, ""));
+    return verdict instanceof Verdict.Committed commit
+            && SkippedVersions.fromCounters(counters.exportImage())
+                .containsAnyVersion(id.originVersion() + 1, commit.version())
+        ? new Verdict.Expired()
+        : verdict;
   }
 
   private CommandResult addFragment(long clientId, Command.Fragment fragment) {

@@ -141,6 +141,38 @@ class CertifierScenarioTest {
     assertThat(answers).endsWith(new Verdict.Committed(4));
   }
 
+  @ParameterizedTest
+  @CsvSource({"certifier-2, client", "client, certifier-2"})
+  void clientReachesMajorityThroughLeader(String senderId, String receiverId) {
+    network.getNode("certifier-3").crash();
+    network.blockLink(senderId, receiverId);
+    for (int roundIndex = 0; roundIndex < 2; roundIndex++) {
+      List<Barrier> barriers = new ArrayList<>();
+      client.requestBarrier(0, barriers::add);
+      certifiers.waitUntil(() -> !barriers.isEmpty(), Duration.ofSeconds(1));
+      network.runFor(Duration.ofSeconds(10));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"certifier-2", "certifier-3"})
+  void clientReplacesRelayThroughPausedLeader(String newLeaderId) {
+    network.getNode("certifier-3").setPaused(true);
+    network.blockLink("client", "certifier-2");
+    List<Object> answers = new ArrayList<>();
+    client.requestBarrier(0, answers::add);
+    certifiers.waitUntil(() -> answers.size() == 1, Duration.ofSeconds(1));
+    network.getNode("certifier-3").setPaused(false);
+    network.runFor(Duration.ofSeconds(1));
+
+    network.getNode("certifier-1").setPaused(true);
+    certifiers.consensus.elect(newLeaderId, List.of("certifier-2", "certifier-3"));
+    client.requestBarrier(0, answers::add);
+    submit(10, List.of(), List.of(), answers::add);
+    certifiers.waitUntil(() -> answers.size() == 3, Duration.ofSeconds(1));
+    assertThat(answers).contains(new Verdict.Committed(2));
+  }
+
   @Test
   void barriersContinueWhenEitherFollowerIsPaused() {
     for (String followerId : List.of("certifier-2", "certifier-3", "certifier-2")) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.CommitSecond;
 import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.writeset.TransactionId;
@@ -83,6 +84,19 @@ class CommitHistoryTest {
     assertThat(resolve(committed)).isInstanceOf(Verdict.Committed.class);
     assertThat(resolve(unsubmitted)).isInstanceOf(Verdict.Aborted.class);
     assertThat(certify(unsubmitted)).isEqualTo(new Verdict.Expired());
+  }
+
+  @Test
+  void givesNoOutcomeBeyondTheWindowIfTheCommitMayHaveBeenSkipped() {
+    TransactionId earlier = commit(1);
+    TransactionId skipped = commit(1);
+    apply(SkippedVersions.createCommand(state.getPosition()));
+    TransactionId later = commit(1);
+    commit(1000);
+
+    assertThat(resolve(earlier)).isEqualTo(new Verdict.Expired());
+    assertThat(resolve(skipped)).isEqualTo(new Verdict.Expired());
+    assertThat(resolve(later)).isInstanceOf(Verdict.Committed.class);
   }
 
   @Test

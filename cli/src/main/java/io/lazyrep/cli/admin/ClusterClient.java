@@ -1,5 +1,8 @@
 package io.lazyrep.cli.admin;
 
+import io.lazyrep.core.admin.ReplicaAdminRequest;
+import io.lazyrep.core.admin.ReplicaAdminResponse;
+import io.lazyrep.core.admin.ReplicaAdminResponse.ApplyState;
 import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.certification.client.CertifierClient;
@@ -7,6 +10,8 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
@@ -17,6 +22,7 @@ import io.lazyrep.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -68,6 +74,45 @@ public final class ClusterClient implements AutoCloseable {
           return certifier::close;
         });
     return result;
+  }
+
+  /** Returns the highest history id of those of {@code replicaIds} that respond, or 0. Blocks. */
+  public long fetchHighestHistoryId(List<String> replicaIds, Duration timeout) {
+    List<CompletableFuture<Long>> replies =
+        replicaIds.stream().map(this::requestHistoryId).toList();
+    waitForReplies(timeout, replies);
+    return replies.stream()
+        .mapToLong(reply -> Polling.takeResult(reply).orElse(0L))
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the states of those of {@code replicaIds} that respond. Blocks. */
+  public Map<String, ApplyState> fetchApplyStates(List<String> replicaIds, Duration timeout) {
+    Map<String, CompletableFuture<ReplicaAdminResponse>> replies = new TreeMap<>();
+    for (String id : replicaIds) {
+      replies.put(
+          id, call(ReplicaAdminRequest.PROTOCOL, id, new ReplicaAdminRequest.ReadApplyState()));
+    }
+    waitForReplies(timeout, List.copyOf(replies.values()));
+    Map<String, ApplyState> states = new TreeMap<>();
+    replies.forEach(
+        (id, reply) ->
+            Polling.takeResult(reply).ifPresent(state -> states.put(id, (ApplyState) state)));
+    return states;
+  }
+
+  /** A replica sends a heartbeat on each new connection, also while it does not serve. */
+  private CompletableFuture<Long> requestHistoryId(String replicaId) {
+    CompletableFuture<Long> historyId = new CompletableFuture<>();
+    LinkHandler<ReplicaResponse, ReplicaRequest> handler =
+        (link, message) -> {
+          if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
+            historyId.complete(heartbeat.historyId());
+          }
+        };
+    runUntilDone(historyId, () -> reactor.connect(ReplicaRequest.PROTOCOL, replicaId, handler));
+    return historyId;
   }
 
   /** Returns the offers of those of {@code nodeIds} that respond. */

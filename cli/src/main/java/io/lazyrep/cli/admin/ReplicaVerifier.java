@@ -146,7 +146,7 @@ public final class ReplicaVerifier {
         NodeStatus status = statuses.get(id);
         if (status == null) {
           excludedReplicas.put(id, NO_REPLY);
-        } else if (!status.isUp()) {
+        } else if (!status.canComputeChecksums()) {
           recoveringReplicas.put(id, "it is recovering: " + status.detail());
         }
       }

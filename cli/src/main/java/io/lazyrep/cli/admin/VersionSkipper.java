@@ -2,28 +2,24 @@ package io.lazyrep.cli.admin;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.admin.ApplyFailure;
-import io.lazyrep.core.admin.ReplicaAdminRequest;
-import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.admin.ReplicaAdminResponse.ApplyState;
 import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
-import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.SkipAnnouncement;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.core.writeset.TransactionId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -40,7 +36,6 @@ public final class VersionSkipper {
   private final ClusterClient client;
   private final long version;
   private final List<String> replicaIds;
-  private final List<String> absentIds;
   private final Duration timeout;
 
   /** The last answer of each replica. One that did not answer has none. */
@@ -57,7 +52,6 @@ public final class VersionSkipper {
     this.client = client;
     this.version = version;
     this.replicaIds = allIds.stream().filter(id -> !absentIds.contains(id)).toList();
-    this.absentIds = List.copyOf(absentIds);
     this.timeout = timeout;
   }
 
@@ -119,36 +113,68 @@ public final class VersionSkipper {
     return failsAtVersion(state) || (!state.isServing() && state.appliedVersion() == version - 1);
   }
 
+  /** Returns the position of the version if an earlier run has recorded its decision. */
+  public Optional<LogPosition> findRecordedDecision() {
+    CommandResult result = waitForQuorum(client.submitCommand(new Command.ReadCounters()));
+    return SkippedVersions.fromCounters(((CommandResult.Counters) result).values())
+        .listMissedDecisions(SkippedVersions.ANY_REPLICA_ID)
+        .stream()
+        .filter(position -> position.version() == version)
+        .findFirst();
+  }
+
   public void recordDecision(LogPosition position) {
-    for (String id : absentIds) {
-      waitForQuorum(client.submitCommand(SkippedVersions.createAbsenceCommand(id, position)));
+    waitForQuorum(
+        client.submitCommand(
+            SkippedVersions.createAbsenceCommand(SkippedVersions.ANY_REPLICA_ID, position)));
+    // A replica of an earlier release reads only the absences with its own id. Without one, it
+    // would omit the version without acknowledging the decision, and be rebuilt after its upgrade.
+    for (NodeConfig replica : client.getCluster().getNodes(Role.REPLICA)) {
+      waitForQuorum(
+          client.submitCommand(SkippedVersions.createAbsenceCommand(replica.id(), position)));
     }
     waitForQuorum(client.submitCommand(SkippedVersions.createCommand(position)));
   }
 
   /** Commits {@link SkippedVersions#createAnnouncement}, and returns its version. */
-  public long announceDecision() {
-    long issuer = ThreadLocalRandom.current().nextLong();
+  public long announceDecision(LogPosition position) {
+    SkipAnnouncement announcement = new SkipAnnouncement(position);
     long deadline = System.nanoTime() + timeout.toNanos();
-    for (long attempt = 0; ; attempt++) {
-      long committedVersion = waitForQuorum(client.requestCommittedVersion());
-      Command command =
-          new Command.Certify(
-              new TransactionId(committedVersion, issuer, attempt),
-              SkippedVersions.createAnnouncement(committedVersion),
-              new SessionId(issuer, 0),
-              List.of());
-      Verdict verdict =
-          ((CommandResult.Decided) waitForQuorum(client.submitCommand(command))).verdict();
+    while (true) {
+      Command command = announcement.createCommand(waitForQuorum(client.requestCommittedVersion()));
+      var result = (CommandResult.Decided) waitForQuorum(client.submitCommand(command));
+      Verdict verdict = result.verdict();
       if (verdict instanceof Verdict.Committed committed) {
+        waitForQuorum(client.submitCommand(SkippedVersions.createCompletionCommand(position)));
         return committed.version();
       } else if (System.nanoTime() - deadline > 0) {
         throw new CommandException(
-            "the certifiers did not commit the announcement of the skip (%s); restart the dispatchers and the replicas in --without"
+            "the certifiers did not commit the announcement of the skip (%s); the replicas retry it, and continue once it commits"
                 .formatted(verdict));
       }
+      announcement.recordFailure(result);
       Polling.sleep(POLL_INTERVAL);
+      if (verdict instanceof Verdict.Aborted aborted && aborted.cause() == Verdict.Cause.REFUSED) {
+        clearLowDiskReports();
+      }
     }
+  }
+
+  /**
+   * Lets the announcement commit, which needs about as much disk space as its refusal. A certifier
+   * reports a low disk again at its next periodic check, so an unreachable one keeps its report.
+   */
+  private void clearLowDiskReports() {
+    List<CompletableFuture<CommandResult>> results =
+        ClusterStatus.collect(client, REPLY_TIMEOUT, node -> node.role() == Role.CERTIFIER)
+            .getNodes(Role.CERTIFIER)
+            .stream()
+            .filter(node -> node.findStorage().isDiskLow())
+            .map(
+                node ->
+                    client.submitCommand(new Command.ReportDiskSpace(node.config().id(), false)))
+            .toList();
+    results.forEach(this::waitForQuorum);
   }
 
   /**
@@ -202,18 +228,8 @@ public final class VersionSkipper {
   }
 
   private void fetchStates() {
-    List<CompletableFuture<ReplicaAdminResponse>> responses = new ArrayList<>();
-    for (String id : replicaIds) {
-      responses.add(
-          client.call(ReplicaAdminRequest.PROTOCOL, id, new ReplicaAdminRequest.ReadApplyState()));
-    }
-    Polling.waitForAll(REPLY_TIMEOUT, responses);
     states.clear();
-    for (int index = 0; index < responses.size(); index++) {
-      String id = replicaIds.get(index);
-      Polling.takeResult(responses.get(index))
-          .ifPresent(response -> states.put(id, (ApplyState) response));
-    }
+    states.putAll(client.fetchApplyStates(replicaIds, REPLY_TIMEOUT));
   }
 
   private String describeReplicas() {

@@ -11,6 +11,7 @@ import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
 import io.lazyrep.cli.config.NodeSettings;
 import io.lazyrep.cli.error.CommandException;
+import io.lazyrep.cli.node.DataDirectory;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -250,6 +251,10 @@ public final class LocalCluster {
           NodePorts.createNode(
               role, number, HOST, ClusterShape.of(latest).port(), directory.resolve("data"));
       NodePorts.requireBindable(node);
+      if (role == Role.REPLICA) {
+        // A removed replica with the same id may have left its data, which is possibly damaged.
+        DataDirectory.archiveState(latest, node);
+      }
       ConfigWriter.write(
           latest.withNodes(
               Stream.concat(latest.nodes().stream(), Stream.of(node))

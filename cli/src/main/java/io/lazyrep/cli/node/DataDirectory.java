@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  */
 public final class DataDirectory implements AutoCloseable {
   private static final String LOCK_FILE_NAME = "lock";
+  private static final String ARCHIVE_PREFIX = "removed-";
   private static final Pattern IDENTITY =
       Pattern.compile("identity_format=([0-9]+)_cluster=([^_]+)_node=(.+)");
 
@@ -61,6 +62,26 @@ public final class DataDirectory implements AutoCloseable {
   public static boolean hasState(Path path) throws IOException {
     return Files.exists(path)
         && listEntries(path).stream().anyMatch(name -> !IDENTITY.matcher(name).matches());
+  }
+
+  /**
+   * Moves the state of {@code node} to a new subdirectory. The data directory itself stays, because
+   * it may be a mount point or a symbolic link.
+   */
+  public static void archiveState(ClusterConfig cluster, NodeConfig node) throws IOException {
+    Path path = node.dataDirectory();
+    if (!hasState(path)) {
+      return;
+    }
+    try (DataDirectory ignored = open(cluster, node)) {
+      Path archive = Files.createTempDirectory(path, ARCHIVE_PREFIX);
+      for (String name : listEntries(path)) {
+        if (!IDENTITY.matcher(name).matches() && !name.startsWith(ARCHIVE_PREFIX)) {
+          RecordFiles.moveDurably(path.resolve(name), archive.resolve(name));
+        }
+      }
+      RecordFiles.syncPath(path);
+    }
   }
 
   @Override

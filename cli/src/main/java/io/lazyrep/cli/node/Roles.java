@@ -19,6 +19,7 @@ import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /** The only class that knows the implementations of the roles and the engines. */
 public final class Roles {
@@ -52,15 +53,15 @@ public final class Roles {
 
   /** Makes {@code node} a member of a new cluster. No start of a node may call it. */
   public static void formatCertifier(ClusterConfig cluster, NodeConfig node) throws IOException {
-    formatCertifier(cluster, node, false);
+    formatCertifier(cluster, node, OptionalLong.empty());
   }
 
-  /** With {@code acceptsDataLoss}, the node keeps the log that it has and begins a new history. */
+  /** With {@code lostHistoryId}, the node keeps the log that it has and begins a higher history. */
   public static void formatCertifier(
-      ClusterConfig cluster, NodeConfig node, boolean acceptsDataLoss) throws IOException {
+      ClusterConfig cluster, NodeConfig node, OptionalLong lostHistoryId) throws IOException {
     try (DataDirectory ignored = DataDirectory.open(cluster, node)) {
-      if (acceptsDataLoss) {
-        Certifier.acceptDataLoss(cluster, node);
+      if (lostHistoryId.isPresent()) {
+        Certifier.acceptDataLoss(cluster, node, lostHistoryId.getAsLong());
       } else {
         Certifier.format(cluster, node);
       }

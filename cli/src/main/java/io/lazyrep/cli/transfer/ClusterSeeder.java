@@ -10,6 +10,7 @@ import io.lazyrep.core.backup.ImageFile;
 import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.backup.ImageRequest;
 import io.lazyrep.core.backup.ImageResponse;
+import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.Role;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -93,7 +95,9 @@ public final class ClusterSeeder {
             () -> (uploadedBytes.get() >> 20) + " MB uploaded")) {
       manifest = uploadImage(engine.openImage(), position);
     }
-    stageCounters(manifest.id(), counters, areCountersNewer);
+    Map<String, Long> seedCounters = new HashMap<>(counters);
+    seedCounters.put(BackupCounters.SEED_VERSION, position.version());
+    stageCounters(manifest.id(), seedCounters, areCountersNewer);
     installImage(new BackupInfo(manifest.id(), position, manifest.getSizeBytes(), 0));
     ReplicaComparison.compareImage(loop.getCluster(), position.version(), checksums);
   }

@@ -68,9 +68,12 @@ public record SourceCheck(DatabaseLocale locale, List<String> tables, List<Strin
       }
       refusals.addAll(locale.listRefusals(cluster, database.fetchLocale()));
       refusals.addAll(database.checkSchema(source, work.resolve("schema")));
+      refusals.addAll(database.listColumnOrderRefusals(source));
+      differences.addAll(database.listColumnOrderDifferences(source));
       check = new SourceCheck(locale.locale(), database.listTables(), database.listSummaryNames());
     }
     refusals.addAll(source.listRowSecurityRefusals(check.tables));
+    refusals.addAll(source.listIndexRefusals(check.tables));
     differences.forEach(difference -> System.out.println("  differs: " + difference));
     if (publication != null) {
       refusals.addAll(publication.listRefusals(check.tables));

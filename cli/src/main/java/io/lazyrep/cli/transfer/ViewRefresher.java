@@ -6,9 +6,11 @@ import io.lazyrep.engine.postgres.migration.StagingDatabase;
 import io.lazyrep.engine.postgres.migration.ViewVersions;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -39,16 +41,29 @@ record ViewRefresher(
             .filter(view -> !Objects.equals(current.get(view), imported.get(view)))
             .sorted(Comparator.comparing(isUnpopulated::test))
             .toList();
+    Set<String> staleViews = new HashSet<>(views);
     for (String view : views) {
       System.out.println("Refreshing materialized view " + view);
       if (isUnpopulated.test(view)) {
         commitChanges(ChangeTranslator.translateUnpopulatedView(view));
       } else {
-        database.refreshView(view);
+        refreshWithInputs(view, staleViews);
         translator.translateViewRows(view, this::commitChanges);
       }
     }
     directory.writeRecord(ViewVersions.class, new ViewVersions(current));
+  }
+
+  /** pg_depend omits what a function reads, so a refresh that has read a stale view is repeated. */
+  private void refreshWithInputs(String view, Set<String> staleViews) throws IOException {
+    boolean isStale = staleViews.remove(view);
+    while (isStale) {
+      List<String> inputs = database.refreshView(view);
+      isStale = inputs.stream().anyMatch(staleViews::contains);
+      for (String input : inputs) {
+        refreshWithInputs(input, staleViews);
+      }
+    }
   }
 
   private void commitChanges(byte[] changes) throws IOException {

@@ -15,4 +15,12 @@ public record NodeStatus(
     String detail,
     boolean isLeader,
     @Nullable Long appliedVersion,
-    @Nullable Long enginePid) {}
+    @Nullable Long enginePid) {
+  /** Precedes the cause in {@code detail} if a replica has no problem other than failing calls. */
+  public static final String CALL_FAILURE_PREFIX = "sequence and advisory lock calls fail: ";
+
+  /** Whether a replica serves and applies versions, even if a call failure makes it not up. */
+  public boolean canComputeChecksums() {
+    return isUp || detail.contains(CALL_FAILURE_PREFIX);
+  }
+}

@@ -56,8 +56,8 @@ public sealed interface ReplicaRequest {
 
   /**
    * Aborts an attempt that has no Run in flight, with {@code requiredVersion} as its {@link
-   * LockUse#releaseVersion}. A later {@link Abort} has no effect. The reply is a Done, after which
-   * no new statement at home sees the attempt's locks.
+   * LockUse#releaseVersion}, or 0 if no barrier has returned. A later {@link Abort} has no effect.
+   * The reply is a Done, after which no new statement at home sees the attempt's locks.
    */
   record RollBack(long attemptId, long requiredVersion) implements ReplicaRequest {}
 

@@ -28,7 +28,9 @@ public sealed interface ReplicaResponse {
    *     or {@code Long.MAX_VALUE} without one
    * @param isDiskBound whether the engine has recently read many pages from disk
    * @param hasOpenImage whether it is being copied or checksummed, for a backup or a rebuild
-   * @param hasLeaderContact false if no certifier leader answers it, so that it cannot advance
+   * @param hasLeaderContact false if no certifier leader answers it, or if it cannot pass the
+   *     answers to sequence and lock calls on to its engine. Dispatchers then prefer any other
+   *     replica.
    * @param keepsHome whether it drains, and still accepts transactions at home for its lock holders
    */
   record Heartbeat(

@@ -28,6 +28,9 @@ public record SessionState(
   /** Starts the variable of each custom parameter that the session has assigned. */
   public static final String CUSTOM_SETTING_PREFIX = "setting:";
 
+  /** Starts the variable that holds the text of each SQL {@code PREPARE} on PostgreSQL. */
+  public static final String PREPARED_TEXT_PREFIX = "prepared:";
+
   /**
    * The variable that is present while the session's replica has state that a rollback does not
    * restore, such as the position of a held cursor. No statement may then run a second time.

@@ -24,6 +24,7 @@ public final class ShapeProfile {
   private long usualLatencyNanos;
 
   private @Nullable HomeProfile homeProfile;
+  private final RetryFences retryFences = new RetryFences();
 
   private @Nullable TransactionProfile transactionProfile;
   boolean isAnalysisPending;
@@ -84,5 +85,10 @@ public final class ShapeProfile {
       homeProfile = new HomeProfile();
     }
     return homeProfile;
+  }
+
+  /** For the transactions that start with this statement. */
+  public RetryFences getRetryFences() {
+    return retryFences;
   }
 }

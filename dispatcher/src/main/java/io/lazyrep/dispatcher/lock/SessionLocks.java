@@ -93,8 +93,10 @@ public final class SessionLocks {
     return !sessionCounts.isEmpty();
   }
 
+  /** Whether it stops the writers of a table, which the locks of a tree do not. */
   public boolean hasFences() {
-    return !fences.isEmpty();
+    return !fences.isEmpty()
+        && fences.stream().anyMatch(fence -> fence.name() instanceof LockName.QualifiedFence);
   }
 
   public boolean hasTransactionLocks() {
@@ -144,7 +146,7 @@ public final class SessionLocks {
    * takes none, because the holder of a tree's lock can be waiting for that fence.
    */
   public Optional<LockMode> findMissingTreeLock(List<LockMode> treeLocks) {
-    return fences.stream().anyMatch(fence -> fence.name() instanceof LockName.QualifiedFence)
+    return hasFences()
         ? Optional.empty()
         : treeLocks.stream().filter(lock -> !fences.contains(lock)).findFirst();
   }

@@ -27,6 +27,9 @@ public final class HomeTracker {
   /** A home that trails the commits by more than this gives way to a healthy replica. */
   private static final long MAX_LAG_NANOS = 2_000_000_000L;
 
+  /** The limit for a home that applies nothing. Its writers then commit elsewhere within 2 s. */
+  private static final long MAX_APPLY_STALL_NANOS = 1_400_000_000L;
+
   /** What one replica can certainly execute. */
   private static final double MAX_HOME_COMMITS_PER_SECOND = 3000;
 
@@ -208,8 +211,10 @@ public final class HomeTracker {
       // The links of a new loop may not be open yet.
       return nowNanos - startNanos > replicaTimeoutNanos;
     }
+    boolean isBehind =
+        replica.getLagNanos() > MAX_LAG_NANOS
+            || replica.getApplyStallNanos() > MAX_APPLY_STALL_NANOS;
     return replica.getOverdueNanos(nowNanos) > replicaTimeoutNanos
-        || ((replica.getLagNanos() > MAX_LAG_NANOS || !replica.hasLeaderContact())
-            && findHealthy() != null);
+        || ((isBehind || !replica.hasLeaderContact()) && findHealthy() != null);
   }
 }

@@ -79,6 +79,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private long penaltyNanos;
   private long lastMessageNanos;
   private long lastProgressNanos;
+  private long lastHeartbeatVersion;
+  private long lastApplyNanos;
   private long lastRequestNanos;
 
   ReplicaConnection(
@@ -142,6 +144,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** The smoothed time by which the replica trails the commits. */
   public long getLagNanos() {
     return lagNanos;
+  }
+
+  /** How long it has trailed the commits without applying one. */
+  long getApplyStallNanos() {
+    return Math.min(lagNanos, lastMessageNanos - lastApplyNanos);
   }
 
   /** Whether no dispatcher has recently sent it a transaction, so that it delays its apply. */
@@ -376,6 +383,10 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       servingSinceNanos = scheduler.getNanoTime();
     }
     appliedVersion = heartbeat.appliedVersion();
+    if (!wasServing || appliedVersion != lastHeartbeatVersion) {
+      lastHeartbeatVersion = appliedVersion;
+      lastApplyNanos = lastMessageNanos;
+    }
     isFull = heartbeat.isFull();
     isDiskBound = heartbeat.isDiskBound();
     hasOpenImage = heartbeat.hasOpenImage();

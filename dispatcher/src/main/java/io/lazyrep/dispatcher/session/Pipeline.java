@@ -444,7 +444,8 @@ final class Pipeline implements ResultListener {
       transaction.setFailure(outcome);
     }
     if (transaction.canRecover()) {
-      proceed(Pipeline::doNothing);
+      awaitRelease(
+          callback -> context.releaseSavepointLocks(transaction, callback), Pipeline::doNothing);
     } else {
       transaction.forbidRecovery();
       awaitRelease(context.getLocks()::endTransaction, Pipeline::doNothing);

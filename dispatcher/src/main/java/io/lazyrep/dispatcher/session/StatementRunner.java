@@ -3,6 +3,10 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.admin.StatusView;
+import io.lazyrep.core.certification.message.BackupCounters;
+import io.lazyrep.core.certification.message.Command.ReadCounters;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
@@ -347,26 +351,34 @@ final class StatementRunner {
         });
   }
 
-  /** A commit whose version an operator has skipped has no effect, and so counts as aborted. */
   private Cancellable requestEffectiveVerdict(TransactionId id, Consumer<Verdict> callback) {
     List<Cancellable> requests = new ArrayList<>();
     Consumer<Verdict> verdictListener =
         verdict -> {
-          if (verdict instanceof Verdict.Committed commit) {
-            Verdict abort = new Verdict.Aborted(Verdict.Cause.RESOLVED, commit.version(), "", 0);
-            requests.add(
-                cluster
-                    .certifier()
-                    .readSkippedVersions(
-                        skipped ->
-                            callback.accept(
-                                skipped.containsVersion(commit.version()) ? abort : commit)));
-          } else {
-            callback.accept(verdict);
-          }
+          Consumer<CommandResult> counterListener =
+              result ->
+                  callback.accept(
+                      adjustVerdict(id, verdict, ((CommandResult.Counters) result).values()));
+          requests.add(cluster.certifier().submit(new ReadCounters(), counterListener));
         };
     requests.add(cluster.certifier().resolve(id, verdictListener));
     return () -> requests.forEach(Cancellable::cancel);
+  }
+
+  /**
+   * A commit whose version an operator has skipped has no effect, and so counts as aborted. The
+   * certifiers abort an unknown {@code id}, although a restored image may include its commit.
+   */
+  private static Verdict adjustVerdict(
+      TransactionId id, Verdict verdict, Map<String, Long> counters) {
+    if (verdict instanceof Verdict.Committed commit) {
+      return SkippedVersions.fromCounters(counters).containsVersion(commit.version())
+          ? new Verdict.Aborted(Verdict.Cause.RESOLVED, commit.version(), "", 0)
+          : commit;
+    }
+    return id.originVersion() < counters.getOrDefault(BackupCounters.SEED_VERSION, 0L)
+        ? new Verdict.Expired()
+        : verdict;
   }
 
   private void awaitBarrier(Runnable next) {

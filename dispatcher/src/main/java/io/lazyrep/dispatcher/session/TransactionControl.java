@@ -70,12 +70,12 @@ final class TransactionControl {
     if (transaction.isFailed()) {
       pipeline.runBatch(() -> rollBack(chains));
     } else {
-      pipeline.commit(prepareEnd("COMMIT", chains, COMMIT_COMPLETE));
+      pipeline.commit(prepareEnd(true, chains));
     }
   }
 
   void rollBack(boolean chains) {
-    pipeline.rollBack(prepareEnd("ROLLBACK", chains, ROLLBACK_COMPLETE));
+    pipeline.rollBack(prepareEnd(false, chains));
   }
 
   void createSavepoint(ParsedStatement statement, String name) {
@@ -143,7 +143,8 @@ final class TransactionControl {
   }
 
   /** Returns what follows the end of the transaction. */
-  private Runnable prepareEnd(String commandName, boolean chains, byte[] commandComplete) {
+  private Runnable prepareEnd(boolean isCommit, boolean chains) {
+    String commandName = isCommit ? "COMMIT" : "ROLLBACK";
     Transaction ending =
         chains ? requireBlock(commandName + " AND CHAIN") : pipeline.getTransaction();
     boolean wasReadCommitted = chains && ending.isReadCommitted(context);
@@ -153,10 +154,15 @@ final class TransactionControl {
       }
       if (chains) {
         pipeline.getTransaction().makeExplicit();
-        pipeline.getTransaction().setReadOnly(ending.isReadOnly(context));
-        pipeline.getTransaction().setReadCommitted(wasReadCommitted);
+        pipeline
+            .getTransaction()
+            .inheritReadOnly(
+                isCommit ? ending.isReadOnly(context) : ending.isReadOnlyAfterRollback(context));
+        pipeline
+            .getTransaction()
+            .inheritReadCommitted(ending.chainsAtReadCommitted(context, wasReadCommitted));
       }
-      pipeline.reply(commandComplete);
+      pipeline.reply(isCommit ? COMMIT_COMPLETE : ROLLBACK_COMPLETE);
     };
   }
 
@@ -189,12 +195,16 @@ final class TransactionControl {
     if (isReadCommitted == null) {
       return;
     }
-    if (!transaction.hasQueried()) {
+    if (!transaction.hasQueried() && !transaction.hasSavepoints()) {
       transaction.setReadCommitted(isReadCommitted);
     } else if (context.supportsReadCommitted()
         && isReadCommitted != transaction.isReadCommitted(context)) {
       throw new SqlErrorException(
-          "25001", "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+          "25001",
+          "SET TRANSACTION ISOLATION LEVEL must "
+              + (transaction.hasQueried()
+                  ? "be called before any query"
+                  : "not be called in a subtransaction"));
     }
   }
 

@@ -14,27 +14,44 @@ public final class ClusteredIndex {
   private static final int MAX_TOKENS = 100;
 
   /**
-   * A partitioned table stores no choice. Unlike DDL, CLUSTER also runs in a read-only transaction,
-   * and for a role that has only the MAINTAIN privilege. {@link #CHECK_CHOICE} lets those keep the
-   * stored choice.
+   * Selects the indexes that CLUSTER marks, and their tables {@code t}, from the names of a table
+   * and its index. For a partitioned table, these are the indexes of its leaf partitions.
+   */
+  private static final String CHOSEN_INDEXES =
+      """
+      FROM pg_catalog.pg_class t, pg_catalog.pg_index, pg_catalog.pg_class i
+      WHERE t.oid OPERATOR(pg_catalog.=) indrelid AND i.oid OPERATOR(pg_catalog.=) indexrelid
+        AND t.relkind OPERATOR(pg_catalog.<>) 'p' AND t.relpersistence OPERATOR(pg_catalog.=) 'p'
+        AND indexrelid OPERATOR(pg_catalog.=) ANY (ARRAY(
+          SELECT coalesce(relid::pg_catalog.oid, named.oid)
+          FROM pg_catalog.pg_index JOIN pg_catalog.pg_class named ON named.oid OPERATOR(pg_catalog.=) indexrelid
+            LEFT JOIN pg_catalog.pg_partition_tree(
+              CASE WHEN named.relkind OPERATOR(pg_catalog.=) 'I' THEN named.oid END) ON true
+          WHERE indrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%s) AND named.relname OPERATOR(pg_catalog.=) %s))""";
+
+  /**
+   * Unlike DDL, CLUSTER also runs in a read-only transaction, and for a role that has only the
+   * MAINTAIN privilege. {@link #CHECK_CHOICE} lets those keep the stored choice. It skips the
+   * partitions on which the role has no privilege.
    */
   private static final String MARK_INDEX =
-      "BEGIN IF %s THEN ALTER TABLE %s CLUSTER ON %s; END IF; EXCEPTION WHEN feature_not_supported"
-          + " OR read_only_sql_transaction OR insufficient_privilege THEN NULL; END";
+      """
+      DECLARE statement pg_catalog.text;
+      BEGIN FOR statement IN
+        SELECT pg_catalog.format('ALTER TABLE %%s CLUSTER ON %%I', t.oid::pg_catalog.regclass, i.relname)
+        %s AND %s AND pg_catalog.pg_has_role(t.relowner, 'USAGE')
+      LOOP EXECUTE statement; END LOOP;
+      EXCEPTION WHEN feature_not_supported OR read_only_sql_transaction OR insufficient_privilege THEN NULL; END""";
 
   /** CLUSTER does not update the row of an index that is already marked. */
   private static final String HAS_NEW_MARK =
-      "EXISTS (SELECT FROM pg_catalog.pg_index"
-          + " WHERE indisclustered AND pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0)";
+      "indisclustered AND pg_catalog.age(pg_index.xmin) OPERATOR(pg_catalog.<=) 0";
 
   /** Fails if CLUSTER would store a new choice, and {@link #MARK_INDEX} could not repeat it. */
   private static final String CHECK_CHOICE =
       """
       BEGIN IF EXISTS (
-        SELECT FROM pg_catalog.pg_class t, pg_catalog.pg_index, pg_catalog.pg_class i
-        WHERE t.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%s) AND t.relkind OPERATOR(pg_catalog.<>) 'p'
-          AND t.relpersistence OPERATOR(pg_catalog.=) 'p' AND indrelid OPERATOR(pg_catalog.=) t.oid
-          AND i.oid OPERATOR(pg_catalog.=) indexrelid AND i.relname OPERATOR(pg_catalog.=) %s AND NOT indisclustered
+        SELECT %s AND NOT indisclustered
           AND CASE WHEN pg_catalog.pg_has_role(t.relowner, 'USAGE')
               THEN pg_catalog.current_setting('transaction_read_only')::boolean
             WHEN pg_catalog.to_regrole('pg_maintain') IS NOT NULL
@@ -56,15 +73,11 @@ public final class ClusteredIndex {
    */
   public static @Nullable ParsedStatement createDdl(
       Statement statement, boolean isInSameTransaction) {
-    String text = statement.text();
-    Names names = parseNames(text);
-    return names == null
+    String chosenIndexes = formatChosenIndexes(statement);
+    return chosenIndexes == null
         ? null
         : createBlock(
-            MARK_INDEX.formatted(
-                isInSameTransaction ? HAS_NEW_MARK : "true",
-                sliceText(text, names.table()),
-                sliceText(text, names.index())));
+            MARK_INDEX.formatted(chosenIndexes, isInSameTransaction ? HAS_NEW_MARK : "true"));
   }
 
   /**
@@ -72,6 +85,11 @@ public final class ClusteredIndex {
    * an index. It refuses a choice that the log would lack.
    */
   public static @Nullable ParsedStatement createCheck(Statement statement) {
+    String chosenIndexes = formatChosenIndexes(statement);
+    return chosenIndexes == null ? null : createBlock(CHECK_CHOICE.formatted(chosenIndexes));
+  }
+
+  private static @Nullable String formatChosenIndexes(Statement statement) {
     Names names = parseNames(statement.text());
     if (names == null) {
       return null;
@@ -83,10 +101,8 @@ public final class ClusteredIndex {
             .collect(Collectors.joining("."));
     return tableName.isEmpty()
         ? null
-        : createBlock(
-            CHECK_CHOICE.formatted(
-                SqlText.quoteLiteral(tableName),
-                SqlText.quoteLiteral(names.index().get(0).value())));
+        : CHOSEN_INDEXES.formatted(
+            SqlText.quoteLiteral(tableName), SqlText.quoteLiteral(names.index().get(0).value()));
   }
 
   private static @Nullable Names parseNames(String text) {
@@ -114,9 +130,5 @@ public final class ClusteredIndex {
       quote = "$body" + tagNumber + "$";
     }
     return ParsedStatement.parse(Statement.of("DO " + quote + body + quote));
-  }
-
-  private static String sliceText(String text, List<Token> tokens) {
-    return text.substring(tokens.get(0).start(), tokens.get(tokens.size() - 1).end());
   }
 }

@@ -16,8 +16,20 @@ import java.util.Set;
  *
  * @param waits false for {@code NOWAIT}
  */
-public record FenceRequest(Set<TableReference> tables, boolean waits) {
-  public static final FenceRequest NONE = new FenceRequest(Set.of(), true);
+public record FenceRequest(Set<TableReference> tables, boolean waits, Purpose purpose) {
+  /** Decides which writers of a partition tree the statement conflicts with. */
+  public enum Purpose {
+    TRUNCATE,
+    ATTACH_PARTITION,
+    /** An {@code ALTER TABLE} in {@code SHARE UPDATE EXCLUSIVE} mode, which aborts no writer. */
+    MAINTENANCE_OPTIONS,
+    OTHER
+  }
+
+  public static final FenceRequest NONE = new FenceRequest(Set.of(), true, Purpose.OTHER);
+
+  /** Suffices for {@code COPY BINARY database.schema.table}. */
+  private static final int MAX_COPY_TOKENS = 8;
 
   private static final int MAX_BLOCK_TOKENS = 10_000;
 
@@ -50,7 +62,7 @@ public record FenceRequest(Set<TableReference> tables, boolean waits) {
       }
     }
     // The block may skip a statement with NOWAIT, or catch its error.
-    return new FenceRequest(fences.tables, true);
+    return new FenceRequest(fences.tables, true, fences.purpose);
   }
 
   private static FenceRequest parseStatement(StatementKind kind, List<Token> tokens) {
@@ -84,14 +96,44 @@ public record FenceRequest(Set<TableReference> tables, boolean waits) {
             || cursor.accept("in", "share", "update"))) {
       return NONE;
     }
+    Purpose purpose = kind == StatementKind.TRUNCATE ? Purpose.TRUNCATE : Purpose.OTHER;
+    if (new CommandCursor(tokens).accept("alter", "table") && acceptMaintenanceActions(cursor)) {
+      purpose = Purpose.MAINTENANCE_OPTIONS;
+    }
     while (kind == StatementKind.DDL && !cursor.isAtEnd()) {
       if (cursor.accept("references") || cursor.accept("partition", "of")) {
         addTable(cursor, tables);
+      } else if (cursor.accept("attach", "partition")) {
+        purpose = Purpose.ATTACH_PARTITION;
       } else {
         cursor.readToken();
       }
     }
-    return new FenceRequest(Set.copyOf(tables), !cursor.skipPast("nowait"));
+    return new FenceRequest(Set.copyOf(tables), !cursor.skipPast("nowait"), purpose);
+  }
+
+  /** Returns the table that {@code statement} fills, if it is a {@code COPY FROM}. */
+  public static List<TableReference> listCopyTargets(ParsedStatement statement) {
+    if (statement.kind() != StatementKind.COPY_IN) {
+      return List.of();
+    }
+    CommandCursor cursor =
+        new CommandCursor(SqlLexer.tokenize(statement.statement().text(), MAX_COPY_TOKENS));
+    cursor.accept("copy");
+    cursor.accept("binary");
+    Set<TableReference> tables = new HashSet<>();
+    addTable(cursor, tables);
+    return List.copyOf(tables);
+  }
+
+  /** Whether {@code statement} is a {@code LOCK TABLE} in the mode that excludes readers. */
+  public static boolean isAccessExclusiveLock(ParsedStatement statement) {
+    if (statement.kind() != StatementKind.LOCK) {
+      return false;
+    }
+    CommandCursor cursor =
+        new CommandCursor(SqlLexer.tokenize(statement.statement().text(), MAX_BLOCK_TOKENS));
+    return !cursor.skipPast("in") || cursor.accept("access", "exclusive");
   }
 
   /** Returns a request for the tables of both. */
@@ -101,7 +143,33 @@ public record FenceRequest(Set<TableReference> tables, boolean waits) {
     }
     Set<TableReference> union = new HashSet<>(tables);
     union.addAll(other.tables);
-    return new FenceRequest(union, waits && other.waits);
+    return new FenceRequest(
+        union,
+        waits && other.waits,
+        tables.isEmpty() || purpose == other.purpose ? other.purpose : Purpose.OTHER);
+  }
+
+  /** Returns false at the first action of an {@code ALTER TABLE} that can stop writers. */
+  private static boolean acceptMaintenanceActions(CommandCursor cursor) {
+    do {
+      if (cursor.accept("alter")) {
+        cursor.accept("column");
+        cursor.acceptToken();
+      }
+      boolean setsOptions =
+          cursor.isAt("set", "(")
+              || cursor.isAt("reset", "(")
+              || cursor.isAt("set", "statistics")
+              || cursor.isAt("cluster", "on")
+              || cursor.isAt("set", "without", "cluster");
+      // user_catalog_table needs ACCESS EXCLUSIVE.
+      if (!setsOptions
+          || cursor.readUntil(",").stream()
+              .anyMatch(token -> token.value().equals("user_catalog_table"))) {
+        return false;
+      }
+    } while (cursor.accept(","));
+    return true;
   }
 
   private static void addTable(CommandCursor cursor, Set<TableReference> tables) {

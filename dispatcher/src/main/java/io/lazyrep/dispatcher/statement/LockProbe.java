@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.statement;
 
+import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
@@ -11,17 +12,23 @@ import java.util.stream.Stream;
 
 /**
  * Reduces a statement to its names, from which a replica tells whether it can reach {@code NOWAIT}
- * or {@code SKIP LOCKED}. A probe is only analyzed, and that needs no backend and no table lock.
+ * or {@code SKIP LOCKED}, or names a function or view with a locking clause. A probe is only
+ * analyzed, and that needs no backend and no table lock.
  */
 public final class LockProbe {
   private static final int MAX_NAME_COUNT = 5_000;
 
   private LockProbe() {}
 
-  public static Statement createProbe(ParsedStatement statement) {
+  /** {@code preparedText} is the result of {@link #findPreparedText} for {@code statement}. */
+  public static Statement createProbe(ParsedStatement statement, String preparedText) {
     boolean hasCode = statement.kind() == StatementKind.PROCEDURAL && isBlock(statement);
+    // The replica would take the keyword EXECUTE for dynamic SQL.
     String text =
-        streamTokens(statement.statement().text())
+        Stream.concat(
+                streamTokens(statement.statement().text())
+                    .skip(statement.kind() == StatementKind.EXECUTE ? 2 : 0),
+                streamTokens(preparedText))
             .flatMap(
                 token ->
                     hasCode && token.type() == Token.Type.STRING
@@ -34,6 +41,34 @@ public final class LockProbe {
             .map(name -> '"' + name.replace("\"", "\"\"") + '"')
             .collect(Collectors.joining(" ", "CALL ", ""));
     return new Statement(text, List.of());
+  }
+
+  /**
+   * Returns the {@code PREPARE} that {@code statement} executes, or an empty text.
+   *
+   * @param earlierStatements those before it in its batch, which {@code state} does not reflect
+   */
+  public static String findPreparedText(
+      ParsedStatement statement, List<ParsedStatement> earlierStatements, SessionState state) {
+    if (statement.kind() != StatementKind.EXECUTE) {
+      return "";
+    }
+    String name = readPreparedName(statement);
+    for (int index = earlierStatements.size() - 1; index >= 0; index--) {
+      ParsedStatement earlier = earlierStatements.get(index);
+      if (earlier.kind() == StatementKind.PREPARE && readPreparedName(earlier).equals(name)) {
+        return earlier.statement().text();
+      }
+    }
+    return state.variables().getOrDefault(SessionState.PREPARED_TEXT_PREFIX + name, "");
+  }
+
+  private static String readPreparedName(ParsedStatement statement) {
+    return streamTokens(statement.statement().text())
+        .skip(1)
+        .findFirst()
+        .map(Token::value)
+        .orElse("");
   }
 
   private static boolean isBlock(ParsedStatement statement) {

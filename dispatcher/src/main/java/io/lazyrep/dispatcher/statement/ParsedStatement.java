@@ -179,6 +179,15 @@ public record ParsedStatement(
         return true;
       }
     }
+    return hasUserDefinedParameter(statement);
+  }
+
+  /** Whether the client has declared a parameter with the object id of a user-defined type. */
+  public boolean hasUserDefinedParameter() {
+    return hasUserDefinedParameter(statement);
+  }
+
+  private static boolean hasUserDefinedParameter(Statement statement) {
     for (int typeId : statement.parameterTypes()) {
       if (Integer.compareUnsigned(typeId, FIRST_USER_OBJECT_ID) >= 0) {
         return true;

@@ -38,7 +38,7 @@ public enum RowLocking {
   }
 
   /** Reads {@code text} in constant memory. */
-  private static RowLocking scanText(String text) {
+  public static RowLocking scanText(String text) {
     return scanTokens(LockProbe.streamTokens(text).iterator());
   }
 

@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TreeMember;
+import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.dispatcher.lock.LockMode;
 import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that one Run sends to a replica. */
@@ -225,6 +227,17 @@ public final class Batch {
                         || statement.fences().tables().isEmpty());
   }
 
+  int hashShapes() {
+    return statements.stream().map(ParsedStatement::shape).toList().hashCode();
+  }
+
+  /** Returns {@code tables}, which it fences, and their {@link ReadLocks} if it can take those. */
+  List<String> addReadLocks(List<String> tables) {
+    return onlyFencesForLocks() && statements.stream().anyMatch(FenceRequest::isAccessExclusiveLock)
+        ? tables.stream().flatMap(table -> Stream.of(table, ReadLocks.getName(table))).toList()
+        : tables;
+  }
+
   /**
    * Returns its locks for the trees of {@code members}, which it fences, in lock order. Only
    * truncations of partitions can commit beside each other.
@@ -233,12 +246,7 @@ public final class Batch {
     if (onlyFencesForLocks()) {
       return List.of();
     }
-    boolean onlyTruncates =
-        statements.stream()
-            .allMatch(
-                statement ->
-                    statement.kind() == StatementKind.TRUNCATE
-                        || statement.fences().tables().isEmpty());
+    boolean onlyTruncates = fences.purpose() == FenceRequest.Purpose.TRUNCATE;
     Map<String, Boolean> isSharedByRoot = new TreeMap<>();
     for (TreeMember member : members) {
       isSharedByRoot.merge(

@@ -106,6 +106,7 @@ public final class BatchExecution
             && !(isFirstBatch
                 && finish
                 && !transaction.isExplicit()
+                && session.canChangeReplica()
                 && ReadCommitted.canRunOptimistically(cluster, session, batch));
     arrivalNanos = cluster.getNanoTime();
     previousSubmissionNumber = session.getCommits().getLastNumber();
@@ -367,6 +368,10 @@ public final class BatchExecution
       loseSession(pinned.getId() + ", which holds its temporary tables or cursors, has failed");
       return;
     }
+    if (transaction.home.needsHome()) {
+      // It can wait for LOCK TABLE there, and snapshot isolation takes its snapshot before that.
+      transaction.leaveOptimisticLevel(session);
+    }
     Freshness freshness =
         new Freshness(cluster, session, finish || transaction.runsAtReadCommitted());
     recordStatements(freshness);
@@ -377,6 +382,9 @@ public final class BatchExecution
               : List.of(Homing.ALL_TABLES);
       long version = cluster.versions().getCommittedVersion();
       tables.forEach(table -> transaction.detachedReadVersions.putIfAbsent(table, version));
+    } else if (!finish && transaction.runsAtReadCommitted()) {
+      // DDL in a later batch conflicts with the schema changes that the first batch has not seen.
+      preconditions.raiseMinimumVersion(cluster.versions().getSchemaVersion());
     }
     // Contended transactions would often have to move, and their moves would fail.
     freshness.planSnapshot(

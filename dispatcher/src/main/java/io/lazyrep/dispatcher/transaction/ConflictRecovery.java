@@ -3,10 +3,12 @@ package io.lazyrep.dispatcher.transaction;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.RetryFences;
 import io.lazyrep.dispatcher.routing.Attempt;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,8 +116,17 @@ final class ConflictRecovery {
     table = abort.table();
     rowKey = abort.key();
     error = ClusterErrors.describeAbort(abort);
+    boolean hasMissedHolder = isConflict && isDetachedReadLock(writeset);
+    if (hasMissedHolder) {
+      session.suspendDetachedReads(cluster.getNanoTime());
+    }
+    if (writeset != null && ReadLocks.findTable(table) != null) {
+      // The client also retries after a replay that differs.
+      recordRetryFences(writeset);
+    }
     return tryRecovery(
         transaction.getRevealedId() == null
+            && !hasMissedHolder
             && !hasLockAfterDetachedRead(writeset)
             && (!transaction.hasStarted()
                 || ((isConflict || transaction.runsAtReadCommitted())
@@ -123,10 +134,36 @@ final class ConflictRecovery {
         writeset);
   }
 
+  private void recordRetryFences(Writeset lostWriteset) {
+    if (transaction.runsAtReadCommitted() || !hasExclusiveAccess(lostWriteset)) {
+      return;
+    }
+    List<String> tables =
+        lostWriteset.tables().stream()
+            .filter(access -> access.mode() == TableAccess.Mode.EXCLUSIVE)
+            .map(TableAccess::table)
+            .toList();
+    Batch firstBatch = transaction.history.listBatches().stream().findFirst().orElse(batch);
+    for (RetryFences retryFences : preconditions.listRetryFences(firstBatch)) {
+      retryFences.recordFailure(tables, firstBatch.hashShapes(), cluster.getNanoTime());
+    }
+  }
+
   /** Whether the conflict can concern a detached read, which a replay would not repeat. */
   private boolean hasLockAfterDetachedRead(@Nullable Writeset writeset) {
+    return transaction.detachedReadVersions.containsKey(table) && hasExclusiveAccess(writeset);
+  }
+
+  /** Whether it has lost to a {@code LOCK TABLE} that a detached read has not waited for. */
+  private boolean isDetachedReadLock(@Nullable Writeset writeset) {
+    String readTable = ReadLocks.findTable(table);
+    return readTable != null
+        && transaction.detachedReadVersions.containsKey(readTable)
+        && !hasExclusiveAccess(writeset);
+  }
+
+  private boolean hasExclusiveAccess(@Nullable Writeset writeset) {
     return writeset != null
-        && transaction.detachedReadVersions.containsKey(table)
         && writeset.tables().stream()
             .anyMatch(
                 access ->
@@ -168,6 +205,9 @@ final class ConflictRecovery {
     transaction.leaveOptimisticLevel(session);
     if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
       preconditions.addFences(listWrittenTables(lostWriteset));
+      if (ReadLocks.findTable(table) != null) {
+        preconditions.addFences(List.of(table));
+      }
     }
     preconditions.renewStartDeadline();
     transaction.needsReplay = transaction.hasStarted();

@@ -37,17 +37,16 @@ public final class HolderRollback {
     timer =
         cluster
             .scheduler()
-            .schedule(Duration.ofNanos(cluster.timeouts().startNanos()), this::sendRollBack);
-    barrier = cluster.barriers().await(this::sendRollBack);
+            .schedule(Duration.ofNanos(cluster.timeouts().startNanos()), () -> sendRollBack(0));
+    barrier =
+        cluster.barriers().await(() -> sendRollBack(cluster.versions().getCommittedVersion()));
   }
 
-  private void sendRollBack() {
+  /** If {@code version} is 0, the replica requests a barrier itself. */
+  private void sendRollBack(long version) {
     timer.cancel();
     barrier.cancel();
     holder.setSubmitted(false);
-    holder.rollBack(
-        cluster.versions().getCommittedVersion(),
-        Duration.ofNanos(cluster.timeouts().replicaNanos()),
-        callback);
+    holder.rollBack(version, Duration.ofNanos(cluster.timeouts().replicaNanos()), callback);
   }
 }

@@ -11,6 +11,7 @@ import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.LockProbe;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.RowLocking;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.sql.StatementKind;
 import java.util.HashSet;
@@ -50,6 +51,9 @@ public final class HomeRouting {
 
   private boolean needsHome;
   private boolean isPredicted;
+
+  /** Whether only {@link #justifiesMove} has kept it away from a predicted home. */
+  private boolean hasDeferredMove;
 
   /** Whether the batch of the last {@link #plan} locks rows. */
   private boolean locksRows;
@@ -125,14 +129,14 @@ public final class HomeRouting {
       boolean canAwaitAnalysis,
       boolean canAwaitProbe) {
     locksRows = batch.locksRows();
-    if (!locksRows && cluster.homes().isEnabled()) {
+    if (cluster.homes().isEnabled()) {
       boolean isAnalyzed = findIndirectLocks(cluster, session, batch);
       if (!transaction.isReadOnly(session)
           && session.getSetting(TrackedSetting.REPLICA).isEmpty()
           // The analysis could wait for the transaction's own table locks.
           && !session.getLocks().hasFences()
           && ((!isAnalyzed && canAwaitAnalysis)
-              || (!probeLocks(cluster, session, batch) && canAwaitProbe))) {
+              || (!probeLocks(cluster, session, transaction, batch) && canAwaitProbe))) {
         return Requirement.ANALYSIS;
       }
     }
@@ -150,7 +154,9 @@ public final class HomeRouting {
       addClaim(homes, ALL_TABLES);
     }
     Freshness freshness = new Freshness(cluster, session, true);
-    for (ParsedStatement statement : batch.getStatements()) {
+    int resolvedCount = countResolvedStatements(freshness, transaction, batch);
+    for (int index = 0; index < batch.getStatementCount(); index++) {
+      ParsedStatement statement = batch.getStatements().get(index);
       if (!mayWriteRows(statement)) {
         continue;
       }
@@ -161,12 +167,22 @@ public final class HomeRouting {
         continue;
       }
       List<String> knownTables = analysis == null ? null : analysis.tables();
-      List<String> tables = Objects.requireNonNullElse(knownTables, ALL_TABLES);
+      List<String> analyzedTables = Objects.requireNonNullElse(knownTables, ALL_TABLES);
+      List<String> tables = index < resolvedCount ? analyzedTables : ALL_TABLES;
+      // The analysis fails on a replica that has another id for the type of a parameter.
+      boolean keepsReplica =
+          finish
+              && knownTables == null
+              && statement.kind() == StatementKind.QUERY
+              && statement.usesObjectIds();
       if (statement.locksRows()
           || (analysis != null && analysis.locksRows())
-          || isReadCommitted
-          || (transaction.contention.isContended() && homes.hasCapacityFor(tables))) {
+          || (isReadCommitted && !keepsReplica)) {
         addClaim(homes, tables);
+      } else if (!keepsReplica
+          && transaction.contention.isContended()
+          && homes.hasCapacityFor(analyzedTables)) {
+        addClaim(homes, analyzedTables);
       } else if (knownTables != null || statement.kind() != StatementKind.QUERY) {
         // Most queries with unknown tables only read. The certifier sends the others home.
         needsHome |= homes.getHoming().includesAny(tables);
@@ -220,9 +236,31 @@ public final class HomeRouting {
     if (open.hasEnded() || !batch.needsSnapshot() || batch.continuesCopy()) {
       return false;
     }
-    return open.isReadCommitted() != transaction.runsAtReadCommitted()
-        || (isAwayFromHome(cluster, session, open)
-            && (locksRows || (canReplay && !transaction.history.hasVolatileResult())));
+    if (open.isReadCommitted() != transaction.runsAtReadCommitted()) {
+      return true;
+    }
+    if (!isAwayFromHome(cluster, session, open)) {
+      return false;
+    }
+    boolean canMove = canReplay && !transaction.history.hasVolatileResult();
+    if (locksRows || (canMove && justifiesMove(transaction, batch))) {
+      return true;
+    }
+    if (hasDeferredMove && needsHome) {
+      // Its write will not wait for the locks at home.
+      recordFailedMove(session);
+    }
+    hasDeferredMove |= canMove;
+    return false;
+  }
+
+  /** A move can change the snapshot or fail, so a prediction alone never moves a reader. */
+  private boolean justifiesMove(Transaction transaction, Batch batch) {
+    return needsHome
+        || transaction.history.isBeforeSnapshot()
+        || batch.getStatements().stream()
+            .anyMatch(
+                statement -> statement.kind() != StatementKind.QUERY && mayWriteRows(statement));
   }
 
   /** Follows the end of the transaction. Idempotent. */
@@ -259,34 +297,65 @@ public final class HomeRouting {
   }
 
   /**
-   * Claims all tables if a statement without an analysis can reach {@code NOWAIT} or {@code SKIP
-   * LOCKED}. Returns false if that is not known yet.
+   * Claims all tables if a statement locks rows, and no analysis is proven to describe it. Returns
+   * false if that is not known yet.
    */
-  private boolean probeLocks(ClusterAccess cluster, SessionContext session, Batch batch) {
+  private boolean probeLocks(
+      ClusterAccess cluster, SessionContext session, Transaction transaction, Batch batch) {
     if (!session.canChangeReplica()) {
       return true;
     }
     Freshness freshness = new Freshness(cluster, session, true);
+    List<ParsedStatement> statements = batch.getStatements();
+    int resolvedCount = countResolvedStatements(freshness, transaction, batch);
     boolean isKnown = true;
-    for (ParsedStatement statement : batch.getStatements()) {
-      if (mayLockRows(statement)
-          && (statement.shape() == null || freshness.findAnalysis(statement) == null)) {
-        probes = probes == null ? new IdentityHashMap<>() : probes;
-        Analysis analysis =
-            freshness.findProbeAnalysis(probes.computeIfAbsent(statement, LockProbe::createProbe));
-        isKnown &= analysis != null;
-        if (analysis != null && analysis.locksRows()) {
-          locksRows = true;
-          addClaim(cluster.homes(), ALL_TABLES);
-        }
+    for (int index = 0; index < statements.size(); index++) {
+      ParsedStatement statement = statements.get(index);
+      if (!mayLockRows(statement)
+          || statement.locksRows()
+          || (index < resolvedCount && mayWriteRows(statement))) {
+        continue;
+      }
+      String preparedText =
+          LockProbe.findPreparedText(statement, statements.subList(0, index), session.getState());
+      probes = probes == null ? new IdentityHashMap<>() : probes;
+      Analysis analysis =
+          RowLocking.scanText(preparedText) != RowLocking.NONE
+              ? Analysis.UNKNOWN_LOCKING
+              : freshness.findProbeAnalysis(
+                  probes.computeIfAbsent(
+                      statement, key -> LockProbe.createProbe(key, preparedText)));
+      isKnown &= analysis != null;
+      if (analysis != null && analysis.locksRows()) {
+        locksRows = true;
+        addClaim(cluster.homes(), ALL_TABLES);
       }
     }
     return isKnown;
   }
 
+  /**
+   * Counts the leading statements of {@code batch} whose tables are known in the transaction's
+   * present state. An analysis without tables proves nothing, because it may have failed.
+   */
+  private static int countResolvedStatements(
+      Freshness freshness, Transaction transaction, Batch batch) {
+    if (transaction.statementFreshness.mayHaveChangedResolution()) {
+      return 0;
+    }
+    int resolvedCount = 0;
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (StatementFreshness.mayChangeResolution(freshness, statement)) {
+        break;
+      }
+      resolvedCount++;
+    }
+    return resolvedCount;
+  }
+
   private static boolean mayLockRows(ParsedStatement statement) {
     return switch (statement.kind()) {
-      case DECLARE, COPY_OUT -> !statement.usesObjectIds();
+      case DECLARE, COPY_OUT, QUERY -> statement.takesSnapshot();
       default -> mayWriteRows(statement);
     };
   }
@@ -299,9 +368,9 @@ public final class HomeRouting {
   }
 
   /**
-   * A move can fail, so a transaction that may need the home goes there before its first statement
-   * that is no deterministic read. It starts there if most of its kind need the home, or if that is
-   * almost idle.
+   * A move can fail, so a transaction that may need the home goes there before its first write. It
+   * starts there if its first statement is no deterministic read, if most of its kind need the
+   * home, or if that is almost idle.
    */
   private void predict(
       HomeTracker homes,
@@ -337,7 +406,9 @@ public final class HomeRouting {
       case DML, COPY_IN, PROCEDURAL, EXECUTE -> true;
       // A query of the catalog stays on the replica whose object ids the client knows.
       case QUERY ->
-          statement.locksRows() || (statement.takesSnapshot() && !statement.usesObjectIds());
+          statement.locksRows()
+              || (statement.takesSnapshot()
+                  && (!statement.usesObjectIds() || statement.hasUserDefinedParameter()));
       default -> statement.locksRows();
     };
   }

@@ -1,15 +1,21 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TimeoutSettings;
+import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.RetryFences;
+import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.lock.LockMode;
 import io.lazyrep.dispatcher.lock.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ExecutionState.Phase;
@@ -51,6 +57,12 @@ final class Preconditions {
   private Set<String> fences = Set.of();
 
   private List<LockMode> treeLocks = List.of();
+
+  /** Whether the batch is an autocommit {@code COPY FROM}, whose table it resolves. */
+  private final boolean isCopy;
+
+  /** The roots of the trees for which {@link #acquireCopyLock} is still due, in lock order. */
+  private List<String> copyRootNames = List.of();
 
   /** Those that the open attempt had before the batch, which a function can have changed. */
   private Map<String, String> attemptSettings = Map.of();
@@ -94,9 +106,25 @@ final class Preconditions {
     unresolvedTables =
         transaction.fenceReferences.addBatch(
             batch.getStatements(), !locksTablesAtHome && !batch.getFences().tables().isEmpty());
+    ParsedStatement statement = batch.findOnlyExecution();
+    List<TableReference> copyTargets =
+        statement == null || transaction.hasStarted() || transaction.isExplicit()
+            ? List.of()
+            : FenceRequest.listCopyTargets(statement);
+    isCopy = !copyTargets.isEmpty();
+    if (isCopy) {
+      unresolvedTables = copyTargets;
+    }
     if (transaction.hasStarted() && SnapshotRenewal.isApplicable(transaction, batch)) {
       // An idle transaction has lost its fences, which a replay needs again.
       fences = transaction.history.listFencedTables();
+    } else if (!transaction.hasStarted()
+        && !finish
+        && !transaction.isReadCommitted(session)
+        && !transaction.isReadOnly(session)) {
+      for (RetryFences retryFences : listRetryFences(batch)) {
+        addFences(retryFences.takeTables(batch.hashShapes(), cluster.getNanoTime()));
+      }
     }
     this.arrivalNanos = arrivalNanos;
     session.updateTransactionTimer(arrivalNanos);
@@ -139,8 +167,10 @@ final class Preconditions {
           cluster.barriers().await(guard.wrapCallback(this::resolveTables)),
           cluster.timeouts().startNanos(),
           ClusterErrors.NO_QUORUM);
+    } else if (!copyRootNames.isEmpty()) {
+      acquireCopyLock(copyRootNames.get(0));
     } else if (treeLock.isPresent()) {
-      acquireTreeLock(treeLock.get());
+      acquireTreeLock(treeLock.get(), this::await);
     } else if (table.isPresent()) {
       acquireFence(table.get());
     } else if (transaction.hasStarted()
@@ -283,6 +313,17 @@ final class Preconditions {
     fences.addAll(tables);
   }
 
+  /** A client retries in the same session, or with the same {@code firstBatch} in another. */
+  List<RetryFences> listRetryFences(Batch firstBatch) {
+    ShapeProfile profile =
+        firstBatch.getStatements().isEmpty()
+            ? null
+            : new Freshness(cluster, session, false).findProfile(firstBatch.getStatements().get(0));
+    return profile == null
+        ? List.of(session.getRetryFences())
+        : List.of(session.getRetryFences(), profile.getRetryFences());
+  }
+
   /** The version that a replica must have applied, whatever the tables of the batch. */
   long getMinimumVersion() {
     return minimumVersion;
@@ -397,9 +438,24 @@ final class Preconditions {
 
   private void onTablesResolved(ReplicaResponse.TablesResolved reply) {
     unresolvedTables = List.of();
-    batch.fencedTables = reply.tables();
-    addFences(reply.tables());
-    treeLocks = batch.listTreeLocks(reply.treeMembers());
+    if (!isCopy) {
+      batch.fencedTables = batch.addReadLocks(reply.tables());
+      // The readers that the lock waits for must be able to commit. The next batch fences the rest.
+      boolean defersReadLocks =
+          !finish
+              && !transaction.runsAtReadCommitted()
+              && !batch.takesSnapshot()
+              && transaction.history.isBeforeSnapshot();
+      addFences(defersReadLocks ? reply.tables() : batch.fencedTables);
+      treeLocks = batch.listTreeLocks(reply.treeMembers());
+    }
+    copyRootNames =
+        reply.treeMembers().stream()
+            .map(TreeMember::rootName)
+            .filter(this::needsCopyLock)
+            .distinct()
+            .sorted()
+            .toList();
     if (batch.getStatements().stream()
         .noneMatch(statement -> statement.kind() == StatementKind.SET)) {
       attemptSettings = reply.settings();
@@ -423,12 +479,46 @@ final class Preconditions {
         : WaitLimit.ofNoWait(arrivalNanos);
   }
 
-  private void acquireTreeLock(LockMode lock) {
+  /** A started transaction can hold a row lock that a {@code COPY} waits for, so it needs none. */
+  private boolean needsCopyLock(String rootName) {
+    return isCopy
+        || (!transaction.hasStarted()
+            && batch.getFences().purpose() != FenceRequest.Purpose.ATTACH_PARTITION
+            && batch.getFences().purpose() != FenceRequest.Purpose.MAINTENANCE_OPTIONS
+            && treeLocks.contains(new LockMode(new LockName.TableTree(rootName), false)));
+  }
+
+  /**
+   * Makes DDL on a tree wait for the {@code COPY} statements that it would abort, which share this
+   * lock. Locks have no queue, so the DDL first stops further ones with the admission lock.
+   */
+  private void acquireCopyLock(String rootName) {
+    int fenceCount = session.getLocks().getFenceCount();
+    copyRootNames = copyRootNames.subList(1, copyRootNames.size());
+    LockMode copyLock = new LockMode(new LockName.TableTree("copy into " + rootName), isCopy);
+    acquireTreeLock(
+        new LockMode(new LockName.TableTree("admission to " + rootName), isCopy),
+        () -> {
+          if (isCopy) {
+            session.getLocks().releaseFencesAfter(fenceCount, () -> {});
+          }
+          acquireTreeLock(copyLock, this::await);
+        });
+  }
+
+  private void acquireTreeLock(LockMode lock, Runnable next) {
     machine.transitionTo(Phase.AWAITING_FENCE);
     pending =
         session
             .getLocks()
-            .acquireFence(lock, createFenceLimit(), version -> await(), errorCallback);
+            .acquireFence(
+                lock,
+                createFenceLimit(),
+                version -> {
+                  renewStartDeadline();
+                  next.run();
+                },
+                errorCallback);
   }
 
   private void acquireFence(String table) {

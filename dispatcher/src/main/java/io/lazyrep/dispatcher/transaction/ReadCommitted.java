@@ -25,6 +25,7 @@ public final class ReadCommitted {
         || !transaction.isExplicit()
         || !transaction.isReadCommitted(session)
         || session.hasUnrepeatableState()
+        || !session.canDetachReads(cluster.getNanoTime())
         || statement.usesObjectIds()
         || batch.hasRelativeTime()
         || !completesPortals(batch)) {

@@ -10,6 +10,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.RetryFences;
 import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.DurationHistory;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a client session that outlives its transactions. */
 public final class SessionContext {
+  private static final long DETACHED_READ_SUSPENSION_NANOS = 60_000_000_000L;
+
   /** The settings that can change which tables a statement touches. */
   private static final List<String> RESOLUTION_SETTINGS =
       List.of("search_path", "role", "session_authorization", "row_security", "client_encoding");
@@ -52,6 +55,8 @@ public final class SessionContext {
   private String lastReplicaId = "";
   private boolean usesObjectIds;
   private boolean prefersHome;
+  private final RetryFences retryFences = new RetryFences();
+  private OptionalLong detachedReadLossNanos = OptionalLong.empty();
   private boolean hasQueried;
   private long lastUpdateNanos;
   private long stateBytes;
@@ -90,6 +95,12 @@ public final class SessionContext {
 
   public SessionLocks getLocks() {
     return locks;
+  }
+
+  /** Releases the transaction-level advisory locks since the last savepoint, which must exist. */
+  public void releaseSavepointLocks(Transaction transaction, Runnable callback) {
+    locks.releaseTransactionLocks(
+        Objects.requireNonNull(transaction.findLastSavepoint()).lockCount(), callback);
   }
 
   public ReportedParameters getParameters() {
@@ -288,6 +299,20 @@ public final class SessionContext {
     boolean preferred = prefersHome;
     prefersHome = false;
     return preferred;
+  }
+
+  /** Makes the leading reads of its next transactions take locks, so that a retry can commit. */
+  void suspendDetachedReads(long nowNanos) {
+    detachedReadLossNanos = OptionalLong.of(nowNanos);
+  }
+
+  boolean canDetachReads(long nowNanos) {
+    return detachedReadLossNanos.isEmpty()
+        || nowNanos - detachedReadLossNanos.getAsLong() > DETACHED_READ_SUSPENSION_NANOS;
+  }
+
+  RetryFences getRetryFences() {
+    return retryFences;
   }
 
   /** Whether the engine has READ COMMITTED. */

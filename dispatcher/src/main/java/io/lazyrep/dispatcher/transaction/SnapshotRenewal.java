@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HedgedExecution;
@@ -97,7 +98,12 @@ final class SnapshotRenewal implements Attempt.Listener {
     Set<String> earlierTables = history.listFencedTables();
     boolean hasChangedTable = false;
     for (Map.Entry<String, Long> fence : preconditions.getFencedVersions().entrySet()) {
-      if (fence.getValue() > snapshotVersion && earlierTables.contains(fence.getKey())) {
+      // A reader that has committed before the first query is visible after the renewal.
+      boolean isRenewable =
+          history.isBeforeSnapshot() && ReadLocks.findTable(fence.getKey()) != null;
+      if (fence.getValue() > snapshotVersion
+          && earlierTables.contains(fence.getKey())
+          && !isRenewable) {
         abortCallback.accept(ClusterErrors.createLostTableLock(fence.getKey()));
         return;
       }

@@ -77,6 +77,7 @@ final class Speculation implements Attempt.Listener {
         || transaction.contention.isContended()
         || transaction.runsAtReadCommitted()
         || batch.locksRows()
+        || session.getLocks().hasFences()
         || transaction.contention.getMode() != TransactionStart.Mode.NORMAL
         || !batch.getFences().tables().isEmpty()) {
       return null;

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.transaction;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.sql.StatementKind;
 
 /**
  * Decides whether a later batch of one transaction at READ COMMITTED needs only the tables of its
@@ -11,6 +12,7 @@ import io.lazyrep.dispatcher.statement.ParsedStatement;
 final class StatementFreshness {
   private long firstSchemaVersion = Long.MAX_VALUE;
   private boolean hasUnknownTables;
+  private boolean mayHaveChangedResolution;
   private boolean hasWrite;
   private boolean isLastBatchPlainRead;
 
@@ -21,6 +23,8 @@ final class StatementFreshness {
     hasUnknownTables |= schemaVersion > firstSchemaVersion;
     isLastBatchPlainRead = !batch.resumesPortal();
     for (ParsedStatement statement : batch.getStatements()) {
+      mayHaveChangedResolution =
+          mayHaveChangedResolution || mayChangeResolution(freshness, statement);
       if (!statement.touchesNoTable()) {
         Analysis analysis = isReadCommitted ? freshness.findAnalysis(statement) : null;
         hasUnknownTables |= analysis == null || analysis.tables() == null;
@@ -28,6 +32,20 @@ final class StatementFreshness {
       }
     }
     hasWrite |= !isLastBatchPlainRead;
+  }
+
+  /** Whether the analyses, which assume the committed state, may resolve later names wrongly. */
+  boolean mayHaveChangedResolution() {
+    return mayHaveChangedResolution;
+  }
+
+  /** False only if {@code statement} keeps the search path, the role and all definitions. */
+  static boolean mayChangeResolution(Freshness freshness, ParsedStatement statement) {
+    if (statement.kind() != StatementKind.SET && !statement.takesSnapshot()) {
+      return false;
+    }
+    Analysis analysis = freshness.findAnalysis(statement);
+    return analysis == null || analysis.tables() == null;
   }
 
   /** Whether the last batch waits for all tables. {@code finish} tells that it commits. */

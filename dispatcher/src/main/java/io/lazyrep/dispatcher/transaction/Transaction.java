@@ -40,7 +40,9 @@ public final class Transaction {
   private boolean isExplicit;
   private @Nullable ReadAddresses readAddresses;
   private @Nullable Boolean isReadOnly;
+  private @Nullable Boolean inheritedReadOnly;
   private @Nullable Boolean isReadCommitted;
+  private @Nullable Boolean inheritedReadCommitted;
   private boolean hasExternalResult;
   private boolean isDetachedRead;
   private DispatcherMetrics.@Nullable TransactionOutcome failure;
@@ -133,7 +135,31 @@ public final class Transaction {
     }
     return (hasStarted() && firstStart != null)
         ? firstStart.isReadOnly()
-        : session.getParameters().get("default_transaction_read_only").equals("on");
+        : isReadOnlyByDefault(session);
+  }
+
+  /** Sets the access mode with which {@code AND CHAIN} starts it. */
+  public void inheritReadOnly(boolean readOnly) {
+    isReadOnly = readOnly;
+    inheritedReadOnly = readOnly;
+  }
+
+  /**
+   * The access mode for {@code ROLLBACK AND CHAIN}. PostgreSQL first undoes the changes since the
+   * oldest savepoint. An error outside a savepoint undoes all of them, even that of {@code BEGIN}.
+   */
+  public boolean isReadOnlyAfterRollback(SessionContext session) {
+    if (!savepoints.isEmpty()) {
+      return savepoints.get(0).isReadOnly();
+    }
+    if (!isFailed()) {
+      return isReadOnly(session);
+    }
+    return inheritedReadOnly == null ? isReadOnlyByDefault(session) : inheritedReadOnly;
+  }
+
+  private static boolean isReadOnlyByDefault(SessionContext session) {
+    return session.getParameters().get("default_transaction_read_only").equals("on");
   }
 
   /**
@@ -166,6 +192,25 @@ public final class Transaction {
   public boolean isReadCommitted(SessionContext session) {
     return session.supportsReadCommitted()
         && (isReadCommitted == null ? session.isReadCommittedByDefault() : isReadCommitted);
+  }
+
+  /** Sets the isolation level with which {@code AND CHAIN} starts it. */
+  public void inheritReadCommitted(boolean readCommitted) {
+    isReadCommitted = readCommitted;
+    inheritedReadCommitted = readCommitted;
+  }
+
+  /**
+   * The isolation level for {@code AND CHAIN}, where {@code wasReadCommitted} is that before its
+   * end. In PostgreSQL, an error outside a savepoint undoes even the level of {@code BEGIN}.
+   */
+  public boolean chainsAtReadCommitted(SessionContext session, boolean wasReadCommitted) {
+    if (!isFailed() || !savepoints.isEmpty()) {
+      return wasReadCommitted;
+    }
+    return inheritedReadCommitted == null
+        ? session.isReadCommittedByDefault()
+        : inheritedReadCommitted;
   }
 
   public boolean runsAtReadCommitted() {
@@ -316,6 +361,10 @@ public final class Transaction {
   public void addSavepoint(Savepoint savepoint) {
     savepoints.add(savepoint);
     savepointBytes += estimateBytes(savepoint);
+  }
+
+  public boolean hasSavepoints() {
+    return !savepoints.isEmpty();
   }
 
   /** The estimated memory of its savepoints. */

@@ -193,6 +193,9 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Cancellable submit(Command command, Consumer<CommandResult> callback) {
+    if (command instanceof Command.ReadCounters) {
+      return answer(() -> new CommandResult.Counters(Map.of()), callback);
+    }
     Command.ClaimHome claim = (Command.ClaimHome) command;
     return answer(
         () -> {

@@ -43,6 +43,31 @@ class HomeReplicaTest {
     assertThat(cluster.countRequests(ReplicaRequest.Settle.class)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "BEGIN|SET LOCAL search_path = tenant|SELECT seats FOR UPDATE, true",
+    "BEGIN; SET LOCAL ROLE tenant; SELECT seats FOR UPDATE, true",
+    "BEGIN|SELECT function|SELECT seats FOR UPDATE, true",
+    BEGIN_READ_COMMITTED + "|SET search_path = tenant|UPDATE seats, true",
+    "BEGIN|SET LOCAL work_mem = 100|UPDATE fans|SELECT seats FOR UPDATE, false",
+    "BEGIN|SET LOCAL search_path = tenant|SELECT seats|UPDATE seats, false"
+  })
+  void aLockClaimsAllTablesAfterAPossibleChangeOfNameResolution(String script, boolean expected) {
+    for (String message : script.split("\\|", -1)) {
+      assertThat(client.query(message)).endsWith("Z:T");
+    }
+    assertThat(cluster.certifier.homing.includesAny(List.of("tenant.seats"))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"locker, true", "reader, false"})
+  void anExecuteClaimsTablesOnlyIfItsPreparedStatementLocksRows(String name, boolean expected) {
+    client.query(
+        "BEGIN; PREPARE locker AS SELECT seats FOR UPDATE; PREPARE reader AS SELECT seats; EXECUTE "
+            + name);
+    assertThat(cluster.certifier.homing.includesAny(List.of("public.seats"))).isEqualTo(expected);
+  }
+
   @Test
   void onlyALockHolderWaitsForTheConfirmationOfItsRollback() {
     client.query("BEGIN; UPDATE fans");
@@ -86,6 +111,18 @@ class HomeReplicaTest {
     client.startQuery("ROLLBACK");
     assertThat(client.receiveForMillis(100)).isEmpty();
     assertThat(client.awaitReady()).isEqualTo("C:ROLLBACK Z:I");
+  }
+
+  @Test
+  void aHomeThatStopsApplyingDelaysAWriterForLessThanTwoSeconds() {
+    client.query("SELECT seats FOR UPDATE");
+    FakeReplica home = cluster.getLastReplica(client);
+    home.holdApply();
+    cluster.certifier.commitForeignWrite("seats");
+    client.startQuery("SELECT seats FOR UPDATE");
+    assertThat(client.receiveForMillis(1200)).isEmpty();
+    assertThat(client.receiveForMillis(700)).doesNotContain("E:").endsWith("Z:I");
+    assertThat(cluster.getLastReplica(client)).isNotSameAs(home);
   }
 
   @Test
@@ -161,11 +198,35 @@ class HomeReplicaTest {
     assertThat(cluster.getCount("moves")).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"SELECT function, 0", "SELECT clock now(), 0", "UPDATE fans, 1"})
+  void aPredictionMovesAnOpenTransactionOnlyForAWrite(String statement, int expectedMoveCount) {
+    other.query("BEGIN; SELECT seats FOR UPDATE");
+    FakeReplica home = cluster.getLastReplica(other);
+    home.reactor.setPaused(true);
+    client.query("BEGIN; SELECT fans");
+    assertThat(cluster.getLastReplica(client)).isNotSameAs(home);
+    home.reactor.setPaused(false);
+    assertThat(client.receiveForMillis(500)).isEmpty();
+    assertThat(client.query(statement)).endsWith("Z:T");
+    assertThat(cluster.getCount("moves")).isEqualTo(expectedMoveCount);
+  }
+
+  @Test
+  void aReaderThatStartedAtHomeDoesNotFollowTheHome() {
+    cluster.certifier.homing = new Homing("replica-1", List.of("public.seats"));
+    client.query("BEGIN; SELECT fans");
+    assertThat(listStarts()).anyMatch(TransactionStart::isAtHome);
+    cluster.certifier.commitForeignWrite("fans");
+    announceOtherHome();
+    assertThat(client.query("SELECT fans")).endsWith("Z:T");
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
   @Test
   void aParseStartsNoReplay() {
     client.query("BEGIN; SELECT seats FOR UPDATE");
-    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
-    other.query("SELECT fans");
+    announceOtherHome();
     assertThat(
             client.exchange(
                 buffer -> FrontendMessages.writeParse(buffer, "", "UPDATE seats", List.of())))
@@ -274,6 +335,11 @@ class HomeReplicaTest {
     assertThat(listStarts()).last().matches(TransactionStart::isReadCommitted);
     assertThat(client.query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"))
         .isEqualTo("E:25001 Z:E");
+  }
+
+  private void announceOtherHome() {
+    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
+    other.query("SELECT fans");
   }
 
   private String findOtherReplicaId() {

@@ -54,6 +54,19 @@ class LockTest {
   }
 
   @Test
+  void anErrorReleasesTheLocksOfTheInnermostSavepoint() {
+    owner.query("BEGIN; SAVEPOINT outer_scope; SELECT transaction_lock 1");
+    owner.query("SAVEPOINT inner_scope; SELECT transaction_lock 2; SELECT lock 3");
+    assertThat(owner.query("RELEASE missing")).isEqualTo("E:3B001 Z:E");
+    assertThat(other.query("SELECT try_lock 1; SELECT try_lock 2; SELECT try_lock 3"))
+        .isEqualTo("D:f D:t D:f Z:I");
+
+    assertThat(owner.query("ROLLBACK TO inner_scope")).isEqualTo("C:ROLLBACK Z:T");
+    assertThat(other.query("SELECT try_lock 1")).isEqualTo("D:f Z:I");
+    assertThat(owner.query("UPDATE seats; COMMIT")).endsWith("C:COMMIT Z:I");
+  }
+
+  @Test
   void aWaitEndsWithCancelOrLockTimeout() {
     owner.query("SELECT lock 1");
     other.startQuery("SELECT lock 1");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
+import io.lazyrep.dispatcher.statement.FenceRequest.Purpose;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,8 +28,15 @@ class FenceRequestTest {
             "LOCK a IN SHARE ROW EXCLUSIVE MODE", Set.of("a"))
         .forEach(
             (text, tables) ->
-                assertThat(parse(text)).as(text).isEqualTo(createRequest(tables, true)));
-    assertThat(parse("LOCK TABLE a NOWAIT")).isEqualTo(createRequest(Set.of("a"), false));
+                assertThat(parse(text))
+                    .as(text)
+                    .isEqualTo(
+                        createRequest(
+                            tables,
+                            true,
+                            text.startsWith("TRUNCATE") ? Purpose.TRUNCATE : Purpose.OTHER)));
+    assertThat(parse("LOCK TABLE a NOWAIT"))
+        .isEqualTo(createRequest(Set.of("a"), false, Purpose.OTHER));
   }
 
   @Test
@@ -44,7 +52,19 @@ class FenceRequestTest {
     }
   }
 
-  private static FenceRequest createRequest(Set<String> names, boolean waits) {
+  @Test
+  void recognizesMaintenanceOptionsOnlyWithoutOtherActions() {
+    assertThat(parse("ALTER TABLE ONLY s.a SET (b = 1, c = 2), CLUSTER ON d;").purpose())
+        .isEqualTo(Purpose.MAINTENANCE_OPTIONS);
+    for (String actions :
+        List.of("SET (user_catalog_table)", "ALTER b SET NOT NULL", "RESET (b), ADD c int")) {
+      assertThat(parse("ALTER TABLE a " + actions).purpose()).as(actions).isEqualTo(Purpose.OTHER);
+    }
+    assertThat(parse("ALTER TABLE a RESET (b), ADD FOREIGN KEY (c) REFERENCES d"))
+        .isEqualTo(createRequest(Set.of("a", "d"), true, Purpose.OTHER));
+  }
+
+  private static FenceRequest createRequest(Set<String> names, boolean waits, Purpose purpose) {
     return new FenceRequest(
         names.stream()
             .map(name -> name.split("\\.", -1))
@@ -54,7 +74,8 @@ class FenceRequestTest {
                         ? new TableReference(null, parts[0])
                         : new TableReference(List.of(parts[0]), parts[1]))
             .collect(Collectors.toSet()),
-        waits);
+        waits,
+        purpose);
   }
 
   private static FenceRequest parse(String text) {

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OperationsTest extends EngineTest {
   @Test
@@ -84,9 +86,49 @@ class OperationsTest extends EngineTest {
     assertThat(database.execute(query.formatted("current_setting('TimeZone')")))
         .isEqualTo("refused");
     for (String separator :
-        List.of("'+' || '+'", "'++'::character varying", "repeat('+', 2)", "left('++-', 2)")) {
-      assertThat(database.execute(query.formatted(separator))).contains("| 1++2 |");
+        List.of(
+            "'+' || '+'",
+            "'++'::character varying",
+            "repeat('+', 2)",
+            "left('++-', 2)",
+            "'++'::char(2)",
+            "'++'::pg_catalog.text",
+            "substring('++-', 1, 2)",
+            "trim(both 'x' from 'x++x')",
+            "CASE WHEN true AND 1 IS NOT NULL THEN '++' ELSE '-' END",
+            "pg_catalog.lower('++')",
+            "greatest('+', '++')",
+            "repeat('+', length('ab')::int)")) {
+      assertThat(database.execute(query.formatted(separator))).as(separator).contains("| 1++2 |");
     }
+  }
+
+  @Test
+  void refusesASeparatorThatH2WouldPrintDifferently() {
+    for (String separator :
+        List.of("true::text", "(1 = 1)::text", "'' || (1 <> 2)", "(1.0 / 3)::text")) {
+      assertThat(database.execute("SELECT string_agg('a', " + separator + ") FROM t"))
+          .as(separator)
+          .isEqualTo("refused");
+    }
+  }
+
+  @Test
+  void refusesAColumnAsSeparator() {
+    for (String name : List.of("label", "lower", "text")) {
+      assertThat(
+              database.execute(
+                  "SELECT string_agg('a', %s) FROM (SELECT id::text AS %s FROM t) s"
+                      .formatted(name, name)))
+          .as(name)
+          .isEqualTo("refused");
+    }
+  }
+
+  @Test
+  void resolvesAnUntypedArgumentOfMinAndMaxAsText() {
+    assertThat(runWithParameter("SELECT min($1) FROM t", 0, "abc")).contains("| abc |");
+    assertThat(runWithParameter("SELECT max($1) || '!' FROM t", 0, "007")).contains("| 007! |");
   }
 
   @Test
@@ -220,6 +262,37 @@ class OperationsTest extends EngineTest {
     }
   }
 
+  /** The counts are those of PostgreSQL 15. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          c IN ('a '::varchar, 'z') AND $1 <> ''                 | 0    | 2
+          c = (SELECT $1)                                        | 0    | 0
+          CASE $1 WHEN c THEN true END                           | 0    | 0
+          v = $1 AND c = $1                                      | 0    | 0
+          v BETWEEN $1 AND 'z' AND c = $1                        | 0    | 0
+          v IN (SELECT lower(w.v) FROM u z LEFT JOIN u w ON w.v IN (z.c, z.c)) AND $1 <> '' | 0 | 3
+          c = $1 AND v = $1                                      | 0    | 2
+          c IN ($1, 'z', NULL)                                   | 0    | 2
+          c IN ($1, 'z')                                         | 1043 | 2
+          c BETWEEN $1 AND 'a '                                  | 1043 | 2
+          $1 BETWEEN c AND c                                     | 0    | 2
+          $1 IN (c, c)                                           | 1043 | 2
+          $1 BETWEEN 'a ' AND c                                  | 0    | refused
+          v IN ((SELECT min(c) FROM u), $1::char(2))             | 0    | refused
+          EXISTS (SELECT $1 FROM u w WHERE w.c IN (u.x, u.x))    | 25   | refused
+          """)
+  void comparesCharAsPostgresDoesOrRefuses(String condition, int oid, String expected) {
+    database.executeSuccessfully(
+        "CREATE TABLE u (v varchar(3) PRIMARY KEY, c char(3), x text);"
+            + "INSERT INTO u VALUES ('a ', 'a', 'a '), ('a', 'a ', 'a'), ('b', 'b', 'b')");
+    assertThat(runWithParameter("SELECT count(*) FROM u WHERE " + condition, oid, "a "))
+        .endsWith(expected.equals("refused") ? expected : "| " + expected + " | SELECT 1");
+  }
+
   private String runWithBpchar(String sql) {
     return run(
         bind(
@@ -348,6 +421,37 @@ class OperationsTest extends EngineTest {
     assertThat(database.execute("COPY (SELECT b, NULL FROM u WHERE a = 1) TO STDOUT"))
         .isEqualTo("<H> | a\\tb\\\\\t\\N\\n | <c> | COPY 1");
     assertThat(database.execute("COPY u TO '/output'")).isEqualTo("refused");
+  }
+
+  @Test
+  void rejectsCopyDataWithMixedLineEndings() {
+    database.executeSuccessfully("CREATE TABLE u (a text)");
+    for (String sql : List.of("COPY u FROM STDIN", "COPY u FROM STDIN CSV")) {
+      for (String data :
+          List.of(
+              "a\nb\rc\n",
+              "a\rb\nc\n",
+              "a\r\nb\rc\r\n",
+              "a\r\nb\nc\r\n",
+              "a\nb\r\n",
+              "a\rb\r\n",
+              "a\n\\.\rb\n")) {
+        assertThat(copyIn(sql, data)).as("%s: %s", sql, data).isEqualTo("ERROR 22P04");
+      }
+      for (String data : List.of("a\rb\r", "a\r\nb", "a\r\nb\r\n\\.\r\n")) {
+        assertThat(copyIn(sql, data)).as("%s: %s", sql, data).isEqualTo("COPY 2");
+      }
+    }
+    assertThat(copyIn("COPY u FROM STDIN", "a\nb\\\rc\n")).isEqualTo("COPY 2");
+    assertThat(copyIn("COPY u FROM STDIN CSV", "a\n\"b\rc\"\n")).isEqualTo("COPY 2");
+  }
+
+  @Test
+  void rejectsCopyEndMarkerInsideTextLine() {
+    database.executeSuccessfully("CREATE TABLE u (a text)");
+    assertThat(copyIn("COPY u FROM STDIN", "a\\.b\n")).isEqualTo("ERROR 22P04");
+    assertThat(copyIn("COPY u FROM STDIN", "a\\\\.b\n")).isEqualTo("COPY 1");
+    assertThat(copyIn("COPY u FROM STDIN CSV", "a\\.b\n")).isEqualTo("COPY 1");
   }
 
   private String copyIn(String sql, String... chunks) {

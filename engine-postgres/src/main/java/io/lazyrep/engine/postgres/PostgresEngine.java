@@ -15,6 +15,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.FailedCommitDescriber;
 import io.lazyrep.engine.postgres.backup.PostgresImage;
+import io.lazyrep.engine.postgres.backup.TruncationCheck;
 import io.lazyrep.engine.postgres.capture.LargeContext;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
@@ -25,6 +26,7 @@ import io.lazyrep.engine.postgres.server.BackendPriority;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterMonitor;
+import io.lazyrep.engine.postgres.server.RelationSizes;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
@@ -55,7 +57,7 @@ public final class PostgresEngine implements Engine {
   private static final class Run {
     private @Nullable Connector connector;
     private @Nullable ReplicatedDatabase database;
-    private @Nullable TransactionExecutor executor;
+    private volatile @Nullable TransactionExecutor executor;
     private @Nullable Prefetcher prefetcher;
     private @Nullable PostmasterMonitor postmasterMonitor;
     private boolean isClosed;
@@ -189,7 +191,9 @@ public final class PostgresEngine implements Engine {
             database -> {
               started.database = database;
               database.getCloseFuture().thenAccept(failureHandler);
-              return CollationCheck.checkDatabase(connector, context.cluster())
+              return checkTableFiles(started, connector)
+                  .thenCompose(
+                      checked -> CollationCheck.checkDatabase(connector, context.cluster()))
                   .thenCompose(
                       checked ->
                           TransactionExecutor.open(context, connector, database, failureHandler))
@@ -212,6 +216,24 @@ public final class PostgresEngine implements Engine {
                         return database.getPosition();
                       });
             });
+  }
+
+  private CompletableFuture<Void> checkTableFiles(Run started, Connector connector) {
+    if (!(server instanceof PostgresServer ownServer)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    RelationSizes sizes = ownServer.getUnconfirmedSizes();
+    if (sizes == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    DiskQueue disk = new DiskQueue(serverThread, context.reactor());
+    return TruncationCheck.checkTables(
+            connector, disk, context.directory().resolve(PostgresServer.DATA), sizes)
+        .thenCompose(
+            checked ->
+                started.isClosed
+                    ? CompletableFuture.completedFuture(null)
+                    : disk.perform(ownServer::confirmSizes));
   }
 
   @Override
@@ -340,6 +362,19 @@ public final class PostgresEngine implements Engine {
   @Override
   public boolean isResponsive() {
     return run.executor == null || run.executor.isServerResponsive();
+  }
+
+  @Override
+  public @Nullable String getCallFailure() {
+    TransactionExecutor executor = run.executor;
+    return executor == null ? null : executor.getAgentCalls().getWriteFailure();
+  }
+
+  @Override
+  public void recheckCallFailure() {
+    if (run.executor != null) {
+      run.executor.getAgentCalls().recheckWriteFailure();
+    }
   }
 
   @Override

@@ -173,6 +173,22 @@ class DdlReplicationTest {
   }
 
   @Test
+  void renamesLocalRolesWhoseNamesTheLogUses() {
+    PAIR.second.executeAsSuperuser("CREATE ROLE monitor SUPERUSER");
+    PAIR.second.executeAsSuperuser("CREATE ROLE \"It's\" SUPERUSER");
+    PAIR.commit("CREATE ROLE monitor; CREATE ROLE observer");
+    PAIR.commit("ALTER ROLE observer RENAME TO \"It's\"");
+    assertThat(
+            PAIR.queryRows("SELECT rolsuper FROM pg_roles WHERE rolname IN ('monitor', 'It''s')"))
+        .containsExactly("f", "f");
+    List<String> localRoles =
+        PAIR.second.queryRows("SELECT oid::regrole FROM pg_roles WHERE rolname ~ '^local_[0-9]+_'");
+    assertThat(localRoles).hasSize(2);
+    PAIR.second.executeAsSuperuser("DROP ROLE " + String.join(", ", localRoles));
+    PAIR.commit("DROP ROLE monitor, \"It's\"");
+  }
+
+  @Test
   void neverRepeatsDdlOnTheTableThatATemporaryOneHides() {
     String hide = "CREATE TEMP TABLE payments (id text) ON COMMIT DROP";
     PAIR.commit("CREATE TABLE payments (id int)", "CREATE TABLE other (id int)");

@@ -74,6 +74,14 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
       return server.await(() -> client.executeScript(sql));
     }
 
+    void executeAsSuperuser(String sql) {
+      server.await(
+          () ->
+              connector
+                  .connectAsSuperuser(Map.of())
+                  .thenCompose(connection -> connection.query(sql).thenRun(connection::close)));
+    }
+
     /** Returns each row with its columns separated by {@code |}. */
     List<String> queryRows(String sql) {
       return execute(sql).rows().stream().map(ReplicaPair::formatRow).toList();

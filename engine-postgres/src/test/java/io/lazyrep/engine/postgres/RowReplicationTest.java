@@ -273,20 +273,12 @@ class RowReplicationTest {
     PAIR.commit("CREATE TABLE keyless (id int)");
     Writeset writeset = PAIR.first.capture("INSERT INTO keyless VALUES (1)");
     long version = PAIR.second.database.getPosition().version() + 1;
-    executeAsSuperuser(
-        PAIR.second, "INSERT INTO lazyrep_internal.applied_positions VALUES (" + version + ", 0)");
+    PAIR.second.executeAsSuperuser(
+        "INSERT INTO lazyrep_internal.applied_positions VALUES (" + version + ", 0)");
     assertThatThrownBy(() -> PAIR.apply(PAIR.second, List.of(writeset, writeset)))
         .hasMessageContaining("version " + version + " is already applied");
-    executeAsSuperuser(
-        PAIR.second, "DELETE FROM lazyrep_internal.applied_positions WHERE version = " + version);
+    PAIR.second.executeAsSuperuser(
+        "DELETE FROM lazyrep_internal.applied_positions WHERE version = " + version);
     assertThat(PAIR.queryRows("TABLE keyless")).isEmpty();
-  }
-
-  private static void executeAsSuperuser(ReplicaPair.Node node, String sql) {
-    node.server.await(
-        () ->
-            node.connector
-                .connectAsSuperuser(Map.of())
-                .thenCompose(connection -> connection.query(sql).thenRun(connection::close)));
   }
 }

@@ -149,7 +149,9 @@ public final class StreamApplier implements CertifierClient.StreamListener {
               });
     }
     skipRequest =
-        certifier.readSkippedVersions(
+        SkippedVersionsReader.readAnnouncedDecisions(
+            scheduler,
+            certifier,
             skipped -> {
               skippedVersions = skipped;
               listener.checkSkippedVersions(

@@ -142,6 +142,17 @@ public interface Engine extends AutoCloseable {
     return true;
   }
 
+  /**
+   * Returns why sequence and advisory lock calls fail on this replica, or null. May be called from
+   * any thread.
+   */
+  default @Nullable String getCallFailure() {
+    return null;
+  }
+
+  /** Clears {@link #getCallFailure} if its cause has ended. */
+  default void recheckCallFailure() {}
+
   /** The process id of a separate database server. May be called from any thread. */
   @Nullable Long getProcessId();
 

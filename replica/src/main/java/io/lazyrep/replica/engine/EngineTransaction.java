@@ -40,6 +40,12 @@ public interface EngineTransaction {
   /** See {@code ReplicaRequest.AbortBlockers}. An engine without lock waits does nothing. */
   default void abortBlockers() {}
 
+  /**
+   * Precedes a release of its locks on a replica that lags. Aborts the statements at READ COMMITTED
+   * that have waited for them, and would miss a commit.
+   */
+  default void abortStaleWaiters() {}
+
   /** Rolls back in any state and releases the connection. The listener gets no further call. */
   void abort();
 

@@ -11,12 +11,15 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.contention.HomeAdmission;
+import io.lazyrep.replica.contention.LockReleaseOrder;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,7 @@ final class AgentAttempt implements TransactionListener {
   private HomeAdmission.@Nullable Ticket ticket;
   private @Nullable Consumer<Boolean> lockCallback;
   private Cancellable lockResultDelay = () -> {};
+  private @Nullable Cancellable cancelDelay;
   private ReplicaRequest.LockUse lockUse = ReplicaRequest.LockUse.NONE;
   private long beginVersion;
   private long checksWithoutLeader;
@@ -70,6 +74,13 @@ final class AgentAttempt implements TransactionListener {
   private boolean isCopying;
   private boolean isCancelRequested;
   private boolean wasQueued;
+  private boolean isStartedWaiter;
+
+  /** Whether its client can rely on locks of a completed Run. */
+  private boolean mayHoldLocks;
+
+  /** The engine's abort can be delayed, and its results are discarded meanwhile. */
+  private boolean isAborted;
 
   AgentAttempt(
       long id, TransactionStart start, ReplicaAgent agent, DispatcherConnection connection) {
@@ -106,8 +117,17 @@ final class AgentAttempt implements TransactionListener {
 
   /** The dispatcher does not know of this wait, so its timeout is here. */
   private void awaitReleaseVersion(ReplicaRequest.Run run) {
-    long version = agent.getLockReleaseOrder().addRun(lockUse);
-    if (version <= agent.getAppliedVersion().get()) {
+    LockReleaseOrder order = agent.getLockReleaseOrder();
+    setStartedWaiter(lockUse.mayWait());
+    CompletableFuture<Void> ready = order.addRun(lockUse);
+    if (mayHoldLocks && lacksReleaseVersion(run)) {
+      ready = CompletableFuture.allOf(ready, addUnversionedRelease());
+    }
+    if (isAtHome || start.isPinned()) {
+      // NOWAIT would see the locks of an aborted attempt, and a pinned session needs its backend.
+      ready = CompletableFuture.allOf(ready, order.getDelayedAborts());
+    }
+    if (ready.isDone()) {
       runInEngine(run);
       return;
     }
@@ -116,19 +136,54 @@ final class AgentAttempt implements TransactionListener {
             .getScheduler()
             .schedule(RELEASE_VERSION_TIMEOUT, () -> fail(RELEASE_VERSION_NOT_APPLIED));
     Cancellable wait =
-        agent
-            .getAppliedVersion()
-            .runAt(
-                version,
-                () -> {
-                  timer.cancel();
-                  runInEngine(run);
-                });
+        runAfter(
+            ready,
+            () -> {
+              timer.cancel();
+              runInEngine(run);
+            });
     holdBack =
         () -> {
           timer.cancel();
           wait.cancel();
         };
+  }
+
+  /** A commit at snapshot isolation can have the version of an earlier barrier. */
+  private boolean lacksReleaseVersion(ReplicaRequest.Run run) {
+    if (run.finish()) {
+      return lockUse.releaseVersion() == 0 || !start.isReadCommitted();
+    }
+    return lockUse.releaseVersion() == 0
+        && !run.operations().stream().allMatch(Operation.CopyData.class::isInstance);
+  }
+
+  /** Returns a future after which the attempt may release the locks of its completed Runs. */
+  private CompletableFuture<Void> addUnversionedRelease() {
+    // The applier can wait for the backend of an attempt that is being resolved.
+    if (!mayHoldLocks
+        || transaction == null
+        || transaction.hasEnded()
+        || isResolving
+        || !agent.isServing()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return agent
+        .getLockReleaseOrder()
+        .addUnversionedRelease(isStartedWaiter, transaction::abortStaleWaiters);
+  }
+
+  /** Runs {@code task} outside the callbacks of {@code future}, which would hide its exceptions. */
+  private Cancellable runAfter(CompletableFuture<Void> future, Runnable task) {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    Runnable guardedTask =
+        () -> {
+          if (!isCancelled.get()) {
+            task.run();
+          }
+        };
+    future.whenComplete((result, failure) -> agent.getScheduler().execute(guardedTask));
+    return () -> isCancelled.set(true);
   }
 
   private void runInEngine(ReplicaRequest.Run run) {
@@ -227,8 +282,26 @@ final class AgentAttempt implements TransactionListener {
       if (deferredCompletion != null) {
         sendDeferredCompletion();
       } else if (isRunning) {
-        transaction.cancel();
+        cancelInEngine(transaction);
       }
+    }
+  }
+
+  private void cancelInEngine(EngineTransaction running) {
+    if (cancelDelay != null) {
+      return;
+    }
+    CompletableFuture<Void> release = addUnversionedRelease();
+    if (release.isDone()) {
+      running.cancel();
+    } else {
+      cancelDelay =
+          runAfter(
+              release,
+              () -> {
+                cancelDelay = null;
+                running.cancel();
+              });
     }
   }
 
@@ -257,7 +330,14 @@ final class AgentAttempt implements TransactionListener {
     abort();
   }
 
+  /** Aborts after the wait for {@code releaseVersion}, which is 0 if no barrier has returned. */
+  void rollBack(long releaseVersion) {
+    mayHoldLocks &= releaseVersion == 0;
+    abort();
+  }
+
   void abort() {
+    isAborted = true;
     setRunning(false);
     deferredCompletion = null;
     end();
@@ -269,7 +349,12 @@ final class AgentAttempt implements TransactionListener {
       // A Run that has not reached the engine still holds the locks of the earlier ones.
       long version =
           holdBack == null ? 0 : agent.getLockReleaseOrder().addRelease(lockUse.releaseVersion());
-      agent.getAppliedVersion().runAt(version, transaction::abort);
+      Runnable abort = transaction::abort;
+      agent
+          .getAppliedVersion()
+          .runAt(
+              version,
+              () -> agent.getLockReleaseOrder().abortAfter(addUnversionedRelease(), abort));
     }
   }
 
@@ -294,6 +379,9 @@ final class AgentAttempt implements TransactionListener {
 
   @Override
   public void onOutput(byte[] messages) {
+    if (isAborted) {
+      return;
+    }
     sendResponse(new ReplicaResponse.Output(id, messages));
     unacknowledgedBytes += messages.length;
     updateFlowControl();
@@ -301,7 +389,12 @@ final class AgentAttempt implements TransactionListener {
 
   @Override
   public void onComplete(byte[] messages, Completion completion) {
+    if (isAborted) {
+      return;
+    }
     isCopying = completion.outcome() instanceof Outcome.CopyIn;
+    mayHoldLocks |=
+        !isFinishing && !(completion.outcome() instanceof Outcome.Open open && !open.hasEffects());
     if (isCopying && lockCallback != null) {
       deferredCompletion = () -> onComplete(messages, completion);
       return;
@@ -327,6 +420,9 @@ final class AgentAttempt implements TransactionListener {
 
   @Override
   public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+    if (isAborted) {
+      return;
+    }
     lockCallback = resultCallback;
     sendResponse(new ReplicaResponse.LockCalled(id, call));
   }
@@ -372,7 +468,19 @@ final class AgentAttempt implements TransactionListener {
     }
   }
 
+  private void setStartedWaiter(boolean startedWaiter) {
+    if (isStartedWaiter != startedWaiter) {
+      isStartedWaiter = startedWaiter;
+      agent.getLockReleaseOrder().changeStartedWaiterCount(startedWaiter ? 1 : -1);
+    }
+  }
+
   private void setRunning(boolean running) {
+    setStartedWaiter(false);
+    if (cancelDelay != null) {
+      cancelDelay.cancel();
+      cancelDelay = null;
+    }
     if (isRunning != running) {
       isRunning = running;
       checksWithoutLeader = 0;

@@ -321,7 +321,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
             attempt == null ? 0 : agent.getLockReleaseOrder().addRelease(request.requiredVersion()),
             () -> {
               if (attempt != null) {
-                attempt.abort();
+                attempt.rollBack(request.requiredVersion());
               }
               sendOutcome(request.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
             });

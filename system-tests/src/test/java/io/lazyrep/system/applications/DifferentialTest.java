@@ -63,7 +63,7 @@ class DifferentialTest {
     } catch (AssertionError | SQLException failure) {
       Path script = Files.write(Path.of("target", "differential-" + seed + ".sql"), history);
       throw new AssertionError(
-          "seed " + seed + " failed after the statements in " + script, failure);
+          "seed " + seed + " failed after the statements in " + script + ": " + failure, failure);
     }
   }
 
@@ -89,22 +89,22 @@ class DifferentialTest {
   }
 
   private void runTransaction(SessionPair session) throws SQLException {
-    session.compareOutcomes(random.nextInt(20) == 0 ? "BEGIN READ ONLY" : "BEGIN");
+    session.compareInTransaction(random.nextInt(20) == 0 ? "BEGIN READ ONLY" : "BEGIN");
     for (int count = 1 + random.nextInt(8); count > 0; count--) {
       if (random.nextInt(6) == 0) {
-        session.compareOutcomes(generator.generateSavepointCommand());
+        session.compareInTransaction(generator.generateSavepointCommand());
       } else {
         boolean isRecoverable = random.nextInt(4) > 0;
         if (isRecoverable) {
-          session.compareOutcomes("SAVEPOINT recovery");
+          session.compareInTransaction("SAVEPOINT recovery");
         }
-        session.compareOutcomes(generateStatement(session));
+        session.compareInTransaction(generateStatement(session));
         if (isRecoverable && session.hasFailedTransaction()) {
-          session.compareOutcomes("ROLLBACK TO recovery");
+          session.compareInTransaction("ROLLBACK TO recovery");
         }
       }
     }
-    session.compareOutcomes(random.nextInt(6) == 0 ? "ROLLBACK" : "COMMIT");
+    session.compareInTransaction(random.nextInt(6) == 0 ? "ROLLBACK" : "COMMIT");
   }
 
   /** The reader must see none of the writes until its transaction ends, and then all. */

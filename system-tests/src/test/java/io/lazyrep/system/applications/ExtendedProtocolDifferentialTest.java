@@ -13,6 +13,7 @@ import io.lazyrep.system.applications.WireSession.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -93,6 +94,74 @@ class ExtendedProtocolDifferentialTest {
         sessions.run("SHOW transaction_read_only", "INSERT INTO counters VALUES (1, 0)", "COMMIT");
         sessions.run("SELECT id FROM counters", "BEGIN READ WRITE; DELETE FROM counters; COMMIT");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(EngineKind.class)
+  void chainsWithRestoredModesLikeOneServer(EngineKind engine) throws Exception {
+    openCounters(engine).close();
+    for (String script :
+        List.of(
+            "BEGIN | SET transaction_read_only = on",
+            "BEGIN READ ONLY",
+            "BEGIN READ ONLY | COMMIT AND CHAIN",
+            "BEGIN READ ONLY | COMMIT AND CHAIN | SET TRANSACTION READ WRITE",
+            "BEGIN READ ONLY | SAVEPOINT a",
+            "BEGIN READ ONLY | SAVEPOINT a | RELEASE a",
+            "BEGIN | SAVEPOINT a | SET TRANSACTION READ ONLY | SAVEPOINT b",
+            "SET default_transaction_read_only = on | BEGIN READ WRITE")) {
+      for (String ending :
+          List.of(
+              "COMMIT AND CHAIN",
+              "ROLLBACK AND CHAIN",
+              "SELECT id FROM missing | COMMIT AND CHAIN",
+              "SELECT id FROM missing | ROLLBACK AND CHAIN")) {
+        try (WireSessionPair sessions = SERVERS.openSessions(engine)) {
+          sessions.run((script + " | " + ending).split(" [|] "));
+          sessions.run("SHOW transaction_read_only", "DELETE FROM counters", "ROLLBACK");
+        }
+      }
+    }
+  }
+
+  @Test
+  void chainsWithRestoredIsolationLikeOneServer() throws Exception {
+    for (String script :
+        List.of(
+            "BEGIN ISOLATION LEVEL %2$s",
+            "BEGIN | SET TRANSACTION ISOLATION LEVEL %2$s | SELECT 1 AS one",
+            "BEGIN ISOLATION LEVEL %2$s | COMMIT AND CHAIN",
+            "BEGIN ISOLATION LEVEL %2$s | COMMIT AND CHAIN | SET TRANSACTION ISOLATION LEVEL %1$s",
+            "BEGIN ISOLATION LEVEL %2$s | SAVEPOINT a",
+            "BEGIN ISOLATION LEVEL %2$s | SAVEPOINT a | RELEASE a",
+            "BEGIN | SET default_transaction_isolation = '%2$s'")) {
+      compareChainedIsolation(script, "read committed", "repeatable read");
+      compareChainedIsolation(script, "repeatable read", "read committed");
+    }
+  }
+
+  private static void compareChainedIsolation(String script, String defaultLevel, String otherLevel)
+      throws Exception {
+    for (String ending :
+        List.of(
+            "COMMIT AND CHAIN",
+            "ROLLBACK AND CHAIN",
+            "SELECT id FROM missing | COMMIT AND CHAIN",
+            "SELECT id FROM missing | ROLLBACK AND CHAIN")) {
+      try (WireSessionPair sessions = SERVERS.openSessions(EngineKind.POSTGRES)) {
+        sessions.run("SET default_transaction_isolation = '" + defaultLevel + "'");
+        sessions.run((script.formatted(defaultLevel, otherLevel) + " | " + ending).split(" [|] "));
+        sessions.run("SHOW transaction_isolation", "ROLLBACK");
+      }
+    }
+  }
+
+  @Test
+  void chainsWithRestoredDefaultLikeOneServer() throws Exception {
+    try (WireSessionPair sessions = SERVERS.openSessions(EngineKind.POSTGRES)) {
+      sessions.run("BEGIN", "SET default_transaction_read_only = on; SELECT id FROM missing");
+      sessions.run("ROLLBACK AND CHAIN", "SHOW transaction_read_only", "ROLLBACK");
     }
   }
 

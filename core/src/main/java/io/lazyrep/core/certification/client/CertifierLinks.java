@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The connections of one client to all certifiers, and its view of who leads.
  *
- * <p>A leader that its followers still hear is never replaced. So while the client hears no leader,
- * it asks a certifier that it does hear to relay its connections to the silent ones.
+ * <p>A leader that its followers still hear is never replaced, and a barrier needs a majority. So
+ * while the client hears no leader or no majority, it asks a certifier that it does hear to relay
+ * its connections to the silent ones.
  */
 final class CertifierLinks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CertifierLinks.class);
@@ -141,18 +142,20 @@ final class CertifierLinks implements AutoCloseable {
     }
 
     private void updateRelay() {
-      if (isRelayed()) {
-        return;
-      }
-      boolean needsRelay = isSilent() && (leader == null || leader.isSilent());
-      if (relay != null && ++relay.heartbeatCount > RELAY_PROBE_HEARTBEATS) {
+      boolean needsRelay =
+          isSilent() && (leader == null || leader.isSilent() || !hasMajorityContact());
+      if (relay != null && !isRelayed() && ++relay.heartbeatCount > RELAY_PROBE_HEARTBEATS) {
         closeRelay();
       }
       List<Peer> carriers =
           peers.stream()
               .filter(peer -> peer.link != null && !peer.isSilent() && !peer.isRelayed())
               .toList();
-      if (needsRelay && relay == null && !carriers.isEmpty()) {
+      if (!needsRelay || carriers.isEmpty()) {
+        return;
+      }
+      if (relay == null || !carriers.contains(relay.carrier)) {
+        closeRelay();
         relay = new Relay(this, carriers.get(Math.floorMod(relayCount++, carriers.size())));
       }
     }
@@ -174,12 +177,14 @@ final class CertifierLinks implements AutoCloseable {
    */
   private final class Relay implements LinkHandler<CertifierResponse, CertifierRequest> {
     private final Peer target;
+    private final Peer carrier;
     private final Cancellable connection;
     private @Nullable Link<CertifierRequest> relayLink;
     private int heartbeatCount;
 
     Relay(Peer target, Peer carrier) {
       this.target = target;
+      this.carrier = carrier;
       connection = reactor.connect(CertifierRequest.PROTOCOL, carrier.nodeId, this);
     }
 
@@ -256,6 +261,10 @@ final class CertifierLinks implements AutoCloseable {
   private void updateLeaderContact() {
     heartbeatsWithoutLeader = leader == null || leader.isSilent() ? heartbeatsWithoutLeader + 1 : 0;
     hasLeaderContact = heartbeatsWithoutLeader <= MAX_UNANSWERED_HEARTBEATS;
+  }
+
+  private boolean hasMajorityContact() {
+    return peers.stream().filter(peer -> !peer.isSilent()).count() > peers.size() / 2;
   }
 
   List<Peer> getPeers() {

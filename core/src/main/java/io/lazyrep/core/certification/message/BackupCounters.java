@@ -20,9 +20,12 @@ public final class BackupCounters {
   /** A base backup of this version allows the deletion of many dropped counters. */
   public static final String EVICTABLE_VERSION = "\0evictable";
 
+  /** The version of the image of a restore or import. The ids of its commits are unknown. */
+  public static final String SEED_VERSION = "\0seed";
+
   /** They describe the log of one cluster, so a restore does not copy them. */
   public static final Set<String> NAMES =
-      Set.of(UNREPLAYABLE_VERSION, EVICTED_VERSION, EVICTABLE_VERSION);
+      Set.of(UNREPLAYABLE_VERSION, EVICTED_VERSION, EVICTABLE_VERSION, SEED_VERSION);
 
   private BackupCounters() {}
 }

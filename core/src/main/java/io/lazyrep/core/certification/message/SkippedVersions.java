@@ -14,10 +14,16 @@ import java.util.stream.Collectors;
  * certifier counter, so it is replicated, outlives the truncation of the log and is part of
  * backups.
  *
- * @param absenceNames the counters of {@link #createAbsenceCommand}
+ * @param absences the counters of {@link #createAbsenceCommand}
  */
-public record SkippedVersions(Set<String> counterNames, Set<String> absenceNames) {
-  public static final SkippedVersions NONE = new SkippedVersions(Set.of(), Set.of());
+public record SkippedVersions(Set<String> counterNames, Map<String, Long> absences) {
+  public static final SkippedVersions NONE = new SkippedVersions(Set.of(), Map.of());
+
+  /** As the id of an absent replica, matches any data directory, also one of a removed node. */
+  public static final String ANY_REPLICA_ID = "*";
+
+  /** The value of the absence of {@link #ANY_REPLICA_ID} once the announcement has committed. */
+  private static final long ANNOUNCED_VALUE = 2;
 
   /** No sequence has a zero byte in its name. */
   private static final String PREFIX = "\0skip ";
@@ -26,13 +32,13 @@ public record SkippedVersions(Set<String> counterNames, Set<String> absenceNames
 
   public static SkippedVersions fromCounters(Map<String, Long> counters) {
     return new SkippedVersions(
-        selectNames(counters, PREFIX), selectNames(counters, ABSENCE_PREFIX));
+        selectCounters(counters, PREFIX).keySet(), selectCounters(counters, ABSENCE_PREFIX));
   }
 
-  private static Set<String> selectNames(Map<String, Long> counters, String prefix) {
-    return counters.keySet().stream()
-        .filter(name -> name.startsWith(prefix))
-        .collect(Collectors.toUnmodifiableSet());
+  private static Map<String, Long> selectCounters(Map<String, Long> counters, String prefix) {
+    return counters.entrySet().stream()
+        .filter(counter -> counter.getKey().startsWith(prefix))
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /**
@@ -51,8 +57,27 @@ public record SkippedVersions(Set<String> counterNames, Set<String> absenceNames
   public List<LogPosition> listMissedDecisions(String replicaId) {
     return counterNames.stream()
         .map(name -> new LogPosition(parseVersion(name), parseHash(name)))
-        .filter(position -> absenceNames.contains(formatAbsenceName(replicaId, position)))
+        .filter(
+            position ->
+                getAbsenceValue(replicaId, position) > 0
+                    || getAbsenceValue(ANY_REPLICA_ID, position) > 0)
         .toList();
+  }
+
+  /** Returns the skipped writesets whose {@link #createAnnouncement} may not have committed. */
+  public List<LogPosition> listUnannouncedDecisions() {
+    return listMissedDecisions(ANY_REPLICA_ID).stream()
+        .filter(position -> getAbsenceValue(ANY_REPLICA_ID, position) < ANNOUNCED_VALUE)
+        .toList();
+  }
+
+  /** Returns the command that removes {@code position} from {@link #listUnannouncedDecisions}. */
+  public static Command createCompletionCommand(LogPosition position) {
+    return new Command.RaiseCounter(formatAbsenceName(ANY_REPLICA_ID, position), ANNOUNCED_VALUE);
+  }
+
+  private long getAbsenceValue(String replicaId, LogPosition position) {
+    return absences.getOrDefault(formatAbsenceName(replicaId, position), 0L);
   }
 
   /**
@@ -101,7 +126,13 @@ public record SkippedVersions(Set<String> counterNames, Set<String> absenceNames
   }
 
   public boolean containsVersion(long version) {
-    return counterNames.stream().anyMatch(name -> parseVersion(name) == version);
+    return containsAnyVersion(version, version);
+  }
+
+  public boolean containsAnyVersion(long firstVersion, long lastVersion) {
+    return counterNames.stream()
+        .mapToLong(SkippedVersions::parseVersion)
+        .anyMatch(version -> version >= firstVersion && version <= lastVersion);
   }
 
   public boolean contains(CommittedWriteset writeset) {

@@ -18,6 +18,22 @@ class SkippedVersionsTest {
   }
 
   @Test
+  void absenceOfAnyReplicaMatchesAllIdsAndRecordsTheAnnouncement() {
+    SkippedVersions skipped =
+        SkippedVersions.fromCounters(
+            Map.of(
+                "\0skip 3 8", 1L,
+                "\0skip 5 -17", 1L,
+                "\0absent *\0skip 5 -17", 2L,
+                "\0skip 9 1", 1L,
+                "\0absent *\0skip 9 1", 1L,
+                "\0absent *\0skip 12 4", 1L));
+    assertThat(skipped.listMissedDecisions("replica-7"))
+        .containsExactlyInAnyOrder(new LogPosition(5, -17), new LogPosition(9, 1));
+    assertThat(skipped.listUnannouncedDecisions()).containsExactly(new LogPosition(9, 1));
+  }
+
+  @Test
   void absenceCountsOnlyWithItsDecisionAndInItsCluster() {
     Map<String, Long> counters =
         Map.of(

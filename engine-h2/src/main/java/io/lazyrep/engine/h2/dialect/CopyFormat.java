@@ -85,14 +85,19 @@ record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean hasHea
     return text.toString();
   }
 
-  /** Passes the fields of each data line to {@code consumer}. Lines end with LF, CRLF or CR. */
+  /**
+   * Passes the fields of each data line to {@code consumer}. Lines end with LF, CRLF or CR, and all
+   * like the first.
+   */
   void parseLines(String data, Consumer<List<@Nullable String>> consumer) {
     if (data.startsWith("\uFEFF") && !hasHeader) {
       throw Refusals.create(
           "COPY data that starts with a byte order mark", "Save the file as UTF-8 without one.");
     }
     boolean skipsLine = hasHeader;
-    for (int index = 0; index < data.length() && !isEndMarker(data, index); skipsLine = false) {
+    String lineEnding = "";
+    int index = 0;
+    for (; index < data.length() && !isEndMarker(data, index); skipsLine = false) {
       List<@Nullable String> fields = new ArrayList<>();
       do {
         StringBuilder field = new StringBuilder();
@@ -103,11 +108,35 @@ record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean hasHea
                 : field.toString());
         index = end + 1;
       } while (index <= data.length() && data.charAt(index - 1) == delimiter);
-      index += data.startsWith("\r\n", index - 1) ? 1 : 0;
+      lineEnding = readLineEnding(data, index - 1, lineEnding);
+      index += lineEnding.equals("\r\n") ? 1 : 0;
       if (!skipsLine) {
         consumer.accept(fields);
       }
     }
+    if (isEndMarker(data, index)) {
+      readLineEnding(data, index + 2, lineEnding);
+    }
+  }
+
+  /**
+   * Returns the line ending at {@code index}, which is empty at the end of {@code data}. One that
+   * differs from a non-empty {@code expected} is a line break inside a field, and an error.
+   */
+  private String readLineEnding(String data, int index, String expected) {
+    if (index == data.length()) {
+      return "";
+    }
+    String ending = data.startsWith("\r\n", index) ? "\r\n" : data.substring(index, index + 1);
+    if (!expected.isEmpty() && !ending.equals(expected)) {
+      throw new SqlErrorException(
+          "22P04",
+          "%s %s found in data"
+              .formatted(
+                  isCsv ? "unquoted" : "literal",
+                  ending.equals("\n") || expected.equals("\r") ? "newline" : "carriage return"));
+    }
+    return ending;
   }
 
   private static boolean isEndMarker(String data, int index) {
@@ -125,6 +154,8 @@ record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean hasHea
         if ("x01234567".indexOf(character) >= 0) {
           throw Refusals.create(
               "octal and hexadecimal escapes in COPY data", "Write the character itself.");
+        } else if (character == '.') {
+          throw new SqlErrorException("22P04", "end-of-copy marker is not alone on its line");
         }
         int escapeIndex = ESCAPE_LETTERS.indexOf(character);
         character = escapeIndex >= 0 ? ESCAPED_CHARACTERS.charAt(escapeIndex) : character;

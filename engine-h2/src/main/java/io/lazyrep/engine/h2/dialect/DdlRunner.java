@@ -13,9 +13,11 @@ import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -125,6 +127,7 @@ public final class DdlRunner {
                     + String.join(", ", elements.getColumnDefinitions())
                     + ")");
             elements.addConstraints();
+            elements.addForeignKeys(edit);
           });
     }
     return "CREATE TABLE";
@@ -240,7 +243,8 @@ public final class DdlRunner {
     do {
       names.add(ObjectName.read(cursor));
     } while (cursor.accept(","));
-    String behavior = cursor.accept("cascade") ? " CASCADE" : " RESTRICT";
+    boolean cascades = cursor.accept("cascade");
+    String behavior = cascades ? " CASCADE" : " RESTRICT";
     cursor.accept("restrict");
     cursor.expectEnd();
     List<String> targets = new ArrayList<>();
@@ -268,12 +272,28 @@ public final class DdlRunner {
                 edit.getSequences().removeIf(sequence -> targets.contains(sequence.name()));
             case "index" ->
                 targets.forEach(target -> edit.executeStatement("DROP INDEX " + target));
-            default ->
-                targets.forEach(
-                    target ->
-                        edit.executeStatement("DROP " + kind + " IF EXISTS " + target + behavior));
+            case "view" -> {
+              Set<String> pendingViews = new HashSet<>(targets);
+              names.forEach(
+                  name -> dropView(edit, scope.findRelation(name), pendingViews, behavior));
+            }
+            default -> {
+              targets.forEach(
+                  target -> edit.executeStatement("DROP SCHEMA IF EXISTS " + target + behavior));
+              edit.dropSequencesWithoutSchema(cascades);
+            }
           }
         });
+  }
+
+  /** Drops {@code view} if it is in {@code pendingViews}, after those of them that depend on it. */
+  private static void dropView(
+      SchemaEdit edit, @Nullable Table view, Set<String> pendingViews, String behavior) {
+    if (view != null && pendingViews.remove(getQualifiedName(view).toSql())) {
+      view.getDependentViews()
+          .forEach(dependent -> dropView(edit, dependent, pendingViews, behavior));
+      edit.executeStatement("DROP VIEW IF EXISTS " + getQualifiedName(view).toSql() + behavior);
+    }
   }
 
   /** Returns the quoted, qualified name of the object, or null if there is none. */
@@ -311,14 +331,15 @@ public final class DdlRunner {
       return;
     }
     ObjectName table = getQualifiedName(scope.getTable(name));
+    AlterActions actions = new AlterActions(table, cursor.readUntil());
     // Columns are matched by name, so each action is a migration of its own.
-    for (List<Token> tokens : DialectCursor.splitAtCommas(cursor.readUntil())) {
-      DialectCursor action = new DialectCursor(tokens);
-      applyEdit(edit -> runAlterAction(edit, table, action));
+    while (actions.hasAction()) {
+      applyEdit(edit -> runAlterAction(edit, table, actions));
     }
   }
 
-  private void runAlterAction(SchemaEdit edit, ObjectName table, DialectCursor cursor) {
+  private void runAlterAction(SchemaEdit edit, ObjectName table, AlterActions actions) {
+    DialectCursor cursor = actions.takeAction();
     TableElements elements = new TableElements(edit, table);
     Consumer<String> alter =
         action -> edit.executeStatement("ALTER TABLE " + table.toSql() + " " + action);
@@ -326,9 +347,10 @@ public final class DdlRunner {
       cursor.accept("column");
       if (cursor.accept("if", "not", "exists")
           && scope.getTable(table).doesColumnExist(cursor.peek(0).value())) {
-        return;
+        cursor.readUntil();
+      } else {
+        elements.readElement(cursor);
       }
-      elements.readElement(cursor);
       elements
           .getColumnDefinitions()
           .forEach(definition -> alter.accept("ADD COLUMN " + definition));
@@ -341,6 +363,7 @@ public final class DdlRunner {
       cursor.accept("restrict");
       if (kind.equals("COLUMN ") && scope.getTable(table).doesColumnExist(name)) {
         SchemaRules.checkDroppable(scope.getTable(table).getColumn(name), cascades);
+        actions.prepareColumnDrop(edit, scope.getTable(table).getColumn(name));
       }
       alter.accept(
           "DROP "
@@ -371,6 +394,7 @@ public final class DdlRunner {
       cursor.expect("alter");
       cursor.accept("column");
       String column = cursor.readIdentifier();
+      actions.prepareColumnChange(scope.getTable(table).getColumn(column));
       alter.accept(
           "ALTER COLUMN "
               + SqlText.quoteIdentifier(column)
@@ -378,7 +402,7 @@ public final class DdlRunner {
               + readColumnChange(scope.getTable(table).getColumn(column), cursor, elements));
     }
     cursor.expectEnd();
-    elements.addConstraints();
+    actions.finishAction(edit, elements);
   }
 
   private static String readColumnChange(

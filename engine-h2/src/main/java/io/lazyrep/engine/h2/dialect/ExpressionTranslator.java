@@ -64,9 +64,12 @@ public final class ExpressionTranslator {
   private static final Set<String> CONSTANT_TEXT_WORDS =
       Set.of(
           """
-          null character varying coalesce concat concat_ws left lower md5 nullif repeat replace right
-          substr trim upper"""
+          null case when then else end from both leading trailing pg_catalog cast as text varchar char
+          character varying int integer char_length character_length coalesce concat concat_ws greatest
+          least left length lower md5 nullif repeat replace right strpos substr substring trim upper"""
               .split("\\s+", -1));
+
+  private static final Set<String> CONDITION_OPERAND_WORDS = Set.of("true", "false", "null");
 
   private static final Set<String> CLOCK_WORDS =
       Set.of("current_timestamp", "current_date", "localtimestamp", "transaction_timestamp");
@@ -468,16 +471,39 @@ public final class ExpressionTranslator {
         return "?" + number;
       }
     }
-    if (!operands.stream()
-        .allMatch(
-            token ->
-                token.type() == Token.Type.STRING
-                    || token.type() == Token.Type.NUMBER
-                    || token.type() == Token.Type.SYMBOL
-                    || CONSTANT_TEXT_WORDS.stream().anyMatch(token::isWord))) {
+    if (!isConstantText(tokens)) {
       throw Refusals.create("a separator of string_agg() that is no literal or text parameter");
     }
     return sql;
+  }
+
+  /**
+   * Whether H2 computes PostgreSQL's value without {@link OperatorRules}. It prints fractions and
+   * Booleans differently, so only a {@code WHEN} without calls and casts may have a predicate.
+   */
+  private static boolean isConstantText(List<Token> tokens) {
+    boolean isCondition = false;
+    for (Token token : tokens) {
+      isCondition &= !token.isWord("then");
+      String value = token.value();
+      boolean isPredicate = isPredicateOperator(token) || value.equals("!");
+      boolean isAllowed =
+          switch (token.type()) {
+            case STRING -> true;
+            case NUMBER -> value.matches("\\d{1,9}");
+            case SYMBOL -> isCondition ? isPredicate || PUNCTUATION.contains(value) : !isPredicate;
+            case WORD ->
+                isCondition
+                    ? isPredicate || CONDITION_OPERAND_WORDS.contains(value)
+                    : CONSTANT_TEXT_WORDS.contains(value);
+            default -> false;
+          };
+      if (!isAllowed) {
+        return false;
+      }
+      isCondition |= token.isWord("when");
+    }
+    return true;
   }
 
   private String translateAggregateClauses(DialectCursor cursor) {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 import org.h2.command.query.Query;
 import org.h2.expression.BinaryOperation;
 import org.h2.expression.ConcatenationOperation;
@@ -85,12 +86,15 @@ final class OperatorRules {
                 operand.getExpression() instanceof Subquery && operand.expandRow().size() > 1)) {
       throw new SqlErrorException("42601", "subquery must return only one column");
     } else if (node instanceof Comparison || node instanceof BetweenPredicate) {
+      types.inferTextParameters(operands);
       resolveComparison(operands);
     } else if (node instanceof NullIfFunction) {
       resolveNullIf(operands.get(0), operands.get(1));
     } else if (node instanceof Subquery subquery) {
       subquery.getQuery().prepare();
       Operand column = Operand.listColumns(subquery.getQuery()).get(0);
+      // H2 replaces (SELECT $1) with $1, which must not take its type from the outer expression.
+      TypeResolver.inferType(column.getExpression().getNonAliasExpression(), TypeInfo.TYPE_VARCHAR);
       if (column.getExpression().isConstant()) {
         TypeResolver.checkNotPadded(column);
       }
@@ -251,12 +255,15 @@ final class OperatorRules {
       throw Refusals.create("IN with a row whose fields have the same name");
     }
     List<Operand> unifiedValues =
-        operands.stream()
-            .skip(1)
-            .filter(value -> !(value.getExpression() instanceof ExpressionColumn))
-            .toList();
+        operands.stream().skip(1).filter(value -> !isLocalColumn(value)).toList();
     if (unifiedValues.size() > 1 && unifiedValues.stream().anyMatch(types::isTypedText)) {
       TypeResolver.checkNotPadded(operands.get(0));
+    } else if (unifiedValues.size() > 1) {
+      List<List<Operand>> rows =
+          Stream.concat(Stream.of(fields), unifiedValues.stream().map(Operand::expandRow)).toList();
+      TypeResolver.transposeRows(rows).stream()
+          .filter(column -> types.isTypedVarchar(column.get(0)))
+          .forEach(column -> column.forEach(TypeResolver::checkNotPadded));
     }
     if (operands.get(0).getValueType() == Value.REAL && unifiedValues.size() > 1) {
       types.resolveAlternatives(operands, UNDEFINED);
@@ -265,9 +272,17 @@ final class OperatorRules {
     }
   }
 
+  /** False for a column of an outer query, which PostgreSQL treats as a constant of a list. */
+  private static boolean isLocalColumn(Operand value) {
+    return value.getExpression() instanceof ExpressionColumn column
+        && (Integer) H2Internals.getFieldValue(column, "queryLevel") == 0;
+  }
+
   private TypeInfo resolveChoice(Expression node, List<Operand> operands) {
     if (node instanceof SimpleCase) {
-      types.resolveAsText(selectOperands(operands, "operand").get(0));
+      Operand testValue = selectOperands(operands, "operand").get(0);
+      types.resolveAsText(testValue);
+      TypeResolver.inferType(testValue.getExpression(), TypeInfo.TYPE_VARCHAR);
       resolveComparison(selectOperands(operands, "operand", "operands"));
     } else if (node instanceof SearchedCase) {
       for (int index = 0; index + 1 < operands.size(); index += 2) {
@@ -543,6 +558,7 @@ final class OperatorRules {
           }
         }
         case MIN, MAX -> {
+          TypeResolver.inferType(argument.getExpression(), TypeInfo.TYPE_VARCHAR);
           if (Set.of(TypeCategory.BOOLEAN, TypeCategory.BYTES, TypeCategory.UUID)
               .contains(types.getCategory(argument))) {
             throw TypeResolver.createOperandError(argument, UNDEFINED, name);

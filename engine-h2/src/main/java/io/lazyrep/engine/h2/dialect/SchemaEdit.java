@@ -1,5 +1,6 @@
 package io.lazyrep.engine.h2.dialect;
 
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.h2.storage.Catalog;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
 import io.lazyrep.engine.h2.storage.SchemaMigration;
@@ -27,6 +28,7 @@ final class SchemaEdit {
   private final SessionLocal session;
   private final List<SchemaDefinition.Sequence> sequences;
   private SchemaMigration.Renames renames = SchemaMigration.Renames.NONE;
+  private List<String> retainedDefaults = List.of();
 
   SchemaEdit(NameScope scope) {
     this.scope = scope;
@@ -75,6 +77,51 @@ final class SchemaEdit {
     return sequences;
   }
 
+  /**
+   * Keeps the owned sequences that the expressions {@code defaults} use, even if no column does.
+   */
+  void retainSequencesOf(List<String> defaults) {
+    retainedDefaults = defaults;
+  }
+
+  /** Completes {@code DROP SCHEMA}, because H2 knows neither the sequences nor their dependents. */
+  void dropSequencesWithoutSchema(boolean cascades) {
+    for (SchemaDefinition.Sequence sequence : List.copyOf(sequences)) {
+      String schema = ObjectName.parse(sequence.name()).schema();
+      if (session.getDatabase().findSchema(schema) != null) {
+        continue;
+      } else if (!cascades) {
+        throw new SqlErrorException(
+            "2BP01", "cannot drop schema " + schema + " because other objects depend on it");
+      }
+      dropDependentDefaults(sequence);
+      // The first argument of nextval, currval or setval.
+      String argument = "val\"(" + formatNameLiteral(sequence);
+      if (ScratchDatabase.exportStatements(session).stream()
+          .anyMatch(statement -> statement.contains(argument))) {
+        throw Refusals.create(
+            "dropping sequence " + sequence.name() + " while an object of another schema uses it",
+            "Drop that object first.");
+      }
+      sequences.remove(sequence);
+    }
+  }
+
+  private void dropDependentDefaults(SchemaDefinition.Sequence sequence) {
+    String call = "nextval\"(" + formatNameLiteral(sequence) + ")";
+    for (Table table : session.getDatabase().getAllTablesAndViews()) {
+      for (Column column : table.getColumns()) {
+        if (column.getDefaultSQL() != null && column.getDefaultSQL().contains(call)) {
+          executeStatement(
+              "ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT"
+                  .formatted(
+                      table.getSQL(HasSQL.DEFAULT_SQL_FLAGS),
+                      column.getSQL(HasSQL.DEFAULT_SQL_FLAGS)));
+        }
+      }
+    }
+  }
+
   void setRenames(SchemaMigration.Renames newRenames) {
     renames = newRenames;
   }
@@ -84,9 +131,9 @@ final class SchemaEdit {
     List<String> statements = ScratchDatabase.exportStatements(session);
     sequences.removeIf(
         sequence ->
-            (sequence.isOwned() && !isReferenced(sequence, statements))
-                || session.getDatabase().findSchema(ObjectName.parse(sequence.name()).schema())
-                    == null);
+            sequence.isOwned()
+                && !isReferenced(sequence, statements)
+                && !isReferenced(sequence, retainedDefaults));
     SchemaDefinition definition = new SchemaDefinition(statements, List.copyOf(sequences));
     if (definition.equals(scope.catalog().getDefinition())) {
       return scope;
@@ -123,7 +170,11 @@ final class SchemaEdit {
   }
 
   static boolean isReferenced(SchemaDefinition.Sequence sequence, List<String> statements) {
-    String literal = ValueVarchar.get(sequence.name()).getSQL(HasSQL.DEFAULT_SQL_FLAGS);
+    String literal = formatNameLiteral(sequence);
     return statements.stream().anyMatch(statement -> statement.contains(literal));
+  }
+
+  private static String formatNameLiteral(SchemaDefinition.Sequence sequence) {
+    return ValueVarchar.get(sequence.name()).getSQL(HasSQL.DEFAULT_SQL_FLAGS);
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,7 +48,7 @@ final class TableElements {
   /** They run once the columns exist. Foreign keys come last, because they need unique keys. */
   private final List<Runnable> constraintSteps = new ArrayList<>();
 
-  private final List<Runnable> foreignKeySteps = new ArrayList<>();
+  private final List<Consumer<SchemaEdit>> foreignKeySteps = new ArrayList<>();
 
   TableElements(SchemaEdit edit, ObjectName qualifiedTable) {
     this.edit = edit;
@@ -76,9 +77,14 @@ final class TableElements {
     return columnDefinitions;
   }
 
+  /** Adds the constraints other than foreign keys. */
   void addConstraints() {
     constraintSteps.forEach(Runnable::run);
-    foreignKeySteps.forEach(Runnable::run);
+  }
+
+  /** {@code targetEdit} is the edit of these elements, or a later one of the same statement. */
+  void addForeignKeys(SchemaEdit targetEdit) {
+    foreignKeySteps.forEach(step -> step.accept(targetEdit));
   }
 
   /**
@@ -204,12 +210,12 @@ final class TableElements {
                             + " ALTER COLUMN "
                             + SqlText.quoteIdentifier(key)
                             + " SET NOT NULL"));
-            addConstraint(name, List.of(), "pkey", "PRIMARY KEY " + formatColumns(columns));
+            addConstraint(edit, name, List.of(), "pkey", "PRIMARY KEY " + formatColumns(columns));
           });
     } else if (cursor.accept("unique")) {
       List<String> columns = columnReader.get();
       constraintSteps.add(
-          () -> addConstraint(name, columns, "key", "UNIQUE " + formatColumns(columns)));
+          () -> addConstraint(edit, name, columns, "key", "UNIQUE " + formatColumns(columns)));
     } else if (cursor.accept("check")) {
       List<Token> condition = cursor.readGroup();
       String sql =
@@ -223,7 +229,7 @@ final class TableElements {
                     .filter(columnNames::contains)
                     .distinct()
                     .toList();
-            addConstraint(name, columns.size() == 1 ? columns : List.of(), "check", sql);
+            addConstraint(edit, name, columns.size() == 1 ? columns : List.of(), "check", sql);
           });
     } else {
       if (column == null) {
@@ -231,7 +237,7 @@ final class TableElements {
       }
       List<String> columns = columnReader.get();
       String sql = "FOREIGN KEY " + formatColumns(columns) + readReference(cursor);
-      foreignKeySteps.add(() -> addConstraint(name, columns, "fkey", sql));
+      foreignKeySteps.add(targetEdit -> addConstraint(targetEdit, name, columns, "fkey", sql));
     }
     cursor.accept("not", "deferrable");
     cursor.accept("initially", "immediate");
@@ -240,8 +246,13 @@ final class TableElements {
   private String readReference(DialectCursor cursor) {
     cursor.expect("references");
     ObjectName parent = ObjectName.read(cursor);
+    // The scope does not contain a table that this statement creates.
     boolean isSelfReference =
-        parent.name().equals(table.name()) && (parent.schema() == null || parent.equals(table));
+        edit.getScope().getCandidateSchemas(parent).stream()
+            .map(candidate -> new ObjectName(candidate, parent.name()))
+            .filter(name -> name.equals(table) || edit.getScope().findRelation(name) != null)
+            .limit(1)
+            .anyMatch(table::equals);
     String parentSql =
         isSelfReference
             ? table.toSql()
@@ -261,10 +272,14 @@ final class TableElements {
   }
 
   private void addConstraint(
-      @Nullable String name, List<String> columns, String suffix, String definition) {
+      SchemaEdit targetEdit,
+      @Nullable String name,
+      List<String> columns,
+      String suffix,
+      String definition) {
     List<String> parts = Stream.concat(Stream.of(table.name()), columns.stream()).toList();
-    String constraintName = name != null ? name : edit.generateName(schema, parts, suffix);
-    edit.executeStatement(
+    String constraintName = name != null ? name : targetEdit.generateName(schema, parts, suffix);
+    targetEdit.executeStatement(
         "ALTER TABLE "
             + table.toSql()
             + " ADD CONSTRAINT "

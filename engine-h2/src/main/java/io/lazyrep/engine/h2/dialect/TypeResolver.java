@@ -1,6 +1,7 @@
 package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.engine.h2.dialect.PaddedComparisonRule.OperandType;
 import io.lazyrep.engine.h2.types.Conversions;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
@@ -11,7 +12,6 @@ import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,7 +63,19 @@ final class TypeResolver {
   /** Gives {@code expression} the type {@code type} if it is a parameter that has none. */
   static void inferType(@Nullable Expression expression, TypeInfo type) {
     if (expression instanceof Parameter parameter && !isTyped(parameter)) {
-      parameter.setColumn(new Column("parameter", type));
+      setType(parameter, type);
+    }
+  }
+
+  static void setType(Parameter parameter, TypeInfo type) {
+    parameter.setColumn(new Column("parameter", type));
+  }
+
+  /** The operators for varchar take text, which matters if a parameter also meets a char value. */
+  void inferTextParameters(List<Operand> operands) {
+    if (operands.stream().anyMatch(this::isTypedVarchar)
+        && operands.stream().noneMatch(TypeResolver::isPadded)) {
+      operands.forEach(operand -> coerceUntyped(operand, TypeInfo.TYPE_VARCHAR));
     }
   }
 
@@ -88,11 +100,12 @@ final class TypeResolver {
   /** Resolves operands that an operator compares. Rows are compared field by field. */
   void resolveComparison(List<List<Operand>> rows) {
     for (List<Operand> operands : transposeRows(rows)) {
-      // Unification gives an untyped parameter the type text, so this must precede it.
-      boolean mixesText =
-          operands.stream().anyMatch(this::isTypedText)
-              && !isTypedText(operands.get(0))
-              && !operands.stream().skip(1).allMatch(this::isTypedText);
+      if (operands.stream().anyMatch(TypeResolver::isPadded)) {
+        resolvePaddedComparison(operands);
+        continue;
+      } else if (operands.size() == 2) {
+        inferTextParameters(operands);
+      }
       TypeInfo type = unifyTypes(operands, UNDEFINED_FUNCTION);
       if (isStored
           && type != null
@@ -102,8 +115,6 @@ final class TypeResolver {
         throw Refusals.create(
             "comparing timestamptz with a date or timestamp constant in a view or a table definition",
             "Cast the constant to timestamptz.");
-      } else if (operands.stream().anyMatch(TypeResolver::isPadded)) {
-        resolvePaddedComparison(operands, mixesText);
       } else if (type != null && Conversions.isFloat(type.getValueType())) {
         // H2 would compare the decimal digits of a floating-point value.
         boolean hasReal = operands.stream().anyMatch(each -> each.getValueType() == Value.REAL);
@@ -122,41 +133,63 @@ final class TypeResolver {
   }
 
   /** Trailing spaces count in a comparison of {@code char} with {@code text}, and only there. */
-  private void resolvePaddedComparison(List<Operand> operands, boolean mixesText) {
-    Optional<TypeInfo> parameterType =
-        operands.stream().map(Operand::getType).filter(TypeResolver::isUnlimitedChar).findFirst();
-    List<Operand> varchars =
-        operands.stream()
-            .filter(each -> each.getValueType() == Value.VARCHAR && !isText(each))
-            .toList();
-    boolean mixesVarchar =
-        !varchars.isEmpty()
-            && (parameterType.isPresent() || operands.stream().anyMatch(this::isTypedText));
-    boolean mixesPadding =
-        !isPadded(operands.get(0)) && !operands.stream().skip(1).allMatch(TypeResolver::isPadded);
-    if (operands.size() > 2 && (mixesText || mixesVarchar || mixesPadding)) {
-      // PostgreSQL selects one type for the parameters of a list, and one for each column in it.
+  private void resolvePaddedComparison(List<Operand> operands) {
+    List<OperandType> operandTypes = operands.stream().map(this::getOperandType).toList();
+    List<Operand> chars = operands.stream().filter(TypeResolver::isPadded).toList();
+    List<Operand> varchars = operands.stream().filter(this::isTypedVarchar).toList();
+    operands.forEach(operand -> coerceUntyped(operand, chars.get(0).getType()));
+    unifyTypes(operands, UNDEFINED_FUNCTION);
+    if (!PaddedComparisonRule.isAccepted(operandTypes)) {
+      throw createPaddingRefusal();
+    } else if (operandTypes.contains(OperandType.TEXT)) {
+      chars.forEach(padded -> castOperand(padded, TypeInfo.TYPE_VARCHAR));
+      return;
+    }
+    boolean hasCharParameter =
+        chars.stream()
+            .anyMatch(
+                each ->
+                    isUnlimitedChar(each.getType()) || each.getExpression() instanceof Parameter);
+    boolean isList = operands.size() > 2;
+    if (!varchars.isEmpty()
+        && ((isList && hasCharParameter)
+            || chars.stream().anyMatch(each -> each.getExpression().isConstant()))) {
       throw createPaddingRefusal();
     }
     for (Operand operand : operands) {
-      if (isUntypedLiteral(operand)) {
-        String text = operand.getExpression().getValue(session).getString();
-        if (text.endsWith(" ") && !isReplaceable(operand)) {
-          throw createPaddingRefusal();
-        }
-        operand.setExpression(
-            ValueExpression.get(ValueChar.get(TextInput.stripTrailingSpaces(text))));
-      } else if (isText(operand)) {
-        operands.stream()
-            .filter(TypeResolver::isPadded)
-            .forEach(padded -> castOperand(padded, TypeInfo.TYPE_VARCHAR));
-        return;
-      } else if (isPadded(operand) && operand.getExpression().isConstant() && !varchars.isEmpty()) {
-        throw createPaddingRefusal();
+      // H2 would convert a list of constants to varchar if one of them had that type.
+      if (isUntypedLiteral(operand)
+          || (isList && varchars.contains(operand) && operand.getExpression().isConstant())) {
+        convertConstantToChar(operand);
       }
     }
-    // H2 would look up the value, without its trailing spaces, in an index of a varchar column.
-    parameterType.ifPresent(type -> varchars.forEach(varchar -> castOperand(varchar, type)));
+    Operand first = operands.get(0);
+    if (hasCharParameter
+        || (isList && isTypedVarchar(first) && first.getExpression() instanceof ExpressionColumn)) {
+      // H2 would look up the value, without its trailing spaces, in an index of a varchar column.
+      TypeInfo charType = TypeInfo.getTypeInfo(Value.CHAR, PgType.UNLIMITED_LENGTH, 0, null);
+      varchars.forEach(varchar -> castOperand(varchar, charType));
+    }
+  }
+
+  /** The result is meaningful only if {@code operand} is a string or has no type. */
+  private OperandType getOperandType(Operand operand) {
+    if (getCategory(operand) == TypeCategory.UNKNOWN) {
+      return OperandType.UNTYPED;
+    } else if (isPadded(operand)) {
+      return OperandType.CHAR;
+    }
+    return isText(operand) ? OperandType.TEXT : OperandType.VARCHAR;
+  }
+
+  private void convertConstantToChar(Operand constant) {
+    String text = constant.getExpression().getValue(session).getString();
+    if (text == null) {
+      return;
+    } else if (text.endsWith(" ") && !isReplaceable(constant)) {
+      throw createPaddingRefusal();
+    }
+    constant.setExpression(ValueExpression.get(ValueChar.get(TextInput.stripTrailingSpaces(text))));
   }
 
   /** Whether {@code type} is that of a parameter that the client has declared as {@code bpchar}. */
@@ -166,6 +199,10 @@ final class TypeResolver {
 
   boolean isTypedText(Operand operand) {
     return isText(operand) && !isUntypedLiteral(operand);
+  }
+
+  boolean isTypedVarchar(Operand operand) {
+    return operand.getValueType() == Value.VARCHAR && !isText(operand);
   }
 
   private static boolean isText(Operand operand) {

@@ -2,6 +2,7 @@ package io.lazyrep.engine.h2.dialect;
 
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.engine.h2.types.TypeCategory;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.h2.api.ErrorCode;
@@ -9,6 +10,7 @@ import org.h2.engine.SessionLocal;
 import org.h2.expression.Expression;
 import org.h2.expression.ExpressionList;
 import org.h2.expression.Operation1;
+import org.h2.expression.Parameter;
 import org.h2.expression.SearchedCase;
 import org.h2.expression.SimpleCase;
 import org.h2.expression.aggregate.Aggregate;
@@ -46,7 +48,7 @@ final class TypedOperation extends Operation1 {
       optimizeOperands(session);
       TypeInfo ruleType = rule.get();
       boolean isVarchar = StringTypes.isVarchar(operation);
-      arg = operation.optimize(session);
+      arg = optimizeOperation(session);
       TypeInfo expected = ruleType != null ? ruleType : operation.getType();
       // H2 replaces count(1) with count(*), and leaves the former with the type of its argument.
       if (expected != null
@@ -58,6 +60,20 @@ final class TypedOperation extends Operation1 {
       isOptimized = true;
     }
     return arg;
+  }
+
+  /** H2 would give a string parameter the type of the column that it is compared with. */
+  private Expression optimizeOperation(SessionLocal session) {
+    IdentityHashMap<Parameter, TypeInfo> parameterTypes = new IdentityHashMap<>();
+    for (Operand operand : operands) {
+      if (operand.getExpression() instanceof Parameter parameter
+          && operand.getValueType() == Value.VARCHAR) {
+        parameterTypes.put(parameter, operand.getType());
+      }
+    }
+    Expression result = arg.optimize(session);
+    parameterTypes.forEach(TypeResolver::setType);
+    return result;
   }
 
   private void optimizeOperands(SessionLocal session) {

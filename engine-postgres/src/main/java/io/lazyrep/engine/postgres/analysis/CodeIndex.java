@@ -70,14 +70,15 @@ public final class CodeIndex {
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
-   * statement can run without naming them, such as those of triggers, policies and operators.
+   * statement can run without naming them, such as those of triggers, policies and operators. Two
+   * more columns tell whether it is a function, and whether it is a view with a locking clause.
    */
   private static final String DEFINITIONS =
       """
       SELECT proname::text, concat(
         CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN OTHERS; CURSOR; LOCK;' END,
         CASE WHEN proconfig::text ~ '[{,"]lock_timeout=' THEN 'lock_timeout;' END,
-        coalesce(pg_get_function_sqlbody(p.oid), prosrc))
+        coalesce(pg_get_function_sqlbody(p.oid), prosrc)), prokind = 'f', false
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
         AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
@@ -92,13 +93,14 @@ public final class CodeIndex {
              WHEN 'pg_proc'::regclass THEN (SELECT quote_ident(proname) FROM pg_proc WHERE oid = refobjid)
              WHEN 'pg_class'::regclass THEN (SELECT quote_ident(relname) FROM pg_class WHERE oid = refobjid)
            END), ' ')
-         FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid))
+         FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid)),
+        false, ev_type = '1' AND strpos(ev_action::text, ':hasForUpdate true ') > 0
       FROM pg_rewrite r,
         LATERAL (SELECT relname FROM lazyrep_internal.user_relations WHERE oid = ev_class OFFSET 0) v
       WHERE r.oid >= 16384
       UNION ALL
       -- OFFSET keeps the search away from the agent's functions, on which every table depends.
-      SELECT '', quote_ident(proname) FROM (
+      SELECT '', quote_ident(proname), false, false FROM (
         SELECT oid, proname FROM pg_proc
         WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas) OFFSET 0) p
       WHERE EXISTS (SELECT FROM pg_depend
@@ -129,6 +131,7 @@ public final class CodeIndex {
   private final Map<String, List<String>> textsByName = new HashMap<>();
   private final Map<String, List<CodeWords>> wordsByName = new HashMap<>();
   private final Map<String, List<Long>> sequenceOidsByName;
+  private final Set<String> lockingNames = new HashSet<>();
   private final List<Row> tableDefinitions;
   private @Nullable Search implicitCode;
   private final Cache<String, Reach> results =
@@ -155,6 +158,13 @@ public final class CodeIndex {
                 textsByName
                     .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
                     .add(readText(row, 1)));
+    for (Row row : definitions) {
+      boolean isLockingFunction =
+          row.getBoolean(2) && RoutineFacts.LOCKING_CLAUSE.matcher(readText(row, 1)).find();
+      if (isLockingFunction || row.getBoolean(3)) {
+        lockingNames.add(readText(row, 0));
+      }
+    }
   }
 
   /** Adds its queries to the segment of a superuser's {@code connection}. */
@@ -212,6 +222,12 @@ public final class CodeIndex {
                 .add(oid));
     implicitCode = null;
     results.invalidateAll();
+  }
+
+  /** Whether {@code text} names a function or a view whose own definition has a locking clause. */
+  boolean namesLockingCode(String text) {
+    return !lockingNames.isEmpty()
+        && CodeWords.of(text).getNames().stream().anyMatch(lockingNames::contains);
   }
 
   /** {@code preparedText} is what an {@code EXECUTE} runs, and otherwise the statement's text. */

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -90,10 +91,16 @@ public final class StatementAnalyzer {
     return StatementFacts.UNKNOWN;
   }
 
-  /** Tells from the names in a statement whether it can run NOWAIT or SKIP LOCKED. */
-  public CompletableFuture<Boolean> checkObservesLocks(StatementProfile profile) {
+  /**
+   * Tells from the names in a statement whether it can run NOWAIT or SKIP LOCKED, or directly uses
+   * a function or view with a locking clause.
+   */
+  public CompletableFuture<Boolean> checkLocksRows(StatementProfile profile) {
+    String text = profile.statement().text();
     return schema.thenApply(
-        facts -> facts.code().findReach(profile, profile.statement().text()).observesLocks());
+        facts ->
+            facts.code().findReach(profile, text).observesLocks()
+                || facts.code().namesLockingCode(text));
   }
 
   /** Completes with the facts at the schema version that is current at that moment. */
@@ -215,6 +222,7 @@ public final class StatementAnalyzer {
     if (tables == null) {
       return new StatementFacts(
           isLockingQuery || reach.observesLocks() ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
+          List.of(),
           true,
           true,
           null,
@@ -241,6 +249,7 @@ public final class StatementAnalyzer {
             ConstraintDependencies.findChecks(tree, catalog.get(), dml, !scopeKeys.isEmpty()),
             definitions,
             isLockingQuery),
+        Objects.requireNonNullElse(catalog.get().findTableSet(tree.relations, false), tables),
         tree.locksRows,
         tree.writes,
         clause,

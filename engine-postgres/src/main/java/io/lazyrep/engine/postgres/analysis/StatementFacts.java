@@ -8,23 +8,31 @@ import org.jspecify.annotations.Nullable;
  * What a statement can do at one schema version.
  *
  * @param analysis has tables only if the statement can reach no user code
+ * @param queriedTables the tables of {@code analysis} without those that only foreign keys reach
  * @param mayLockRows whether it can lock a row that it does not write, other than by a foreign key
  * @param mayWriteRows whether it can write a row, directly or through other code
  * @param returningClause present if that clause would report every row that it writes or locks
  */
 public record StatementFacts(
     Analysis analysis,
+    List<String> queriedTables,
     boolean mayLockRows,
     boolean mayWriteRows,
     @Nullable ReturningClause returningClause,
     DefinitionChanges.Validity validity) {
   public static final StatementFacts UNKNOWN =
-      new StatementFacts(Analysis.UNKNOWN, true, true, null, DefinitionChanges.Validity.PERMANENT);
+      new StatementFacts(
+          Analysis.UNKNOWN, List.of(), true, true, null, DefinitionChanges.Validity.PERMANENT);
 
   /** A statement that touches no table and has no effect on its session. */
   static final StatementFacts INERT =
       new StatementFacts(
-          new Analysis(List.of(), true), false, false, null, DefinitionChanges.Validity.PERMANENT);
+          new Analysis(List.of(), true),
+          List.of(),
+          false,
+          false,
+          null,
+          DefinitionChanges.Validity.PERMANENT);
 
   public boolean isPlainRead() {
     return analysis.isPlainRead();

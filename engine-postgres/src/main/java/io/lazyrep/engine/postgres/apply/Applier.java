@@ -547,8 +547,8 @@ public final class Applier {
   public CompletableFuture<Set<String>> checkEarlyTrial(
       long largeId, long snapshotVersion, SchemaHash expectedHash) {
     return earlyApplier
-        .getOwnRunner(largeId)
-        .thenCompose(
+        .checkOwnApply(
+            largeId,
             runner ->
                 runner
                     .verifyRowStatements()

@@ -14,6 +14,7 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +39,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class EarlyApplier {
   private static final Logger LOG = LoggerFactory.getLogger(EarlyApplier.class);
+
+  /** Each of the other open transactions can cause a few restarts. */
+  private static final int MAX_RESTART_COUNT = 32;
+
+  /** The unique indexes of assigned object ids and of the functions from prepare_runner. */
+  private static final Set<String> SHARED_INDEX_NAMES =
+      Set.of("assigned_ids_pkey", "pg_proc_proname_args_nsp_index");
 
   /**
    * How a replica takes part in the decision on a commit record.
@@ -54,6 +64,7 @@ public final class EarlyApplier {
 
   private static final class OpenTransaction {
     int partCount;
+    int restartCount;
     @Nullable EarlyApply apply;
 
     /** See {@link LargeRecord.Part#isPaced}. */
@@ -270,7 +281,12 @@ public final class EarlyApplier {
         .getApplied()
         .whenComplete(
             (done, failure) -> {
-              if (Objects.equals(transactions.get(largeId), open)) {
+              boolean isOpen = Objects.equals(transactions.get(largeId), open);
+              if (!apply.equals(open.apply)
+                  || (isOpen && isCollision(failure) && tryRestart(largeId, open))) {
+                return;
+              }
+              if (isOpen) {
                 open.reporter.run();
                 if (failure != null) {
                   LOG.warn("cannot apply a large transaction early: {}", failure.getMessage());
@@ -283,6 +299,34 @@ public final class EarlyApplier {
               }
             });
     startListener.run();
+  }
+
+  private static boolean isCollision(@Nullable Throwable failure) {
+    return failure instanceof PostgresException error
+        && (error.getSqlState().equals("40P01")
+            || SHARED_INDEX_NAMES.contains(error.getField('n')));
+  }
+
+  /**
+   * Rolls back the early apply of a schema change, and starts it again. Changes that do not
+   * conflict can still need the same object id, or create the same role's runner. The new apply
+   * waits for the other change, and then finds its rows committed.
+   */
+  private boolean tryRestart(long largeId, OpenTransaction open) {
+    EarlyApply previous = open.apply;
+    if (previous == null || !previous.hasDdl() || open.restartCount == MAX_RESTART_COUNT) {
+      return false;
+    }
+    open.restartCount++;
+    open.apply = null;
+    Origin origin = origins.get(largeId);
+    if (origin != null && origin.applied().isDone()) {
+      addOrigin(largeId, origin.isInPlace());
+    }
+    previous.close();
+    startIfDue(largeId, open);
+    open.reporter.run();
+    return true;
   }
 
   private CompletableFuture<BackendConnection> connect(boolean hasLowPriority) {
@@ -359,10 +403,13 @@ public final class EarlyApplier {
 
   /** Rolls back the early apply with {@code processId}, if there is one. It blocks the applier. */
   public void preemptApply(int processId) {
-    for (OpenTransaction open : transactions.values()) {
-      if (open.apply != null && open.apply.isIntact() && open.apply.getProcessId() == processId) {
+    for (Map.Entry<Long, OpenTransaction> entry : transactions.entrySet()) {
+      EarlyApply apply = entry.getValue().apply;
+      if (apply != null && apply.isIntact() && apply.getProcessId() == processId) {
         LOG.warn("rolling back a large transaction, because the applier waits for its locks");
-        open.apply.close();
+        if (!tryRestart(entry.getKey(), entry.getValue())) {
+          apply.close();
+        }
       }
     }
   }
@@ -401,9 +448,18 @@ public final class EarlyApplier {
     return origin.applied();
   }
 
-  /** Completes with the future of {@link #addOrigin}. */
-  CompletableFuture<StepRunner> getOwnRunner(long largeId) {
-    return Objects.requireNonNull(origins.get(largeId)).applied().thenApply(EarlyApply::getRunner);
+  /** Runs {@code check} after the origin's early apply, and again if a restart interrupts it. */
+  <T> CompletableFuture<T> checkOwnApply(
+      long largeId, Function<StepRunner, CompletableFuture<T>> check) {
+    Origin origin = Objects.requireNonNull(origins.get(largeId));
+    return origin
+        .applied()
+        .thenCompose(apply -> check.apply(apply.getRunner()))
+        .exceptionallyCompose(
+            failure ->
+                origins.getOrDefault(largeId, origin).equals(origin)
+                    ? CompletableFuture.failedFuture(failure)
+                    : checkOwnApply(largeId, check));
   }
 
   public void removeOrigin(long largeId) {

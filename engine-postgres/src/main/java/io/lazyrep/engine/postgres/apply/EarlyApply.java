@@ -43,6 +43,7 @@ final class EarlyApply {
   private @Nullable StepRunner runner;
   private CompletableFuture<Void> nextPartArrival = CompletableFuture.completedFuture(null);
   private int storedPartCount;
+  private boolean hasDdl;
   private boolean isClosed;
 
   EarlyApply(long largeId, int storedPartCount, Executor eventLoop) {
@@ -101,6 +102,11 @@ final class EarlyApply {
   /** Whether it has neither failed nor lost its connection. */
   boolean isIntact() {
     return !isClosed && (connection == null || connection.isOpen());
+  }
+
+  /** Whether the parts that it has read have DDL. */
+  boolean hasDdl() {
+    return hasDdl;
   }
 
   BackendConnection getConnection() {
@@ -178,6 +184,7 @@ final class EarlyApply {
                   if (step instanceof Step.Rows rows) {
                     usedTables.add(rows.table());
                   }
+                  hasDdl |= step instanceof Step.Ddl;
                 }
                 if (usesOutdatedTable()) {
                   throw createRollbackError();

@@ -29,11 +29,15 @@ import org.slf4j.LoggerFactory;
 public final class AgentCalls {
   private static final Logger LOG = LoggerFactory.getLogger(AgentCalls.class);
 
+  /** No backend has this process id. */
+  private static final int PROBE_PROCESS_ID = 0;
+
   private final SessionDirectory sessionDirectory;
   private final BackendSessions backendSessions;
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
   private @Nullable SequenceRefresher refresher;
+  private volatile @Nullable String writeFailure;
 
   public AgentCalls(EngineContext context, BackendSessions backendSessions, Path socketDirectory) {
     sessionDirectory = context.sessions();
@@ -94,16 +98,47 @@ public final class AgentCalls {
    * The file is readable by all, because the server can run as another user. Its directory is not.
    */
   void writeReply(int processId, String token, String reply) throws IOException {
+    try {
+      writeFile(getReplyFile(processId), token + reply);
+      writeFailure = null;
+    } catch (IOException exception) {
+      if (writeFailure == null) {
+        LOG.error("cannot write a reply file in {}", socketDirectory, exception);
+      }
+      writeFailure =
+          "cannot write a reply file in " + socketDirectory + ": " + exception.getMessage();
+      throw exception;
+    }
+  }
+
+  /** Returns null unless the last write of a reply has failed. May be called from any thread. */
+  public @Nullable String getWriteFailure() {
+    return writeFailure;
+  }
+
+  /** Tests whether a failed write would now succeed, because no call may arrive that shows it. */
+  public void recheckWriteFailure() {
+    if (writeFailure != null) {
+      try {
+        writeReply(PROBE_PROCESS_ID, "", "probe");
+        deleteReply(PROBE_PROCESS_ID);
+      } catch (IOException exception) {
+        LOG.debug("a reply file still cannot be written", exception);
+      }
+    }
+  }
+
+  private void writeFile(Path file, String content) throws IOException {
     Path temporary = socketDirectory.resolve("reply.new");
     Files.writeString(
         temporary,
-        token + reply,
+        content,
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         LinkOption.NOFOLLOW_LINKS);
     Files.getFileAttributeView(temporary, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
         .setPermissions(PosixFilePermissions.fromString("rw-r--r--"));
-    Files.move(temporary, getReplyFile(processId), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   void deleteReply(int processId) {

@@ -63,6 +63,9 @@ record CaptureEvent(
   /** A table that is locked against writers at the end of the transaction. */
   static final char TABLE_LOCK = 'X';
 
+  /** Accompanies the {@link #TABLE_LOCK} of a table that is locked against readers too. */
+  static final char ACCESS_EXCLUSIVE_LOCK = 'E';
+
   /** A table that is locked in SHARE UPDATE EXCLUSIVE mode, which excludes itself but no writer. */
   static final char MAINTENANCE_LOCK = 'm';
 

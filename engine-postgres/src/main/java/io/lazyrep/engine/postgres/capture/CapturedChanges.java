@@ -15,13 +15,16 @@ import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction has written and locked. It no longer needs the transaction's connection. */
@@ -160,6 +163,7 @@ public final class CapturedChanges {
           && event.kind() != CaptureEvent.WEAK_TABLE_LOCK
           && event.kind() != CaptureEvent.MAINTENANCE_LOCK
           && event.kind() != CaptureEvent.TABLE_LOCK
+          && event.kind() != CaptureEvent.ACCESS_EXCLUSIVE_LOCK
           && event.kind() != CaptureEvent.BULK_COPY
           && event.kind() != CaptureEvent.INDEX_SETTINGS
           && event.kind() != CaptureEvent.NOTIFICATION) {
@@ -167,6 +171,23 @@ public final class CapturedChanges {
       }
     }
     return true;
+  }
+
+  /** Returns the tables in which it has locked existing rows. It omits rows that have spilled. */
+  public Set<String> listRowLockTables() {
+    Set<String> rootNames = new HashSet<>();
+    Consumer<CaptureEvent> collector =
+        event -> {
+          if (event.isRowLock() || (event.isRowWrite() && event.first() != null)) {
+            Optional.ofNullable(initialCatalog.findRootName(event.relationOid()))
+                .ifPresent(rootNames::add);
+          }
+        };
+    events.forEach(collector);
+    if (largeRows != null && !largeRows.isLarge()) {
+      largeRows.forEachEvent(collector);
+    }
+    return rootNames;
   }
 
   /** Whether its only DDL adds columns without reading a row, which replicas apply at once. */

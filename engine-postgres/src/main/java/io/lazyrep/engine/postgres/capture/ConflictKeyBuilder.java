@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.capture;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.scope.ScopeSet;
+import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
@@ -95,6 +96,9 @@ final class ConflictKeyBuilder {
       }
     }
     addTableLocks(events, statementVersions);
+    if (!changesSchema) {
+      addExclusiveReadLocks(events);
+    }
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.MAINTENANCE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid()))
@@ -155,6 +159,25 @@ final class ConflictKeyBuilder {
           }
         }
       }
+    }
+  }
+
+  /** The server does not tell {@code LOCK TABLE} from the lock of DDL or a truncation. */
+  private void addExclusiveReadLocks(List<CaptureEvent> events) {
+    Set<Long> oids = new HashSet<>(0);
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.ACCESS_EXCLUSIVE_LOCK) {
+        oids.add(event.relationOid());
+      }
+    }
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.DDL_LOCK || event.kind() == CaptureEvent.TRUNCATE) {
+        oids.remove(event.relationOid());
+      }
+    }
+    for (long oid : oids) {
+      Optional.ofNullable(catalog.findRootName(oid))
+          .ifPresent(rootName -> lockTable(ReadLocks.getName(rootName), snapshotVersion));
     }
   }
 

@@ -5,6 +5,7 @@ import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.catalog.Catalog;
+import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.ConcurrentCommit;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -40,6 +41,9 @@ public final class TransactionCapture {
       "SELECT * FROM lazyrep_internal.extract_row_locks(lazyrep_internal.unwrap_secret($1),"
           + " pg_catalog.encode(lazyrep_internal.unwrap_secret($2), 'escape'), $3::pg_catalog.pg_lsn[],"
           + " $4::pg_catalog.bool)";
+  private static final String LOCK_READ_TABLE =
+      "SELECT lazyrep_internal.lock_read_table(lazyrep_internal.unwrap_secret($1),"
+          + " $2::pg_catalog.bytea)";
   private static final String RECORD_DDL =
       "SELECT lazyrep_internal.record_ddl(lazyrep_internal.unwrap_secret($1),"
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
@@ -199,6 +203,12 @@ public final class TransactionCapture {
   /** Returns the capture of the {@code COPY FROM STDIN} with {@code text}, if it can have one. */
   public @Nullable BulkCopy findBulkCopy(String text) {
     return BulkCopy.parse(text, context, rows);
+  }
+
+  /** Locks {@code table} as a query would, whatever the privileges of the session. */
+  public void enqueueReadLock(BackendConnection connection, TableName table) {
+    connection.enqueue(
+        LOCK_READ_TABLE, context.secret(), table.toSql().getBytes(StandardCharsets.UTF_8));
   }
 
   /** Must follow a DDL statement in its pipeline segment. */

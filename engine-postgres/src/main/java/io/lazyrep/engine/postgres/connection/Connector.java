@@ -136,17 +136,23 @@ public final class Connector {
    * database} selects another database than the replicated one.
    */
   public CompletableFuture<BackendConnection> connect(String user, Map<String, String> settings) {
-    if (isClosed) {
-      return CompletableFuture.failedFuture(
-          PostgresException.ofConnectionFailure("PostgreSQL has stopped"));
-    }
     Map<String, String> parameters = new LinkedHashMap<>();
     parameters.put("user", WireFormat.encodeUtf8(user));
     parameters.put("database", WireFormat.encodeUtf8(database));
     // The server's default is read-only, which stops a direct write by an operator.
     parameters.put("default_transaction_read_only", "off");
     parameters.putAll(settings);
+    // Inside an I/O callback, the socket could reuse the file descriptor of a channel that was just
+    // closed, and Netty would give it that channel's pending epoll event.
+    return CompletableFuture.completedFuture(parameters)
+        .thenComposeAsync(this::openConnection, getEventLoop());
+  }
 
+  private CompletableFuture<BackendConnection> openConnection(Map<String, String> parameters) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(
+          PostgresException.ofConnectionFailure("PostgreSQL has stopped"));
+    }
     ReplyRouter router = new ReplyRouter(corruptionListener);
     ChannelFuture connected = bootstrap.clone().handler(router).connect(address);
     Channel channel = connected.channel();

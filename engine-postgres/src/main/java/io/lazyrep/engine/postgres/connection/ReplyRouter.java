@@ -57,6 +57,7 @@ final class ReplyRouter extends ByteToMessageDecoder {
   /** The error after which the backend discards messages until the next Sync. */
   private @Nullable PostgresException segmentError;
 
+  private Runnable fatalErrorListener = () -> {};
   private @Nullable PostgresException closeCause;
   private @Nullable Reservation memory;
 
@@ -71,6 +72,10 @@ final class ReplyRouter extends ByteToMessageDecoder {
 
   void setNoticeListener(Consumer<ByteBuf> listener) {
     noticeListener = listener;
+  }
+
+  void setFatalErrorListener(Runnable listener) {
+    fatalErrorListener = listener;
   }
 
   boolean isIdle() {
@@ -177,6 +182,7 @@ final class ReplyRouter extends ByteToMessageDecoder {
     Request request = requests.peek();
     if (error.isConnectionFailure()) {
       closeCause = error;
+      fatalErrorListener.run();
     } else if (request == Request.SYNC || request == Request.QUERY) {
       handlers.element().onError(error);
     } else if (request != null) {

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class ExecutionErrors {
   public static final SqlError ENGINE_FAILED =
       createRetryable("the transaction was aborted because its replica failed");
+  public static final SqlError STALE_LOCK_WAITER =
+      createRetryable(
+          "could not serialize access: a lock was released before the replica had applied earlier commits");
   public static final SqlError BLOCKED_APPLIER =
       createRetryable("could not serialize access due to a concurrent commit");
   public static final SqlError SCHEMA_CHANGED =
@@ -143,6 +146,11 @@ public final class ExecutionErrors {
         operationIndex,
         error.sqlState(),
         WireFormat.toBytes(output -> BackendMessages.writeError(output, error)));
+  }
+
+  /** The dispatcher reads {@code table} from the message. */
+  public static SqlError createRowConflict(String table) {
+    return createRetryable("could not serialize access due to concurrent update of table " + table);
   }
 
   private static SqlError createRetryable(String message) {

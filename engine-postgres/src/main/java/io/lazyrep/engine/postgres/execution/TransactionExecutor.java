@@ -26,6 +26,7 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.home.EarlyLockReleases;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.index.IndexChanges;
 import io.lazyrep.engine.postgres.pool.BackendPool;
@@ -40,6 +41,7 @@ import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import io.lazyrep.engine.postgres.session.UserTypes;
+import io.lazyrep.engine.postgres.transaction.StaleWaiterDetector;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -78,6 +80,8 @@ public final class TransactionExecutor {
   private final BlockerResolver blockerResolver;
   private final IndexChanges indexChanges;
   private final LockWaitResolver lockWaitResolver;
+  private final StaleWaiterDetector staleWaiterDetector;
+  private final EarlyLockReleases earlyLockReleases;
   private final ApplyCoordinator applyCoordinator;
   private final InPlaceCommitter inPlaceCommitter;
   private final SchemaChangeApplier schemaChanges;
@@ -130,6 +134,8 @@ public final class TransactionExecutor {
     indexChanges = database.createIndexChanges(catalogConnection, scheduler);
     blockerResolver.setOtherBlockerListener(indexChanges::onBlocker);
     lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler, indexChanges::onBlocker);
+    staleWaiterDetector = new StaleWaiterDetector(context, pool, monitor);
+    earlyLockReleases = new EarlyLockReleases(scheduler);
     inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, inPlaceCommitter, scheduler);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
@@ -214,8 +220,8 @@ public final class TransactionExecutor {
         && EnumSet.of(StatementKind.PROCEDURAL, StatementKind.QUERY, StatementKind.DML)
             .contains(profile.kind())) {
       return analyzer
-          .checkObservesLocks(profile)
-          .thenApply(observesLocks -> observesLocks ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN);
+          .checkLocksRows(profile)
+          .thenApply(locksRows -> locksRows ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN);
     }
     return analyzer
         .analyze(profile, new AnalysisContext(findSettings(state, state.settings()), pool))
@@ -250,6 +256,12 @@ public final class TransactionExecutor {
    * Applies {@code batch}, and keeps the cached analyses and statements in step with the schema.
    */
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
+    CompletableFuture<Void> applied = applyBatch(batch);
+    applied.thenRun(() -> earlyLockReleases.recordApply(getAppliedVersion()));
+    return applied;
+  }
+
+  private CompletableFuture<Void> applyBatch(List<CommittedWriteset> batch) {
     agentCalls.invalidateSequenceCaches(batch);
     if (!batch.get(0).changesSchema()) {
       return inPlaceCommitter.apply(batch, applyCoordinator::apply);
@@ -281,6 +293,10 @@ public final class TransactionExecutor {
             facts -> {
               if (!facts.loginState().equals(schemaFacts.loginState())) {
                 pool.updateLogins(roleDefaults);
+              } else if (!facts.routines().isEmpty()) {
+                // A compiled routine keeps its declared types, which no command resets, and its
+                // plans keep objects that a new one hides. A new session must inherit neither.
+                pool.retireBackends();
               }
               schemaFacts = facts;
               definitionChanges.endChange(change);
@@ -395,6 +411,14 @@ public final class TransactionExecutor {
 
   public LockWaitResolver getLockWaitResolver() {
     return lockWaitResolver;
+  }
+
+  public StaleWaiterDetector getStaleWaiterDetector() {
+    return staleWaiterDetector;
+  }
+
+  public EarlyLockReleases getEarlyLockReleases() {
+    return earlyLockReleases;
   }
 
   public ApplyCoordinator getApplyCoordinator() {

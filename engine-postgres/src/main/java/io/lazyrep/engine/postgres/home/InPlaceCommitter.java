@@ -39,6 +39,8 @@ public final class InPlaceCommitter {
   private final Counter commitCounter;
   private final Counter rollbackCounter;
   private final CommitQueue queue;
+  private final LockConflicts lockConflicts;
+  private final ReadLockHistory readLockHistory;
   private final LockHistory history = new LockHistory();
   private final Long2ObjectOpenHashMap<PendingCommit> commitsByTag = new Long2ObjectOpenHashMap<>();
   private long nextTag = new SecureRandom().nextLong();
@@ -58,8 +60,18 @@ public final class InPlaceCommitter {
     this.secret = secret;
     queue = new CommitQueue(applier::getCatalog);
     this.scheduler = scheduler;
+    lockConflicts = new LockConflicts(history, scheduler::getNanoTime);
+    readLockHistory = new ReadLockHistory(history, scheduler::getNanoTime);
     commitCounter = metrics.counter("lazyrep.postgres.commits_in_place");
     rollbackCounter = metrics.counter("lazyrep.postgres.rollbacks_in_place");
+  }
+
+  public LockConflicts getLockConflicts() {
+    return lockConflicts;
+  }
+
+  public ReadLockHistory getReadLockHistory() {
+    return readLockHistory;
   }
 
   public CommitQueue getQueue() {
@@ -96,6 +108,7 @@ public final class InPlaceCommitter {
   public CompletableFuture<Void> recordCommit(
       Writeset writeset, long version, Supplier<CompletableFuture<Void>> commit) {
     history.recordCommitInPlace(writeset, version);
+    readLockHistory.recordCommitInPlace(writeset, version);
     releasedVersion = version;
     lastLargeVersion = LargeRecord.isLargeRecord(writeset.changes()) ? version : lastLargeVersion;
     CompletableFuture<Void> result =
@@ -190,6 +203,7 @@ public final class InPlaceCommitter {
   public CompletableFuture<Void> apply(
       List<CommittedWriteset> batch,
       Function<List<CommittedWriteset>, CompletableFuture<Void>> applyRows) {
+    batch.forEach(readLockHistory::recordWriteset);
     if (commitsByTag.isEmpty()) {
       batch.forEach(writeset -> history.recordApply(writeset, applier.getCatalog()));
       return applyRows.apply(batch);

@@ -160,7 +160,7 @@ final class IndexChange {
   /** The reload shows the index to the checks of large rows and of extreme keys. */
   private CompletableFuture<?> buildPendingIndex(long schemaVersion) {
     CompletableFuture<?> hidden =
-        runAfter(build("building", schemaVersion), this::completeBuild)
+        runAfter(build("building", schemaVersion), this::checkBuild)
             .thenRun(() -> membershipListener.accept(membership));
     CompletableFuture<?> unused = runAfter(hidden, () -> awaitTransactions("0"));
     return runAfter(runAfter(unused, () -> setState("ready")), applier::reloadCatalog);
@@ -223,12 +223,11 @@ final class IndexChange {
     return plan.runsUserCode() ? runAfter(registered, applier::reloadCatalog) : registered;
   }
 
-  private CompletableFuture<?> completeBuild() {
+  private CompletableFuture<?> checkBuild() {
     return applier
         .runLocalJob(
             job ->
-                job.query(
-                    "SELECT lazyrep_internal.complete_index_build($1::text)", request.changeId()))
+                job.query("SELECT lazyrep_internal.find_built_index($1::text)", request.changeId()))
         .thenAccept(result -> requireIndex(!result.getOnlyRow().isNull(0)));
   }
 

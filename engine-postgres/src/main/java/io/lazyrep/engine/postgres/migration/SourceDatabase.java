@@ -167,6 +167,24 @@ public final class SourceDatabase implements AutoCloseable {
             .formatted(Connector.SUPERUSER));
   }
 
+  List<String> listColumnOrders() throws IOException {
+    return session.queryColumn(formatColumnOrderQuery("true"));
+  }
+
+  /**
+   * The query lists the columns of each inheritance child whose pg_class row meets {@code
+   * condition}.
+   */
+  static String formatColumnOrderQuery(String condition) {
+    return """
+      SELECT format('%%s (%%s)', attrelid::regclass, string_agg(attname, ', ' ORDER BY attnum))
+      FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+      WHERE relkind IN ('r', 'p') AND attrelid IN (SELECT inhrelid FROM pg_inherits) AND attnum > 0 AND NOT attisdropped
+        AND %s
+      GROUP BY attrelid ORDER BY 1"""
+        .formatted(condition);
+  }
+
   /** Returns a refusal for each of {@code tables}, given as SQL names, that pg_dump cannot read. */
   public List<String> listRowSecurityRefusals(List<String> tables) throws IOException {
     return session.queryColumn(
@@ -175,6 +193,32 @@ public final class SourceDatabase implements AutoCloseable {
           current_user, oid::regclass)
         FROM pg_class WHERE relrowsecurity AND row_security_active(oid) AND oid::regclass::text = ANY (%s)"""
             .formatted(formatTextArray(tables)));
+  }
+
+  /**
+   * Returns a refusal for each index of {@code tables}, given as SQL names, that rejects duplicates
+   * although it is invalid. pg_dump omits such an index.
+   */
+  public List<String> listIndexRefusals(List<String> tables) throws IOException {
+    return session.queryColumn(
+        """
+        SELECT format('unique index %%s is enforced but invalid. Run REINDEX INDEX, or drop it.', oid::regclass)
+        FROM pg_index JOIN pg_class ON oid = indexrelid
+        WHERE relkind = 'i' AND indisunique AND indisready AND NOT indisvalid
+          AND indrelid::regclass::text = ANY (%s)"""
+            .formatted(formatTextArray(tables)));
+  }
+
+  /** Returns "" if the owner does not inherit from pg_database_owner, which version 13 lacks. */
+  String fetchInheritingOwnerName() throws IOException {
+    return session
+        .queryColumn(
+            """
+            SELECT pg_get_userbyid(datdba)::text FROM pg_database
+            WHERE datname = current_database() AND pg_has_role(datdba, to_regrole('pg_database_owner'), 'USAGE')""")
+        .stream()
+        .findFirst()
+        .orElse("");
   }
 
   /** Returns what the import changes or leaves out. */

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -74,12 +75,13 @@ public final class StagingDatabase {
                     + " -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c maintenance_work_mem=256MB"));
   }
 
+  /** The owner may have been renamed since it was created with the configured name. */
   public void resetOwnerPassword() throws IOException {
     executeScript(
-        "ALTER ROLE %s PASSWORD %s"
-            .formatted(
-                SqlText.quoteIdentifier(cluster.owner()),
-                SqlText.quoteLiteral(cluster.ownerVerifier())));
+        """
+        SELECT format('ALTER ROLE %%s PASSWORD %%L', datdba::regrole, %s)
+        FROM pg_database WHERE datname = current_database() \\gexec"""
+            .formatted(SqlText.quoteLiteral(cluster.ownerVerifier())));
   }
 
   public SourceLocale fetchLocale() throws IOException {
@@ -130,11 +132,42 @@ public final class StagingDatabase {
     return refusals;
   }
 
+  /** Follows {@link #checkSchema}. pg_dump puts the inherited columns of a table first. */
+  public List<String> listColumnOrderDifferences(SourceDatabase source) throws IOException {
+    return describeReorderedTables(
+        source,
+        "true",
+        "table %s has this new column order, which affects SELECT *, and INSERT or COPY without a column list");
+  }
+
+  /** Follows {@link #checkSchema}. The fields of a composite value are copied by position. */
+  public List<String> listColumnOrderRefusals(SourceDatabase source) throws IOException {
+    return describeReorderedTables(
+        source,
+        """
+        EXISTS (SELECT FROM pg_type t JOIN pg_depend ON refobjid IN (t.oid, typarray)
+          WHERE t.oid = reltype AND refclassid = 'pg_type'::regclass AND deptype = 'n'
+            AND classid IN ('pg_class'::regclass, 'pg_type'::regclass))""",
+        "values of the row type of table %s cannot be replicated in this new column order. Convert them to jsonb.");
+  }
+
+  private List<String> describeReorderedTables(
+      SourceDatabase source, String condition, String template) throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      Set<String> sourceOrders = Set.copyOf(source.listColumnOrders());
+      return session.queryColumn(SourceDatabase.formatColumnOrderQuery(condition)).stream()
+          .filter(order -> !sourceOrders.contains(order))
+          .map(template::formatted)
+          .toList();
+    }
+  }
+
   /** Loads the rows before it builds the indexes and validates the constraints. */
   public void restoreDatabase(SourceDatabase source, Path archive, int jobCount)
       throws IOException {
     List<String> arguments = createTables(source, archive);
     restoreSections(arguments, "--section=data", "--section=post-data", "--jobs=" + jobCount);
+    copyOwnerPrivileges(source.fetchInheritingOwnerName());
     rewriteNotifyStatements();
   }
 
@@ -142,10 +175,20 @@ public final class StagingDatabase {
   public void restoreDatabase(SourceDatabase source, Path archive, TableFiles rows, int jobCount)
       throws IOException {
     List<String> arguments = createTables(source, archive);
+    String sourceOwner = source.fetchInheritingOwnerName();
     source.releaseSnapshot();
     rows.loadTables(programs, jobCount);
     restoreSections(arguments, "--section=post-data", "--jobs=" + jobCount);
+    copyOwnerPrivileges(sourceOwner);
     rewriteNotifyStatements();
+  }
+
+  private void copyOwnerPrivileges(String sourceOwner) throws IOException {
+    executeScript(
+        "SELECT %s AS source_owner \\gset\n%s"
+            .formatted(
+                SqlText.quoteLiteral(sourceOwner),
+                PsqlSession.readScript("copy-owner-privileges.sql")));
   }
 
   /** Returns the arguments of pg_restore. */
@@ -180,11 +223,22 @@ public final class StagingDatabase {
     }
   }
 
-  /** Runs the query of {@code view} with the database's defaults, and captures nothing. */
-  public void refreshView(String view) throws IOException {
-    executeScript(
-        "SELECT %s AS view_name \\gset\n%s"
-            .formatted(SqlText.quoteLiteral(view), PsqlSession.readScript("refresh-view.sql")));
+  /**
+   * Runs the query of {@code view} with the database's defaults, and captures nothing. Returns the
+   * SQL names of the materialized views that it has locked, including those that a function reads.
+   */
+  public List<String> refreshView(String view) throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      session.executeScript(
+          "BEGIN; SELECT %s AS view_name \\gset\n%s"
+              .formatted(SqlText.quoteLiteral(view), PsqlSession.readScript("refresh-view.sql")));
+      session.executeScript(PsqlSession.formatSettings());
+      List<String> inputs =
+          session.queryColumn(
+              "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND oid IN (SELECT relation FROM pg_locks)");
+      session.executeScript("COMMIT");
+      return inputs;
+    }
   }
 
   public SequenceStates readSequences() throws IOException {

@@ -159,6 +159,11 @@ public final class BackendPool {
   public void updateLogins(RoleDefaults roleDefaults) {
     connector.setRoleDefaults(roleDefaults);
     loginEpoch++;
+    retireBackends();
+  }
+
+  /** Closes each open backend as soon as it is neither borrowed nor pinned. */
+  public void retireBackends() {
     getBackends().forEach(this::retire);
   }
 
@@ -169,8 +174,16 @@ public final class BackendPool {
     connector.delayLoginsUntil(schemaChange);
   }
 
-  @Nullable PooledBackend findBackend(int processId) {
+  public @Nullable PooledBackend findBackend(int processId) {
     return backends.get(processId);
+  }
+
+  public CompletableFuture<List<RelationLock>> readRelationLocks(PooledBackend backend) {
+    return monitor.readRelationLocks(backend.connection.getProcessId());
+  }
+
+  public CompletableFuture<Map<Integer, List<Integer>>> readBlockersByWaiter() {
+    return monitor.readBlockersByWaiter();
   }
 
   public List<PooledBackend> getBackends() {
@@ -401,6 +414,12 @@ public final class BackendPool {
           backend.isRetired = startEpoch != loginEpoch;
           backends.put(connection.getProcessId(), backend);
           connection.getCloseFuture().thenAccept(cause -> onClosed(backend, cause));
+          connection.setFatalErrorListener(
+              () -> {
+                if (backend.borrower != null) {
+                  backend.borrower.abortStaleWaiters();
+                }
+              });
           if (connection.isOpen()) {
             onReleased(backend);
           }

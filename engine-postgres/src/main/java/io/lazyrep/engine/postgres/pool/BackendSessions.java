@@ -6,7 +6,6 @@ import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,9 +72,7 @@ public final class BackendSessions {
   /** A blocker that serves no session, such as the applier, keeps the id of its backend. */
   private static SessionActivity.Wait readWait(Row row, Map<Integer, Integer> sessionIds) {
     List<Integer> blockerIds =
-        Arrays.stream(row.getString(3).split(" ", -1))
-            .filter(id -> !id.isEmpty())
-            .map(Integer::valueOf)
+        ServerMonitor.readBlockerIds(row).stream()
             .map(id -> sessionIds.getOrDefault(id, id))
             .toList();
     return new SessionActivity.Wait(row.getString(1), row.getString(2), blockerIds);

@@ -30,7 +30,7 @@ public final class BlockerResolver {
   private static final Duration EARLY_POLL_DELAY = Duration.ofMillis(20);
 
   /** A statement that ignores cancellation for this long loses its backend. */
-  private static final long TERMINATION_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration TERMINATION_DELAY = Duration.ofMillis(100);
 
   /** The lag of one replica costs less than a fence, which stops the table's writers on all. */
   private static final long COLUMN_ADDITION_NANOS = Duration.ofMillis(500).toNanos();
@@ -203,7 +203,8 @@ public final class BlockerResolver {
         backend.startCancelling();
       }
       backend.borrower.interruptWith(error);
-    } else if (pollNanos - firstSeenNanos > TERMINATION_NANOS) {
+    } else if (pollNanos - firstSeenNanos
+        > backend.getTerminationDelay(TERMINATION_DELAY).toNanos()) {
       backend.terminate();
     }
   }

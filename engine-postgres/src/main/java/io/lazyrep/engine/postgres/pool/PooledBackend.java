@@ -29,6 +29,9 @@ public final class PooledBackend {
   /** A function can catch every cancellation. */
   private static final Duration ABANDONED_TERMINATE_DELAY = Duration.ofMillis(500);
 
+  /** Termination ends a pinned session. An apply that stalls for 1.4 s changes the home. */
+  private static final Duration PINNED_TERMINATE_DELAY = Duration.ofSeconds(1);
+
   private static final long LONG_STATEMENT_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final String ASSIGN_SETTING =
@@ -220,7 +223,8 @@ public final class PooledBackend {
     if (cancelTimer == null) {
       cancelTimer = scheduler.schedule(ABANDONED_CANCEL_DELAY, this::sendCancel);
     }
-    Cancellable termination = scheduler.schedule(ABANDONED_TERMINATE_DELAY, this::terminate);
+    Cancellable termination =
+        scheduler.schedule(getTerminationDelay(ABANDONED_TERMINATE_DELAY), this::terminate);
     connection
         .sync()
         .whenComplete(
@@ -249,6 +253,11 @@ public final class PooledBackend {
     } else {
       connection.executeScript("ROLLBACK").whenComplete((result, failure) -> rollBack());
     }
+  }
+
+  /** Returns how long its statement may ignore cancellation before {@link #terminate}. */
+  Duration getTerminationDelay(Duration unpinnedDelay) {
+    return pinnedSession == null ? unpinnedDelay : PINNED_TERMINATE_DELAY;
   }
 
   /** Ends the backend even if it runs a statement, which closing its socket does not. */

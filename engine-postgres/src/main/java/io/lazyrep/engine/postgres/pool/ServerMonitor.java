@@ -4,9 +4,12 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.Row;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -145,6 +148,40 @@ public final class ServerMonitor {
           THEN array_to_string(lazyrep_pg_blocking_pids(pid), ' ') ELSE '' END
         FROM pg_stat_get_activity(NULL) WHERE state = 'active'
         """);
+  }
+
+  /** Returns the locks that the backend {@code processId} holds outside the system catalogs. */
+  CompletableFuture<List<RelationLock>> readRelationLocks(int processId) {
+    return connection
+        .query(
+            """
+            SELECT relation::int8, mode FROM pg_lock_status()
+            WHERE pid = $1::int4 AND locktype = 'relation' AND granted AND relation::int8 >= 16384
+            """,
+            processId)
+        .thenApply(
+            result ->
+                result.rows().stream()
+                    .map(row -> new RelationLock(row.getLong(0), row.getString(1)))
+                    .toList());
+  }
+
+  /** Maps the process id of each active backend to those of its blockers. */
+  public CompletableFuture<Map<Integer, List<Integer>>> readBlockersByWaiter() {
+    return readWaits()
+        .thenApply(
+            result ->
+                result.rows().stream()
+                    .collect(
+                        Collectors.toMap(row -> row.getInt(0), ServerMonitor::readBlockerIds)));
+  }
+
+  /** {@code row} is from {@link #readWaits}. */
+  static List<Integer> readBlockerIds(Row row) {
+    return Arrays.stream(row.getString(3).split(" ", -1))
+        .filter(id -> !id.isEmpty())
+        .map(Integer::valueOf)
+        .toList();
   }
 
   /** Like {@link Scheduler#schedule}, but a pause of the agent itself does not count. */

@@ -127,6 +127,13 @@ public final class GroupableTransaction implements EngineTransaction {
   }
 
   @Override
+  public void abortStaleWaiters() {
+    if (soloTransaction != null) {
+      soloTransaction.abortStaleWaiters();
+    }
+  }
+
+  @Override
   public void abort() {
     isGrouped = false;
     if (soloTransaction != null) {
@@ -156,11 +163,9 @@ public final class GroupableTransaction implements EngineTransaction {
 
   /** Repeats the first run after a suspension, or if its snapshot had a part of an epoch. */
   private void restartTransaction(List<Operation> firstOperations, boolean finish) {
-    boolean isAtHome = getSoloTransaction().isAtHome();
+    PostgresTransaction previous = getSoloTransaction();
     soloTransaction = null;
-    if (isAtHome) {
-      keepLocks();
-    }
+    getSoloTransaction().inheritState(previous);
     getSoloTransaction().run(firstOperations, finish);
   }
 

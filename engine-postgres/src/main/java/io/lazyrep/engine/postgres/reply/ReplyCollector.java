@@ -34,6 +34,9 @@ public final class ReplyCollector {
   public interface Listener {
     void onChunk(byte[] messages);
 
+    /** The run has its first error, which the server sends before it releases any lock. */
+    default void onError() {}
+
     /** The backend has entered {@code COPY FROM STDIN}, or will not. */
     void onCopyDecided(boolean hasStarted);
   }
@@ -197,6 +200,7 @@ public final class ReplyCollector {
       }
       error = cause;
       errorIndex = operationIndex;
+      listener.onError();
       if (lastCompletionIndex == operationIndex) {
         // A check behind the statement has failed, so the statement has not completed.
         length = lastCompletionStart;

@@ -26,12 +26,12 @@ public final class AttachedServer implements DatabaseServer {
   /** pg_settings omits the parameters of libraries that are not loaded, and custom ones. */
   private static final String LIST_PARAMETERS =
       """
-      SELECT concat_ws('|', lower(name), is_changed, category, translate(setting, E'\\r\\n', '  ')) FROM (
-        SELECT name, setting, category, setting IS DISTINCT FROM coalesce(boot_val, '')
+      SELECT concat_ws('|', lower(name), is_changed, translate(setting, E'\\r\\n', '  ')) FROM (
+        SELECT name, setting, setting IS DISTINCT FROM coalesce(boot_val, '')
           AND source IN ('configuration file', 'command line', 'environment variable') AS is_changed
         FROM pg_settings
         UNION ALL
-        SELECT name, current_setting(name, true), '', true FROM (
+        SELECT name, current_setting(name, true), true FROM (
           SELECT name FROM pg_file_settings
           UNION SELECT (regexp_matches(pg_read_file('postmaster.opts'), '"(?:--|-c ?)?([\\w.]+)=', 'g'))[1]) names
         WHERE name LIKE '%.%' AND current_setting(name, true) <> ''
@@ -129,12 +129,11 @@ public final class AttachedServer implements DatabaseServer {
       throws IOException {
     Map<String, ServerConfiguration.Parameter> settings = new TreeMap<>();
     for (String line : runQuery(server, LIST_PARAMETERS).lines().toList()) {
-      String[] fields = line.split("\\|", 4);
+      String[] fields = line.split("\\|", 3);
       // The output includes the server's notices.
-      if (fields.length == 4) {
+      if (fields.length == 3) {
         settings.put(
-            fields[0],
-            new ServerConfiguration.Parameter(fields[3], fields[2], fields[1].equals("t")));
+            fields[0], new ServerConfiguration.Parameter(fields[2], fields[1].equals("t")));
       }
     }
     return settings;

@@ -58,6 +58,7 @@ public final class PostgresServer implements DatabaseServer {
 
   private volatile @Nullable Process postmaster;
   private volatile String lastLogLine = "";
+  private volatile @Nullable RelationSizes unconfirmedSizes;
 
   public PostgresServer(ClusterConfig cluster, Path directory) {
     this.cluster = cluster;
@@ -76,7 +77,8 @@ public final class PostgresServer implements DatabaseServer {
     stop("QUIT");
     ServerAccount account = prepareData();
     Path data = directory.resolve(DATA);
-    RelationSizes.checkSizes(data);
+    RelationSizes sizes = RelationSizes.checkSizes(data);
+    unconfirmedSizes = sizes == null ? null : RelationSizes.storeUnconfirmedSizes(data, sizes);
     // A newer major version may have been installed beside the one that wrote the data.
     PostgresInstallation installation = PostgresInstallation.locate(cluster, data);
     // No process of this server runs, and another process may have the recorded id by now.
@@ -145,13 +147,28 @@ public final class PostgresServer implements DatabaseServer {
     return process != null && process.isAlive() ? process.pid() : null;
   }
 
+  /** Returns the file sizes from before recovery, or null if they need no further check. */
+  public @Nullable RelationSizes getUnconfirmedSizes() {
+    return unconfirmedSizes;
+  }
+
+  /** Lets {@link #close} record the file sizes, which the next start then trusts. */
+  public void confirmSizes() throws IOException {
+    RelationSizes.deleteUnconfirmedSizes(directory.resolve(DATA));
+    unconfirmedSizes = null;
+  }
+
   /** Shuts the server down with a checkpoint, or without one if that takes too long. */
   @Override
   public void close() {
     Process process = postmaster;
     boolean wasRunning = getProcessId() != null;
     stopUnlessInterrupted("INT");
-    if (wasRunning && process != null && !process.isAlive() && process.exitValue() == 0) {
+    if (wasRunning
+        && unconfirmedSizes == null
+        && process != null
+        && !process.isAlive()
+        && process.exitValue() == 0) {
       try {
         RelationSizes.writeSizes(directory.resolve(DATA));
       } catch (IOException exception) {

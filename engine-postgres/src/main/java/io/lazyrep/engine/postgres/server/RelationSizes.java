@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public record RelationSizes(int controlChecksum, Map<String, Long> sizesByPath) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RelationSizes.class);
   private static final String FILE_NAME = "relation-sizes";
+  private static final String UNCONFIRMED_FILE_NAME = "unconfirmed-relation-sizes";
 
   /** A segment of the main fork of a relation that is not temporary. */
   private static final Pattern SEGMENT_NAME = Pattern.compile("\\d+(\\.\\d+)?");
@@ -34,26 +36,56 @@ public record RelationSizes(int controlChecksum, Map<String, Long> sizesByPath) 
   /**
    * Throws if a file has shrunk since {@link #writeSizes}, and no server has started since.
    * Otherwise deletes the record, which the next start outdates.
+   *
+   * @return the current sizes, or null if the record has confirmed them
    */
-  static void checkSizes(Path data) throws IOException {
+  static @Nullable RelationSizes checkSizes(Path data) throws IOException {
     Path file = data.resolveSibling(FILE_NAME);
+    RelationSizes actual = measureSizes(data);
     if (!Files.exists(file)) {
-      return;
+      return actual;
     }
+    boolean isConfirmed = false;
     try {
-      requireSizes(RecordFiles.readRecord(file, RelationSizes.class), data, file);
+      RelationSizes expected = RecordFiles.readRecord(file, RelationSizes.class);
+      if (actual.controlChecksum == expected.controlChecksum) {
+        requireSizes(expected, actual, data, file);
+        isConfirmed = true;
+      }
     } catch (CorruptFileException corruption) {
       LOGGER.warn("the sizes of the files in {} are not checked", data, corruption);
     }
     Files.delete(file);
+    return isConfirmed ? null : actual;
   }
 
-  private static void requireSizes(RelationSizes expected, Path data, Path file)
-      throws IOException {
-    RelationSizes actual = measureSizes(data);
-    if (actual.controlChecksum != expected.controlChecksum) {
-      return;
+  /**
+   * Stores and returns the smallest size of each file at any start since {@link
+   * #deleteUnconfirmedSizes}. An earlier recovery may have extended a truncated file with zeros.
+   */
+  static RelationSizes storeUnconfirmedSizes(Path data, RelationSizes actual) throws IOException {
+    Path file = data.resolveSibling(UNCONFIRMED_FILE_NAME);
+    Map<String, Long> sizesByPath = new TreeMap<>(actual.sizesByPath);
+    if (Files.exists(file)) {
+      try {
+        Map<String, Long> earlier = RecordFiles.readRecord(file, RelationSizes.class).sizesByPath;
+        sizesByPath.replaceAll((path, size) -> Math.min(size, earlier.getOrDefault(path, 0L)));
+      } catch (CorruptFileException corruption) {
+        LOGGER.warn("no size of a file in {} is trusted", data, corruption);
+        sizesByPath.clear();
+      }
     }
+    RelationSizes smallest = new RelationSizes(actual.controlChecksum, sizesByPath);
+    RecordFiles.writeRecord(file, RelationSizes.class, smallest);
+    return smallest;
+  }
+
+  static void deleteUnconfirmedSizes(Path data) throws IOException {
+    Files.deleteIfExists(data.resolveSibling(UNCONFIRMED_FILE_NAME));
+  }
+
+  private static void requireSizes(
+      RelationSizes expected, RelationSizes actual, Path data, Path file) throws IOException {
     for (Map.Entry<String, Long> entry : expected.sizesByPath.entrySet()) {
       long sizeBytes = actual.sizesByPath.getOrDefault(entry.getKey(), 0L);
       if (sizeBytes < entry.getValue()) {

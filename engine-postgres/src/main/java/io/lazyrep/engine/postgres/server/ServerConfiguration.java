@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -55,23 +54,62 @@ final class ServerConfiguration {
   /** Each open image holds one slot, and a closed one may take a moment to release it. */
   private static final int MIN_REPLICATION_SLOTS = 8;
 
-  /** The categories of pg_settings in which the operator of an attached server chooses values. */
-  private static final Pattern OPERATOR_CATEGORY =
-      Pattern.compile(
-          "(Autovacuum|Vacuuming|Connections and Authentication|File Locations|Lock Management"
-              + "|Query Tuning|Replication|Reporting and Logging|Resource Usage|Statistics"
-              + "|Write-Ahead Log).*");
-
-  /** The parameters in an {@link #OPERATOR_CATEGORY} that decide what a transaction stores. */
-  private static final Set<String> STORAGE_PARAMETERS =
-      Set.of("password_encryption", "scram_iterations");
-
-  /** The parameters of other categories that change no result. */
+  /**
+   * The parameters of PostgreSQL 15 to 18 whose values the operator of an attached server chooses.
+   * The categories of pg_settings are too coarse: most contain a parameter that the agent needs.
+   */
   private static final Pattern OPERATOR_PARAMETER =
       Pattern.compile(
-          "(pg_stat_statements|auto_explain|pg_prewarm)\\..*|allow_alter_system"
-              + "|recovery_init_sync_method|synchronize_seqscans|gin_pending_list_limit"
-              + "|vacuum_\\w+_age|lazyrep_internal\\.accepts_collation_versions");
+          """
+          # Connections and files. The agent uses only the Unix socket.
+          port | max_connections | (superuser_)?reserved_connections | unix_socket_group | bonjour(_name)?
+          | tcp_\\w+ | ssl(_\\w+)? | krb_\\w+ | gss_accept_delegation | oauth_validator_libraries
+          | authentication_timeout | client_connection_check_interval | md5_password_warnings
+          | data_directory | (config|hba|ident|external_pid)_file | allow_alter_system
+
+          # Resources. An exhausted one causes an error.
+          | \\w+_buffers | (maintenance_|autovacuum_|logical_decoding_)?work_mem | hash_mem_multiplier
+          | huge_pages | huge_page_size | (dynamic_)?shared_memory_type | min_dynamic_shared_memory
+          | max_stack_depth | max_files_per_process | max_notify_queue_pages | temp_file_limit
+          | bgwriter_\\w+ | backend_flush_after | (effective|maintenance)_io_concurrency | io_\\w+
+          | file_(copy|extend)_method | max_worker_processes | max_parallel_\\w+
+          | deadlock_timeout | max_locks_per_transaction | max_pred_locks_\\w+
+
+          # Plans. Each client can set these too.
+          | enable_\\w+ | geqo(_\\w+)? | \\w+_cost | jit | effective_cache_size | min_parallel_\\w+
+          | parallel_leader_participation | (from|join)_collapse_limit | constraint_exclusion | plan_cache_mode
+          | cursor_tuple_fraction | default_statistics_target | recursive_worktable_factor
+          | synchronize_seqscans | gin_pending_list_limit
+
+          # When and how fast vacuum runs, but not which row versions it may remove.
+          | autovacuum_\\w+ | vacuum_cost_\\w+ | vacuum_(multixact_)?(freeze_min|freeze_table|failsafe)_age
+          | vacuum_(buffer_usage_limit|truncate|max_eager_freeze_failure_rate)
+
+          # WAL. The certifier log is the durable copy. Nothing may invalidate the slot of an image.
+          | synchronous_commit | commit_(delay|siblings) | checkpoint_\\w+ | (min|max)_wal_size
+          | wal_(compression|init_zero|recycle|log_hints|skip_threshold|sync_method|keep_size|writer_\\w+)
+          | summarize_wal | wal_summary_keep_time | wal_decode_buffer_size | archive_\\w+
+          | recovery_(prefetch|init_sync_method) | max_wal_senders | wal_sender_timeout | max_replication_slots
+          | output_plugin_libraries | synchronized_standby_slots
+
+          # These affect only standbys, archive recovery and subscribers.
+          | hot_standby(_feedback)? | max_standby_\\w+ | primary_(conninfo|slot_name) | promote_trigger_file
+          | wal_receiver_\\w+ | wal_retrieve_retry_interval | sync_replication_slots | restore_command
+          | recovery_(end_command|min_apply_delay) | max_logical_replication_workers
+          | max_sync_workers_per_subscription | max_active_replication_origins
+
+          # Logging, without log_*_stats and debug_print_*, whose messages the agent requests and parses.
+          | log_(?!\\w+_stats$)\\w+ | logging_collector | syslog_\\w+ | event_source | debug_pretty_print
+          | application_name | cluster_name | update_process_title
+
+          # Statistics that determine no result.
+          | track_\\w+_timing | track_activity_query_size | track_commit_timestamp | compute_query_id
+          | stats_fetch_consistency
+
+          | (pg_stat_statements|pg_prewarm)\\..* | auto_explain\\.(?!log_level).*
+          | lazyrep_internal\\.accepts_collation_versions
+          """,
+          Pattern.COMMENTS);
 
   /** A list of libraries that change no result. */
   private static final Pattern OPERATOR_LIBRARIES =
@@ -87,10 +125,9 @@ final class ServerConfiguration {
   /**
    * A parameter of a running server.
    *
-   * @param category empty if the parameter's library is not loaded
    * @param isChanged whether the configuration gives it another value than its {@code boot_val}
    */
-  record Parameter(String value, String category, boolean isChanged) {}
+  record Parameter(String value, boolean isChanged) {}
 
   private ServerConfiguration() {}
 
@@ -169,9 +206,7 @@ final class ServerConfiguration {
       return OPERATOR_LIBRARIES.matcher(parameter.value()).matches();
     }
     return parameter.value().equals(STARTUP_DEFAULTS.get(name))
-        || OPERATOR_PARAMETER.matcher(name).matches()
-        || (OPERATOR_CATEGORY.matcher(parameter.category()).matches()
-            && !STORAGE_PARAMETERS.contains(name));
+        || OPERATOR_PARAMETER.matcher(name).matches();
   }
 
   static Map<String, String> createParameters(ClusterConfig cluster) {

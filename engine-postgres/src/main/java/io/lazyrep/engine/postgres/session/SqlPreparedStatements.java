@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.session;
 
 import io.lazyrep.core.execution.ParseResult;
+import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * error.
  */
 public final class SqlPreparedStatements {
-  private static final String KEY_PREFIX = "prepared:";
+  private static final String KEY_PREFIX = SessionState.PREPARED_TEXT_PREFIX;
   private static final String SIGNATURE_KEY_PREFIX = "signature:";
   private static final int MAX_HEADER_TOKENS = 10_000;
   private static final String PORTAL = "lazyrep:prepare";

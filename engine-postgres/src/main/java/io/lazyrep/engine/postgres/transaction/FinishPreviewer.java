@@ -55,8 +55,8 @@ final class FinishPreviewer {
   @Nullable Preview buildPreview(
       ProfileCache.@Nullable Entry[] entries, OperationWriter writer, long snapshotVersion) {
     TransactionEffects effects = writer.getEffects();
-    TransactionCapture capture = effects.getCapture();
-    if (isDisabled || capture == null || effects.needsExtraction() || effects.hasSessionEffects()) {
+    TransactionCapture capture = findCompleteCapture(effects);
+    if (capture == null || effects.hasSessionEffects()) {
       return null;
     }
     for (ProfileCache.Entry entry : entries) {
@@ -72,6 +72,25 @@ final class FinishPreviewer {
       return null;
     }
     builtBytes += byteCount;
+    return buildWithoutQuery(capture, writer, snapshotVersion);
+  }
+
+  /** Returns the writeset so far, or null if it is empty or large, or needs the backend. */
+  @Nullable Writeset findWriteset(OperationWriter writer, long snapshotVersion) {
+    TransactionCapture capture = findCompleteCapture(writer.getEffects());
+    Preview preview =
+        capture == null || capture.estimateBytes() > Outcome.Open.MAX_PREVIEW_BYTES
+            ? null
+            : buildWithoutQuery(capture, writer, snapshotVersion);
+    return preview == null ? null : preview.writeset();
+  }
+
+  private @Nullable TransactionCapture findCompleteCapture(TransactionEffects effects) {
+    return isDisabled || effects.needsExtraction() ? null : effects.getCapture();
+  }
+
+  private @Nullable Preview buildWithoutQuery(
+      TransactionCapture capture, OperationWriter writer, long snapshotVersion) {
     CompletableFuture<Preview> preview =
         CompletableFuture.completedFuture(capture)
             .thenApply(TransactionCapture::collectReturnedRows)

@@ -68,6 +68,7 @@ public final class OperationWriter {
   private final SavepointNumbers savepoints;
   private final LaterDefaults laterDefaults;
   private final SnapshotCheck snapshotCheck;
+  private final ReadLockTracker readLocks;
   private final SignatureWriter signatures;
   private List<Operation> operations = List.of();
   private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
@@ -112,6 +113,7 @@ public final class OperationWriter {
         new LaterDefaults(
             context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
     snapshotCheck = new SnapshotCheck(executor, context, backend);
+    readLocks = new ReadLockTracker(executor, start);
     signatures =
         new SignatureWriter(executor.getUserTypes(), context.settings(), backend, effects, replies);
   }
@@ -128,7 +130,7 @@ public final class OperationWriter {
       command += " ISOLATION LEVEL READ COMMITTED";
       statementVersions =
           new StatementVersions(
-              executor, context, connection, start.readVersions(), start.isPinned());
+              executor, context, connection, readLocks, start.readVersions(), start.isPinned());
       if (start.isAtHome() || !start.isReadOnly()) {
         replacedRowCheck = new ReplacedRowCheck(executor, backend, start.isPinned());
       }
@@ -297,9 +299,15 @@ public final class OperationWriter {
         }
       }
       statementVersions.addStatement(profile, facts, !effects.isParsingAltered());
+    } else {
+      readLocks.addReads(facts, 0);
     }
     if (!facts.isPlainRead()) {
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
+      // Two transactions that both raise the mode of their lock would deadlock.
+      if (profile.canRunCode() && (reach == null || !reach.lockUse().locksTable())) {
+        readLocks.lockDetachedTables(Objects.requireNonNull(effects.getCapture()), connection);
+      }
     }
     if (reach != null) {
       effects.getLockTimeoutUse().addStatement(profile, reach.lockUse());
@@ -593,9 +601,11 @@ public final class OperationWriter {
    */
   CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner holderFilter) {
+    CapturedChanges.VersionAssigner assigner =
+        readLocks.wrapFilter(holderFilter, changes.isLarge());
     return statementVersions == null
-        ? changes.buildWriteset(snapshotVersion, holderFilter)
-        : statementVersions.buildWriteset(changes, holderFilter);
+        ? changes.buildWriteset(snapshotVersion, assigner)
+        : statementVersions.buildWriteset(changes, assigner);
   }
 
   @Nullable ReplacedRowCheck getReplacedRowCheck() {

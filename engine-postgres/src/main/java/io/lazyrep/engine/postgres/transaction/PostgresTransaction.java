@@ -20,9 +20,13 @@ import io.lazyrep.engine.postgres.execution.ExecutionErrors;
 import io.lazyrep.engine.postgres.execution.ProfileCache;
 import io.lazyrep.engine.postgres.execution.TableLookup;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.home.EarlyLockReleases;
+import io.lazyrep.engine.postgres.home.InPlaceCommitter;
+import io.lazyrep.engine.postgres.home.LockConflicts;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.pool.RelationLock;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
@@ -32,9 +36,12 @@ import io.lazyrep.engine.postgres.session.SettingTracker;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -89,8 +96,14 @@ public final class PostgresTransaction
   /** False once a run has ended, or has made a call that must not be repeated. */
   private boolean isRestartable = true;
 
-  /** Present once it has ended by {@link #trySuspend}. */
+  /** Present once it has ended by {@link #trySuspend} or {@link #tryRepeatAfterApply}. */
   private @Nullable Cancellable suspension;
+
+  /** Whether {@link StaleWaiterDetector} has listed its run, whose results must be discarded. */
+  private boolean isStaleWaiter;
+
+  /** Whether a run has ended, so that its client can rely on a lock. */
+  private boolean hasCompletedRun;
 
   /** Whether the agent waits for a completion. */
   private boolean owesCompletion;
@@ -103,6 +116,23 @@ public final class PostgresTransaction
   private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
   private boolean finishes;
   private @Nullable TransactionFinisher finisher;
+
+  /** Present once it has released row locks at home before its commit. */
+  private EarlyLockReleases.@Nullable Release earlyRelease;
+
+  /** Present once the current run has begun to wait for the early releases of others. */
+  private @Nullable CompletableFuture<Void> earlyReleaseWait;
+
+  /** The early releases of table locks that overlap the current run. */
+  private final Set<EarlyLockReleases.Release> tableLockReleases = new HashSet<>(0);
+
+  /** The last early release that has ended a lock wait of this transaction. */
+  private EarlyLockReleases.@Nullable Release awaitedRelease;
+
+  /**
+   * Whether it or an earlier execution of its first run has ended by {@link #tryRepeatAfterApply}.
+   */
+  private boolean hasRepeatedAfterApply;
 
   /** Null unless the transaction is at home. */
   private @Nullable HomeCommit homeCommit;
@@ -122,6 +152,14 @@ public final class PostgresTransaction
     settings = executor.findSettings(start.state(), start.state().settings());
     snapshotVersion = executor.getAppliedVersion();
     if (start.isAtHome()) {
+      keepLocks();
+    }
+  }
+
+  /** Must precede the first run, if that repeats the one of {@code previous}. */
+  public void inheritState(PostgresTransaction previous) {
+    hasRepeatedAfterApply = previous.hasRepeatedAfterApply;
+    if (previous.isAtHome()) {
       keepLocks();
     }
   }
@@ -153,6 +191,7 @@ public final class PostgresTransaction
     operations = runOperations;
     entries = runEntries;
     finishes = finish;
+    earlyReleaseWait = null;
     CompletableFuture<Void> rollbacks =
         isAtHome() && !runOperations.isEmpty() && (writer == null || !writer.isCopying())
             ? executor.getPool().getLockReleases().findPendingRollbacks()
@@ -254,6 +293,7 @@ public final class PostgresTransaction
   private void sendOperations() {
     state = State.RUNNING;
     isConfigurationChecked = false;
+    recordTableLockReleases();
     getBackend().busySinceNanos = executor.getScheduler().getNanoTime();
     boolean wasCopying = getWriter().isCopying();
     if (replies.getError() != null) {
@@ -273,6 +313,7 @@ public final class PostgresTransaction
 
   private void sendRequests(boolean wasCopying) {
     BackendConnection connection = getBackend().connection;
+    watchLockWaits();
     if (getWriter().isPaused()) {
       connection.writeSync(
           replies.createSyncHandler(
@@ -292,6 +333,35 @@ public final class PostgresTransaction
       // A backend that copies ignores Sync, so the segment stays open until the copy ends.
       connection.writeWithoutReply(FrontendMessages::writeFlush);
       connection.flush();
+    }
+  }
+
+  private void watchLockWaits() {
+    ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
+    if (replacedRowCheck != null && replacedRowCheck.mayQueryAfterWait()) {
+      executor.getStaleWaiterDetector().addRun(this);
+    }
+  }
+
+  @Override
+  public void onError() {
+    // The agent has ordered the start of the run after the earlier commits, except in a COPY.
+    if (backend != null
+        && hasCompletedRun
+        && (getWriter().isCopying()
+            || executor.getScheduler().getNanoTime() - backend.busySinceNanos
+                > StaleWaiterDetector.SAMPLE_INTERVAL.toNanos())) {
+      abortStaleWaiters();
+    }
+  }
+
+  @Override
+  public void abortStaleWaiters() {
+    for (PostgresTransaction waiter :
+        executor.getStaleWaiterDetector().listStaleWaiters(this, executor.getAppliedVersion())) {
+      waiter.isStaleWaiter = true;
+      // The caller can be iterating over the pool's backends.
+      executor.getScheduler().execute(() -> waiter.abortWith(ExecutionErrors.STALE_LOCK_WAITER));
     }
   }
 
@@ -340,6 +410,7 @@ public final class PostgresTransaction
       ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
       if (replacedRowCheck != null) {
         replacedRowCheck.addDeferredChecks();
+        watchLockWaits();
       }
       finisher.writeStatements(operations.size());
     }
@@ -383,9 +454,33 @@ public final class PostgresTransaction
         return;
       }
     }
+    StaleWaiterDetector detector = executor.getStaleWaiterDetector();
+    if (detector.hasWaited(this)) {
+      // The holder's error has arrived, but this iteration of the event loop can read it later.
+      continueAfter(
+          CompletableFuture.runAsync(() -> detector.removeRun(this), executor.getScheduler()),
+          removed -> onSegmentEnd());
+      return;
+    }
+    detector.removeRun(this);
+    if (isStaleWaiter) {
+      abortWith(ExecutionErrors.STALE_LOCK_WAITER);
+      return;
+    }
     CompletableFuture<Void> release = Objects.requireNonNull(notices).releaseSequenceLeases();
     if (release != null) {
       continueAfter(release, released -> onSegmentEnd());
+      return;
+    }
+    if (tryRepeatAfterApply()) {
+      return;
+    }
+    if (!tableLockReleases.isEmpty()) {
+      continueAfter(
+          executor.getPool().readRelationLocks(getBackend()), this::checkTableLockReleases);
+      return;
+    }
+    if (earlyReleaseWait == null && awaitEarlyReleases()) {
       return;
     }
     if (getWriter().getSnapshotCheck().needsAnalyses(snapshotVersion)) {
@@ -446,6 +541,148 @@ public final class PostgresTransaction
     }
   }
 
+  /** Returns whether the result of the run is withheld. See {@link EarlyLockReleases}. */
+  private boolean awaitEarlyReleases() {
+    ReplacedRowCheck locks = getWriter().getReplacedRowCheck();
+    EarlyLockReleases releases = executor.getEarlyLockReleases();
+    if (locks == null
+        || replies.getError() != null
+        || releases.findPendingEnd(locks::mayHaveLockedRow) == null) {
+      return false;
+    }
+    boolean mustRepeat = locks.mayQueryAfterWait() && canRepeatRun();
+    CompletableFuture<Void> wait = new CompletableFuture<>();
+    earlyReleaseWait = wait;
+    continueAfter(wait, ended -> onSegmentEnd());
+    continueAfter(
+        locks.canReadLocks() ? locks.readLocks() : CompletableFuture.<Void>completedFuture(null),
+        read -> {
+          CompletableFuture<Void> end = releases.findPendingEnd(locks::mayHaveLockedRow);
+          if (end == null) {
+            wait.complete(null);
+            return;
+          }
+          end.thenRunAsync(
+              () -> {
+                isStaleWaiter |= mustRepeat && !wait.isDone();
+                wait.complete(null);
+              },
+              executor.getScheduler());
+        });
+    return true;
+  }
+
+  /** Runs {@code rollback}, after which its writeset is submitted, once the waiters know of it. */
+  void announceEarlyRelease(Set<String> rowLockTables, Runnable rollback) {
+    int processId = getBackend().connection.getProcessId();
+    CompletableFuture<Map<Integer, List<Integer>>> blockersByWaiter =
+        executor.getPool().readBlockersByWaiter().exceptionally(failure -> Map.of());
+    continueAfter(
+        executor
+            .getPool()
+            .readRelationLocks(getBackend())
+            .thenCombine(blockersByWaiter, (locks, blockers) -> locks),
+        locks -> {
+          earlyRelease =
+              executor
+                  .getEarlyLockReleases()
+                  .addRelease(rowLockTables, locks, executor.getDatabase().getCatalog());
+          for (PooledBackend other : executor.getPool().getBackends()) {
+            if (other.borrower instanceof PostgresTransaction waiter
+                && waiter.state == State.RUNNING) {
+              waiter.recordTableLockReleases();
+              List<Integer> blockerIds =
+                  blockersByWaiter.join().get(other.connection.getProcessId());
+              if (blockerIds != null && blockerIds.contains(processId)) {
+                waiter.awaitedRelease = earlyRelease;
+              }
+            }
+          }
+          rollback.run();
+        });
+  }
+
+  private void recordTableLockReleases() {
+    if (start.isReadCommitted()) {
+      tableLockReleases.addAll(executor.getEarlyLockReleases().listTableLockReleases());
+    }
+  }
+
+  /** Aborts a run that can have passed a table lock before the commit of its holder. */
+  private void checkTableLockReleases(List<RelationLock> locks) {
+    ReplacedRowCheck check = getWriter().getReplacedRowCheck();
+    boolean isIncomplete = check != null && check.mayHaveReleasedTableLock();
+    EarlyLockReleases.Release passed =
+        tableLockReleases.stream()
+            .filter(
+                release ->
+                    release.blocksAny(locks) || (isIncomplete && release.locksExistingTable()))
+            .findAny()
+            .orElse(null);
+    tableLockReleases.clear();
+    if (passed == null) {
+      onSegmentEnd();
+    } else {
+      // An earlier retry would be aborted again.
+      continueAfter(
+          passed.getWaitEnd().thenRunAsync(() -> {}, executor.getScheduler()),
+          ended ->
+              abortWith(
+                  isCancelRequested
+                      ? ExecutionErrors.CANCELED
+                      : ExecutionErrors.STALE_LOCK_WAITER));
+    }
+  }
+
+  /**
+   * Repeats a first run that has waited for an early release, and has no locks left that would show
+   * it. One repetition suffices: a later holder has locked after this run, and can follow it.
+   */
+  private boolean tryRepeatAfterApply() {
+    if (awaitedRelease == null
+        || hasRepeatedAfterApply
+        || !start.isReadCommitted()
+        || isMaintenance
+        || !canRepeatRun()
+        || getBackend().connection.getTransactionStatus() == 'T'
+        || ReplacedRowCheck.isInterruption(replies.getError())) {
+      return false;
+    }
+    hasRepeatedAfterApply = true;
+    end();
+    CompletableFuture<Void> waitEnd = awaitedRelease.getWaitEnd().copy();
+    Runnable restart = () -> restarter.accept(operations, finishes);
+    suspension = () -> waitEnd.cancel(false);
+    waitEnd.thenRun(() -> suspension = executor.getScheduler().schedule(Duration.ZERO, restart));
+    return true;
+  }
+
+  private void closeEarlyRelease() {
+    if (earlyRelease != null) {
+      earlyRelease.close();
+    }
+  }
+
+  /** Whether this is the first run, and its client would not notice a repetition. */
+  private boolean canRepeatRun() {
+    return isRestartable && !hasStreamedOutput && !isCancelRequested && !start.isPinned();
+  }
+
+  /** Returns the error of {@link LockConflicts} for the current run, or null. */
+  private @Nullable SqlError findLockConflict() {
+    InPlaceCommitter committer = executor.getInPlaceCommitter();
+    LockConflicts conflicts = committer.getLockConflicts();
+    if (!isAtHome()
+        || start.isReadCommitted()
+        || !canRepeatRun()
+        || (committer.getReleasedVersion() <= snapshotVersion && !conflicts.expectsRetry())) {
+      return null;
+    }
+    Writeset writeset = previewer.findWriteset(getWriter(), snapshotVersion);
+    String table = writeset == null ? null : conflicts.checkRun(start.session(), writeset);
+    return table == null ? null : ExecutionErrors.createRowConflict(table);
+  }
+
   private boolean needsConfigurationCheck() {
     return !isConfigurationChecked
         && replies.getError() == null
@@ -472,6 +709,14 @@ public final class PostgresTransaction
   }
 
   private void completeOpenRun(@Nullable String idleTimeout) {
+    SqlError conflict = findLockConflict();
+    if (conflict != null) {
+      pendingOutcome = new Outcome.Aborted(conflict);
+      end();
+      // As a failure of the statement, it makes the losers of the row take turns.
+      reportAbort(ExecutionErrors.createFailed(0, conflict));
+      return;
+    }
     boolean hasEffects = getWriter().getEffects().getCapture() != null;
     completeRun(new Outcome.Open(hasEffects, buildPreview(), idleTimeout));
   }
@@ -515,6 +760,9 @@ public final class PostgresTransaction
   @Override
   public void settle(long version) {
     listener = null;
+    if (earlyRelease != null) {
+      earlyRelease.recordCommit(version, executor.getAppliedVersion());
+    }
     submitPreview();
   }
 
@@ -600,9 +848,13 @@ public final class PostgresTransaction
             .takeChanges(parameters, getWriter().reportsAllParameters());
     byte[] output = replies.takeOutput();
     isRestartable = false;
+    hasCompletedRun = true;
     replies.clearError();
     Objects.requireNonNull(notices).endRun(operations.size());
     operations = List.of();
+    if (outcome instanceof Outcome.Finished finished && finished.writeset() == null) {
+      closeEarlyRelease();
+    }
     if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
       state = State.AWAITING_VERDICT;
     } else if (finishes && (homeCommit == null || !homeCommit.prepareOffer())) {
@@ -627,7 +879,7 @@ public final class PostgresTransaction
 
   @Override
   public void onChunk(byte[] messages) {
-    if (state == State.ENDED || listener == null) {
+    if (state == State.ENDED || listener == null || isStaleWaiter) {
       return;
     }
     if (getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
@@ -673,6 +925,8 @@ public final class PostgresTransaction
       abortWith(ExecutionErrors.CANCELED);
     } else if (state == State.RUNNING) {
       getBackend().startCancelling();
+    } else if (state == State.FINISHING && earlyReleaseWait != null) {
+      earlyReleaseWait.complete(null);
     } else if (state == State.COMMITTING) {
       getFinisher().cancelCommit(ExecutionErrors.CANCELED);
     }
@@ -681,6 +935,7 @@ public final class PostgresTransaction
   @Override
   public void abort() {
     listener = null;
+    closeEarlyRelease();
     if (suspension != null) {
       suspension.cancel();
     }
@@ -710,6 +965,8 @@ public final class PostgresTransaction
     if (state == State.RUNNING) {
       recordCost();
     }
+    abortStaleWaiters();
+    closeEarlyRelease();
     pendingOutcome =
         losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error);
     end();
@@ -735,13 +992,7 @@ public final class PostgresTransaction
 
   @Override
   public boolean trySuspend() {
-    if (state != State.RUNNING
-        || !isRestartable
-        || hasStreamedOutput
-        || isCancelRequested
-        || start.isPinned()
-        || isMaintenance
-        || getWriter().isCopying()) {
+    if (state != State.RUNNING || !canRepeatRun() || isMaintenance || getWriter().isCopying()) {
       return false;
     }
     end();
@@ -768,6 +1019,7 @@ public final class PostgresTransaction
       return;
     }
     state = State.ENDED;
+    executor.getStaleWaiterDetector().removeRun(this);
     if (homeCommit != null) {
       homeCommit.close();
     }

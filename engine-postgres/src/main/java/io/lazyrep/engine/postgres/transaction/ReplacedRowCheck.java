@@ -63,6 +63,9 @@ final class ReplacedRowCheck {
   private boolean isRunOpaque;
   private boolean mayHaveReleasedLocks;
 
+  /** Whether the text of a statement of the current run can release a lock of that run. */
+  private boolean hasReleasingStatement;
+
   /** {@code isPinned} tells that the session can have routines which the catalog lacks. */
   ReplacedRowCheck(TransactionExecutor executor, PooledBackend backend, boolean isPinned) {
     this.executor = executor;
@@ -80,6 +83,7 @@ final class ReplacedRowCheck {
     runExecutionCount = 0;
     isRunOpaque = false;
     mayHaveReleasedLocks = false;
+    hasReleasingStatement = false;
   }
 
   /** Must precede {@link #addStatement} for a statement with unknown tables. */
@@ -95,6 +99,9 @@ final class ReplacedRowCheck {
     mayHaveReleasedLocks |=
         profile.effects().hasExceptionHandler()
             || (isRunOpaque && profile.kind() == StatementKind.ROLLBACK_TO);
+    hasReleasingStatement |=
+        profile.effects().mayReleaseLocks()
+            || (runExecutionCount > 0 && profile.kind() == StatementKind.ROLLBACK_TO);
     if (facts.isPlainRead() || profile.kind() == StatementKind.LOCK) {
       return;
     }
@@ -158,12 +165,35 @@ final class ReplacedRowCheck {
     isRunOpaque |= hasOpaqueStatement;
   }
 
+  /**
+   * Whether the current run can take a snapshot after a lock wait, in code or a later statement.
+   */
+  boolean mayQueryAfterWait() {
+    return isRunOpaque || runExecutionCount > 1;
+  }
+
   /** Whether {@link #readLocks} could make {@link #mayHaveSkippedRow} false. */
   boolean needsLocks() {
-    return isRunOpaque
-        && replacements.getLatestVersion() > runVersion
-        && !mayHaveReleasedLocks
-        && backend.connection.getTransactionStatus() == 'T';
+    return replacements.getLatestVersion() > runVersion && canReadLocks();
+  }
+
+  /** Whether the current run can have locked a row of {@code rootName}. */
+  boolean mayHaveLockedRow(String rootName) {
+    return isRunOpaque || runTables.contains(rootName);
+  }
+
+  /** Whether the current run can have queried a table on which its backend has no lock left. */
+  boolean mayHaveReleasedTableLock() {
+    return hasReleasingStatement
+        || (isRunOpaque
+            && (reachesExceptionHandler
+                || hasRoutine(SessionEffects::mayReleaseLocks)
+                || executor.getSchemaFacts().routines().effects().mayRunInWorker()));
+  }
+
+  /** Whether {@link #readLocks} can narrow the tables of the current run. */
+  boolean canReadLocks() {
+    return isRunOpaque && !mayHaveReleasedLocks && backend.connection.getTransactionStatus() == 'T';
   }
 
   /** Finds the tables of the current run from the locks of its backend. */
@@ -189,13 +219,16 @@ final class ReplacedRowCheck {
    */
   boolean mayHaveSkippedRow(@Nullable PostgresException error) {
     if (replacements.getLatestVersion() <= runVersion
-        || (error != null
-            && runExecutionCount <= 1
-            && INTERRUPTION_SQL_STATES.contains(error.getSqlState()))) {
+        || (runExecutionCount <= 1 && isInterruption(error))) {
       return false;
     }
     return isRunOpaque
         || runTables.stream().anyMatch(table -> replacements.getVersion(table) > runVersion);
+  }
+
+  /** Whether {@code error} is present, and does not depend on the rows that were read. */
+  static boolean isInterruption(@Nullable PostgresException error) {
+    return error != null && INTERRUPTION_SQL_STATES.contains(error.getSqlState());
   }
 
   /** Whether a routine that {@link #addReachableCode} has missed can satisfy {@code predicate}. */

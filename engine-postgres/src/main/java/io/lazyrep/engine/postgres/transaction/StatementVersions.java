@@ -36,6 +36,7 @@ final class StatementVersions {
   private final TransactionExecutor executor;
   private final AnalysisContext context;
   private final BackendConnection connection;
+  private final ReadLockTracker readLocks;
   private final FirstUseVersions writeVersions = new FirstUseVersions();
   private final FirstUseVersions readVersions = new FirstUseVersions();
 
@@ -66,6 +67,7 @@ final class StatementVersions {
       TransactionExecutor executor,
       AnalysisContext context,
       BackendConnection connection,
+      ReadLockTracker readLocks,
       Map<String, Long> detachedReads,
       boolean isPinned) {
     // CodeIndex lacks the temporary routines of a pinned session.
@@ -75,6 +77,7 @@ final class StatementVersions {
             detachedReadVersions.addTables(
                 table.equals(Homing.ALL_TABLES) ? null : List.of(table), version));
     this.connection = connection;
+    this.readLocks = readLocks;
     this.executor = executor;
     this.context = context;
   }
@@ -91,7 +94,10 @@ final class StatementVersions {
       enqueueReadTableQuery();
       return;
     }
-    hasRolledBackToSavepoint |= profile.kind() == StatementKind.ROLLBACK_TO;
+    if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      hasRolledBackToSavepoint = true;
+      readLocks.forgetDetachedLocks();
+    }
     long version = executor.getAppliedVersion();
     if (!facts.isPlainRead() || followsTableLock) {
       firstVersion = Math.min(firstVersion, version);
@@ -135,6 +141,7 @@ final class StatementVersions {
   }
 
   private void addTables(StatementFacts facts, long version) {
+    readLocks.addReads(facts, version);
     readVersions.addTables(facts.analysis().tables(), version);
     if (!facts.isPlainRead()) {
       writeVersions.addTables(facts.analysis().tables(), version);
@@ -185,7 +192,7 @@ final class StatementVersions {
   }
 
   /** Lowers the snapshot version for {@code lockVersions}. Other accesses keep their versions. */
-  private static Writeset extendTableLocks(Writeset writeset, Map<String, Long> lockVersions) {
+  static Writeset extendTableLocks(Writeset writeset, Map<String, Long> lockVersions) {
     if (lockVersions.isEmpty()) {
       return writeset;
     }

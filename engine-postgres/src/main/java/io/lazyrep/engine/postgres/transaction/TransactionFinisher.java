@@ -138,6 +138,15 @@ final class TransactionFinisher {
   }
 
   private void submitWithoutLocks(CapturedChanges changes) {
+    if (transaction.isAtHome()) {
+      transaction.announceEarlyRelease(
+          changes.listRowLockTables(), () -> rollBackAndSubmit(changes));
+    } else {
+      rollBackAndSubmit(changes);
+    }
+  }
+
+  private void rollBackAndSubmit(CapturedChanges changes) {
     Map<String, String> lookupSettings = mergeReportedSettings();
     if (lookupSettings.equals(start.state().settings())
         && !transaction.hasChangedParameters()

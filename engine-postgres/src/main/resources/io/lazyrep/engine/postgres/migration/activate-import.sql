@@ -26,8 +26,10 @@ SELECT object_id FROM lazyrep_internal.numbered_objects WHERE object_id >= 16384
 SELECT format('ALTER EVENT TRIGGER %I ENABLE', evtname)
 FROM pg_event_trigger WHERE evtenabled = 'D' \gexec
 
--- The owner takes over from the source's superuser, which could act as every role.
-SELECT format('GRANT %I TO %s WITH ADMIN OPTION', rolname, datdba::regrole)
+-- The owner takes over from the source's superuser, which could act as every role. An imported
+-- membership keeps its INHERIT option, which determines the policies that apply to the owner.
+SELECT format('GRANT %I TO %s WITH ADMIN OPTION%s', rolname, datdba::regrole,
+  CASE WHEN current_setting('server_version_num')::integer >= 160000 THEN ', SET TRUE' END)
 FROM pg_roles r, pg_database
 WHERE datname = current_database() AND r.oid >= 16384 AND NOT pg_has_role(r.oid, datdba, 'MEMBER') \gexec
 

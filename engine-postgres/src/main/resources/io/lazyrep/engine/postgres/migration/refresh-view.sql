@@ -4,6 +4,8 @@
 RESET ALL;
 SET session_replication_role = replica;
 SET lc_messages = 'C';
+-- The caller reads this transaction's locks, which omit those of parallel workers.
+SET max_parallel_workers_per_gather = 0;
 SET lazyrep_import.view_name = :'view_name';
 DO $$
 DECLARE

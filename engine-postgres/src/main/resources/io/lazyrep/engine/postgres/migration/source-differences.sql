@@ -8,6 +8,16 @@ UNION ALL
 SELECT format('role %s loses its membership in %s', member::regrole, roleid::regrole)
 FROM pg_auth_members WHERE pg_get_userbyid(roleid) ~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'
 UNION ALL
+SELECT format('role %s no longer owns the database and the objects of pg_database_owner', datdba::regrole)
+FROM pg_database WHERE datname = current_database() AND pg_get_userbyid(datdba) <> @OWNER@
+UNION ALL
+SELECT format('the database''s connection limit of %s is left out', datconnlimit)
+FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0
+UNION ALL
+SELECT format('invalid index %s is left out', oid::regclass)
+FROM pg_index JOIN pg_class ON oid = indexrelid
+WHERE relkind = 'i' AND NOT indisvalid AND NOT (indisunique AND indisready)
+UNION ALL
 SELECT format('from PostgreSQL 16 on, the owner cannot alter or drop its own member %s', member::regrole)
 FROM pg_auth_members WHERE pg_get_userbyid(roleid) = @OWNER@
 UNION ALL

@@ -5,7 +5,7 @@ REVOKE ALL ON FUNCTION
     lazyrep_internal.capture_plain_text_row,
     lazyrep_internal.capture_truncate, lazyrep_internal.on_ddl_start, lazyrep_internal.on_drop,
     lazyrep_internal.on_table_rewrite, lazyrep_internal.on_ddl_end,
-    lazyrep_internal.refuse_ddl_in_row_expression
+    lazyrep_internal.refuse_ddl_in_row_expression, lazyrep_internal.on_index_build_end
 FROM PUBLIC;
 
 -- Event triggers fire in the order of their names.
@@ -20,6 +20,7 @@ BEGIN
             ('lazyrep_drop', 'sql_drop', 'on_drop'),
             ('lazyrep_table_rewrite', 'table_rewrite', 'on_table_rewrite'),
             ('lazyrep_ddl_end', 'ddl_command_end', 'on_ddl_end'),
+            ('lazyrep_index_build_end', 'ddl_command_end', 'on_index_build_end'),
             ('lazyrep_applier_guard', 'ddl_command_start', 'refuse_ddl_in_row_expression')
         ) triggers (trigger_name, event, function_name)
         WHERE trigger_name NOT IN (SELECT evtname FROM pg_event_trigger)
@@ -29,6 +30,7 @@ BEGIN
     END LOOP;
 END $$;
 ALTER EVENT TRIGGER lazyrep_applier_guard ENABLE REPLICA;
+ALTER EVENT TRIGGER lazyrep_index_build_end ENABLE REPLICA;
 
 SELECT lazyrep_internal.discard_index_changes();
 SELECT lazyrep_internal.prepare_scanner(relowner)

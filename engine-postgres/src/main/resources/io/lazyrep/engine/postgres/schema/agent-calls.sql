@@ -6,7 +6,18 @@
 CREATE OR REPLACE FUNCTION lazyrep_internal.send_to_agent(request text, reply_token text DEFAULT '')
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  -- The context can quote characters that client_encoding lacks, such as a line of a COPY.
+  IF pg_client_encoding() <> 'UTF8' THEN
+    PERFORM lazyrep_internal.send_to_agent_as_utf8(request, reply_token);
+    RETURN;
+  END IF;
   RAISE INFO USING ERRCODE = 'LZ100', MESSAGE = request, DETAIL = reply_token;
+END $$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.send_to_agent_as_utf8(request text, reply_token text)
+RETURNS void LANGUAGE plpgsql SET client_encoding = 'UTF8' AS $$
+BEGIN
+  PERFORM lazyrep_internal.send_to_agent(request, reply_token);
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.call_agent(request text) RETURNS text
@@ -57,7 +68,8 @@ BEGIN
   RETURN substr(reply, length(token) + 1);
 END $$;
 
-REVOKE ALL ON FUNCTION lazyrep_internal.send_to_agent, lazyrep_internal.call_agent FROM PUBLIC;
+REVOKE ALL ON FUNCTION lazyrep_internal.send_to_agent, lazyrep_internal.send_to_agent_as_utf8,
+  lazyrep_internal.call_agent FROM PUBLIC;
 
 -- Advisory locks --------------------------------------------------------------------------------
 

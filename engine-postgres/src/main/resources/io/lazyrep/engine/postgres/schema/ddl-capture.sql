@@ -302,6 +302,9 @@ BEGIN
     IF source ~* '\mreferences\M' THEN
         PERFORM lazyrep_internal.record_referenced_indexes(start_id);
     END IF;
+    IF TG_TAG ~ '^(CREATE|ALTER) (FUNCTION|PROCEDURE|ROUTINE)$' AND source ~* '\mfrom\M.*\mcurrent\M' THEN
+        PERFORM lazyrep_internal.record_routine_settings();
+    END IF;
 
     IF replacement IS NOT NULL THEN
         PERFORM lazyrep_internal.record_all_rows(target_id);

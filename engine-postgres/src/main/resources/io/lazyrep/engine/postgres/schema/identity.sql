@@ -11,6 +11,9 @@
 --   pending   the draws of rows whose expressions are still running, and may insert other rows:
 --             a list of {first, last, depth, value}. value is the shared value if one is assigned.
 --             is_uncertain marks a range that can also contain the draws of other backends.
+--             is_deferred marks a row whose shared value is assigned before the next draw or currval.
+--   is_outdated a rollback has followed this observation, and only other sequences were observed since
+--   statements  for a partitioned table, the key of the last statement that can draw, by call depth
 --
 -- Each call of jsonb_populate_record must be a subquery. As a simple expression of PL/pgSQL, it would
 -- keep the table's row type until the transaction ends, and drop the columns that ALTER has added.
@@ -54,13 +57,24 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.store_identity_state(
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stored_value bigint := pg_sequence_last_value(sequence);
-  ticket bigint := lazyrep_nextval('lazyrep_internal.identity_tickets');
+  states jsonb := lazyrep_internal.get_identity_states();
+  is_current boolean := states IS NULL OR lazyrep_internal.are_identity_states_current();
+  -- The rollback of a statement that cannot draw outdates no earlier observation.
+  ticket bigint := CASE WHEN is_current AND (state -> 'keeps_ticket')::boolean THEN (states -> 'ticket')::bigint
+    ELSE lazyrep_nextval('lazyrep_internal.identity_tickets') END;
   ignored text;
 BEGIN
+  IF NOT is_current THEN
+    -- A statement of a lower depth can be a caller, whose row is still running.
+    states := (
+      SELECT jsonb_object_agg(key,
+        CASE WHEN value -> 'depth' < state -> 'depth' THEN value ELSE value || '{"is_outdated": true}' END)
+      FROM jsonb_each(states - 'ticket'));
+  END IF;
   ignored := lazyrep_set_config('lazyrep_internal.identity_values', (
-    coalesce(lazyrep_internal.get_identity_states(), '{}') || jsonb_build_object(
+    coalesce(states, '{}') || jsonb_build_object(
       'ticket', ticket,
-      pg_relation_filenode(sequence), state || jsonb_build_object(
+      pg_relation_filenode(sequence), (state - 'is_outdated' - 'keeps_ticket') || jsonb_build_object(
         'sequence', sequence::oid, 'native', native_value, 'stored', stored_value,
         'ticket', ticket, 'reads', lazyrep_internal.count_storage_reads(sequence))))::text, true);
 END $$;
@@ -87,6 +101,20 @@ BEGIN
   RETURN coalesce(value, native_value);
 END $$;
 
+-- Returns "pending" with a shared value in each entry that has is_deferred.
+CREATE OR REPLACE FUNCTION lazyrep_internal.assign_deferred_values(sequence regclass, pending jsonb)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  FOR entry_index IN 0 .. jsonb_array_length(pending) - 1 LOOP
+    IF pending -> entry_index ? 'is_deferred' THEN
+      pending := jsonb_set(pending, ARRAY[entry_index::text],
+        ((pending -> entry_index) - 'is_deferred') || jsonb_build_object(
+          'value', lazyrep_internal.exchange_value(sequence, (pending -> entry_index ->> 'first')::bigint)));
+    END IF;
+  END LOOP;
+  RETURN pending;
+END $$;
+
 -- Assigns the shared values of the rows whose expressions are running, so that those expressions
 -- see them in currval and lastval, and draw later values.
 CREATE OR REPLACE FUNCTION lazyrep_internal.assign_pending_identities() RETURNS void
@@ -103,11 +131,14 @@ BEGIN
     sequence := (state ->> 'sequence')::oid;
     native_value := lazyrep_internal.find_native_value(sequence);
     IF native_value IS DISTINCT FROM (state ->> 'native')::bigint AND native_value IS NOT NULL
-      AND lazyrep_internal.are_identity_states_current()
+      AND lazyrep_internal.are_identity_states_current() AND NOT state ? 'is_outdated'
     THEN
       PERFORM lazyrep_internal.store_identity_state(sequence, jsonb_insert(state, '{pending,0}',
         jsonb_build_object('first', native_value, 'last', native_value, 'depth', state -> 'depth',
           'value', lazyrep_internal.exchange_value(sequence, native_value))), native_value);
+    ELSIF state @? '$.pending[*].is_deferred' THEN
+      PERFORM lazyrep_internal.store_identity_state(sequence, state || jsonb_build_object(
+        'pending', lazyrep_internal.assign_deferred_values(sequence, state -> 'pending')), native_value);
     END IF;
   END LOOP;
 END $$;
@@ -154,8 +185,45 @@ BEGIN
     'first', previous + step, 'last', native_value - step, 'is_uncertain', is_uncertain) END;
 END $$;
 
--- A row was routed by its native value, and cannot move. Returns a shared value that belongs to the
--- same hash partition. For other strategies, the next attempt is routed by a nearby value.
+-- Whether the table's partition key uses the column only in expressions. Each column that a key uses
+-- depends on its table.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_in_key_expression(table_id oid, column_name name) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_partitioned_table
+    JOIN pg_attribute ON attrelid = partrelid AND attname = column_name AND attnum <> ALL (partattrs)
+    JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = partrelid AND objsubid = attnum
+      AND refclassid = classid AND refobjid = partrelid AND deptype = 'i'
+    WHERE partrelid = table_id);
+END $$;
+
+-- A row was routed by its native value, and cannot move. Returns the first of max_draw_count shared values
+-- that satisfies the partition's condition. If none does, the next attempt is routed by a nearby value.
+CREATE OR REPLACE FUNCTION lazyrep_internal.draw_matching_value(
+  table_id oid, new_row anyelement, column_name text, sequence regclass, value bigint,
+  condition text, max_draw_count int)
+RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  FOR draw_count IN 1 .. max_draw_count LOOP
+    IF draw_count > 1 THEN
+      value := lazyrep_internal.draw_value(sequence);
+    END IF;
+    -- A bound can have a domain with checks.
+    IF EXISTS (SELECT FROM lazyrep_internal.query_as_owner(table_id,
+      'SELECT NULL::tid, NULL::xid, NULL::bytea FROM (SELECT ($1).*) t WHERE ' || condition,
+      (SELECT jsonb_populate_record(new_row, jsonb_build_object(column_name, draw_matching_value.value))), false))
+    THEN
+      RETURN value;
+    END IF;
+  END LOOP;
+  PERFORM lazyrep_setval(sequence, value) FROM pg_sequence
+  WHERE seqrelid = sequence AND (value > pg_sequence_last_value(sequence)) = (seqincrement > 0);
+  RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE = format(
+    'the next value of sequence %s belongs to another partition than %s', sequence, table_id::regclass);
+END $$;
+
+-- Returns a shared value that belongs to the row's partition. It skips values for a hash or an expression.
 CREATE OR REPLACE FUNCTION lazyrep_internal.fit_partition(
   table_id oid, new_row anyelement, column_name text, sequence regclass, value bigint)
 RETURNS bigint LANGUAGE plpgsql AS $$
@@ -169,24 +237,23 @@ BEGIN
       SELECT FROM pg_partitioned_table WHERE partrelid = relid AND partexprs IS NULL))
   THEN
     condition := pg_get_partition_constraintdef(table_id);
-  END IF;
-  IF strpos(condition, column_name) > 0 THEN
-    FOR draw_count IN 1 .. CASE WHEN condition ~ 'satisfies_hash_partition' THEN 10000 ELSE 1 END LOOP
-      IF draw_count > 1 THEN
-        value := lazyrep_internal.draw_value(sequence);
-      END IF;
-      -- A bound can have a domain with checks.
-      IF EXISTS (SELECT FROM lazyrep_internal.query_as_owner(table_id,
-        'SELECT NULL::tid, NULL::xid, NULL::bytea FROM (SELECT ($1).*) t WHERE ' || condition,
-        (SELECT jsonb_populate_record(new_row, jsonb_build_object(column_name, fit_partition.value))), false))
-      THEN
-        RETURN value;
-      END IF;
-    END LOOP;
-    PERFORM lazyrep_setval(sequence, value) FROM pg_sequence
-    WHERE seqrelid = sequence AND (value > pg_sequence_last_value(sequence)) = (seqincrement > 0);
-    RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE = format(
-      'the next value of sequence %s belongs to another partition than %s', sequence, table_id::regclass);
+    IF strpos(condition, column_name) > 0 THEN
+      RETURN lazyrep_internal.draw_matching_value(table_id, new_row, column_name, sequence, value, condition,
+        CASE WHEN condition ~ 'satisfies_hash_partition' THEN 10000 ELSE 1 END);
+    END IF;
+  ELSIF EXISTS (SELECT FROM pg_partition_ancestors(table_id)
+    WHERE lazyrep_internal.is_in_key_expression(relid, column_name::name))
+  THEN
+    BEGIN
+      SELECT convert_from(result.value, 'UTF8') INTO condition FROM lazyrep_internal.query_as_owner(table_id,
+        'SELECT NULL::tid, NULL::xid, convert_to(pg_get_partition_constraintdef($1), ''UTF8'')', table_id, false) result;
+      -- A default partition without siblings has no condition.
+      RETURN lazyrep_internal.draw_matching_value(
+        table_id, new_row, column_name, sequence, value, coalesce(condition, 'true'), 100);
+    EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+      -- The expression needs the client's search_path or rights. PostgreSQL checks the row afterwards.
+      RETURN value;
+    END;
   END IF;
   RETURN value;
 END $$;
@@ -200,6 +267,10 @@ BEGIN
     SELECT FROM pg_partitioned_table
     JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs) AND attname = column_name
     WHERE partstrat = 'h' AND table_id IN (SELECT pg_partition_ancestors(partrelid)))
+    OR EXISTS (
+      SELECT FROM pg_partitioned_table
+      WHERE partexprs IS NOT NULL AND table_id IN (SELECT pg_partition_ancestors(partrelid))
+        AND lazyrep_internal.is_in_key_expression(partrelid, column_name))
   THEN
     PERFORM lazyrep_internal.align_storage(sequence);
   END IF;
@@ -235,8 +306,20 @@ BEGIN
   END IF;
 END $$;
 
+-- "context" is a trigger's PG_CONTEXT. The separator matches "PL/pgSQL function " too, so a client's own
+-- statement has depth 1.
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_call_depth(context text) RETURNS int LANGUAGE sql IMMUTABLE
+RETURN cardinality(string_to_array(context, 'SQL function ')) - 1;
+
+-- Is equal for all statement triggers of one statement. The first line of "context" names the trigger's function.
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_statement_key(context text) RETURNS bigint LANGUAGE sql
+RETURN hashtextextended(
+  CASE WHEN strpos(context, E'\n') > 0 THEN substr(context, strpos(context, E'\n')) ELSE current_query() END,
+  (extract(epoch FROM statement_timestamp()) * 1000000)::bigint);
+
 -- A statement inherits the pending draws of its callers.
-CREATE OR REPLACE FUNCTION lazyrep_internal.begin_identity_statement(sequence regclass, depth int)
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_identity_statement(
+  sequence regclass, depth int, statement_key bigint, can_draw boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   state jsonb := lazyrep_internal.get_identity_states() -> pg_relation_filenode(sequence)::text;
@@ -247,14 +330,18 @@ BEGIN
     pending := jsonb_path_query_array(
       state -> 'pending', '$[*] ? (@.depth < $depth)', jsonb_build_object('depth', depth));
     IF native_value IS DISTINCT FROM (state ->> 'native')::bigint AND native_value IS NOT NULL THEN
-      pending := pending || jsonb_build_object('first', native_value, 'last', native_value,
-        'depth', depth - 1, 'value', CASE WHEN lazyrep_internal.are_identity_states_current()
-          THEN lazyrep_internal.exchange_value(sequence, native_value) END);
+      pending := pending || (jsonb_build_object('first', native_value, 'last', native_value, 'depth', depth - 1)
+        || CASE WHEN lazyrep_internal.are_identity_states_current() AND NOT state ? 'is_outdated'
+          THEN '{"is_deferred": true}' ELSE '{}' END::jsonb);
+    END IF;
+    IF can_draw THEN
+      pending := lazyrep_internal.assign_deferred_values(sequence, pending);
     END IF;
   END IF;
   PERFORM lazyrep_internal.store_identity_state(sequence, jsonb_build_object(
     'step', seqincrement, 'cache', seqcache, 'before_start', seqstart::numeric - seqincrement,
-    'depth', depth, 'pending', pending), native_value)
+    'depth', depth, 'pending', pending, 'keeps_ticket', NOT can_draw,
+    'statements', coalesce(state -> 'statements', '{}') || jsonb_build_object(depth, statement_key)), native_value)
   FROM pg_sequence WHERE seqrelid = sequence;
 END $$;
 
@@ -346,6 +433,7 @@ DECLARE
   target record;
   context text;
   depth int;
+  statement_key bigint;
   value bigint;
   plan text[] := string_to_array(current_setting('lazyrep_internal.planned_draw', true), ':');
 BEGIN
@@ -379,15 +467,15 @@ BEGIN
     RETURN NEW;
   END IF;
   GET DIAGNOSTICS context = PG_CONTEXT;
-  -- It matches "PL/pgSQL function " too, so a client's own statement has depth 1.
-  depth := cardinality(string_to_array(context, 'SQL function ')) - 1;
+  depth := lazyrep_internal.get_call_depth(context);
   FOR target IN SELECT * FROM lazyrep_internal.list_identity_columns(TG_RELID) LOOP
     IF TG_LEVEL = 'STATEMENT' THEN
       IF pg_partition_root(TG_RELID) IS NOT NULL THEN
         PERFORM lazyrep_internal.align_hash_key(TG_RELID, target.column_name, target.sequence);
+        statement_key := lazyrep_internal.get_statement_key(context);
       END IF;
       PERFORM lazyrep_internal.align_exhausted_storage(target.sequence);
-      PERFORM lazyrep_internal.begin_identity_statement(target.sequence, depth);
+      PERFORM lazyrep_internal.begin_identity_statement(target.sequence, depth, statement_key, true);
       CONTINUE;
     END IF;
     value := lazyrep_internal.resolve_identity(NEW, target.column_name, target.sequence, depth);
@@ -404,6 +492,31 @@ BEGIN
     PERFORM lazyrep_internal.align_storage_after_row(target.sequence);
   END LOOP;
   RETURN NEW;
+END $$;
+
+-- Any UPDATE of a partitioned table can move a row, which fires the row trigger for INSERT. That needs a
+-- new observation, or it would take the draw of an earlier, failed row for that of the moved row.
+CREATE OR REPLACE FUNCTION lazyrep_internal.refresh_identity_states() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  states jsonb := lazyrep_internal.get_identity_states();
+  context text;
+  depth int;
+BEGIN
+  IF states IS NULL THEN
+    RETURN NULL;
+  END IF;
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  depth := lazyrep_internal.get_call_depth(context);
+  PERFORM lazyrep_internal.report_temporary_draw();
+  -- An UPDATE in a WITH query can start after its own statement has drawn for an incomplete row.
+  PERFORM lazyrep_internal.begin_identity_statement(sequence, depth, NULL, false)
+  FROM lazyrep_internal.list_identity_columns(TG_RELID),
+    jsonb_extract_path(states, pg_relation_filenode(sequence)::text) state
+  WHERE state IS NOT NULL
+    AND (state -> 'statements' ->> depth::text)::bigint IS DISTINCT FROM lazyrep_internal.get_statement_key(context);
+  RETURN NULL;
 END $$;
 
 -- The names sort before those of the client's triggers, which must see the final value.
@@ -427,6 +540,9 @@ BEGIN
   IF has_rows THEN
     PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_row', firing_clause,
       'ROW', 'lazyrep_internal.replace_identity');
+  ELSE
+    PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_update', 'BEFORE UPDATE',
+      'STATEMENT', 'lazyrep_internal.refresh_identity_states');
   END IF;
   -- The column list must not keep a column from being dropped or changing its type.
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND refobjsubid > 0 AND objid IN (
@@ -467,7 +583,9 @@ AS $$ SELECT pg_catalog.record_image_eq(
 REVOKE ALL ON FUNCTION
   lazyrep_internal.store_identity_state, lazyrep_internal.exchange_value,
   lazyrep_internal.assign_pending_identities, lazyrep_internal.skip_native_value,
-  lazyrep_internal.begin_identity_statement(regclass, int), lazyrep_internal.resolve_identity,
+  lazyrep_internal.begin_identity_statement(regclass, int, bigint, boolean), lazyrep_internal.resolve_identity,
+  lazyrep_internal.assign_deferred_values,
   lazyrep_internal.replace_identity, lazyrep_internal.align_hash_key, lazyrep_internal.align_exhausted_storage,
-  lazyrep_internal.align_storage_after_row
+  lazyrep_internal.align_storage_after_row, lazyrep_internal.refresh_identity_states,
+  lazyrep_internal.draw_matching_value, lazyrep_internal.is_in_key_expression
 FROM PUBLIC;

@@ -85,6 +85,19 @@ BEGIN
         EXCEPT SELECT relation_id::bigint FROM lazyrep_internal.own_locks WHERE blocks_writers;
 END $$;
 
+-- Takes the lock of a query that has run in another transaction, perhaps through a view. table_name is quoted, in UTF-8.
+CREATE OR REPLACE FUNCTION lazyrep_internal.lock_read_table(secret bytea, table_name bytea)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the agent can lock the table of an earlier query';
+    END IF;
+    EXECUTE format('LOCK TABLE %s IN ACCESS SHARE MODE', convert_from(table_name, 'UTF8'));
+EXCEPTION WHEN undefined_table OR invalid_schema_name OR wrong_object_type THEN
+    -- A concurrent schema change has removed the table.
+    NULL;
+END $$;
+
 -- The relations in which the statements so far can have written or locked rows, or one row with 0 if
 -- they are unknown. has_handlers is as in list_read_relations.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_row_lock_relations(has_handlers boolean)

@@ -125,22 +125,30 @@ BEGIN
         JOIN pg_class c ON relname = lazyrep_internal.get_pending_name(change_id)
         JOIN pg_index ON indexrelid = c.oid AND indrelid = table_id
         WHERE change_id = requested_id AND indisready
-            AND (state IN ('complete', 'ready', 'enforcing') OR (state = 'building' AND indisvalid))
+            AND state IN ('complete', 'ready', 'enforcing')
             AND lazyrep_internal.describe_index(indexrelid) = definition);
 END $$;
 
--- Follows a successful build, and hides the index from the planner until its commit.
-CREATE OR REPLACE FUNCTION lazyrep_internal.complete_index_build(requested_id text) RETURNS oid
-LANGUAGE plpgsql AS $$
+-- Hides a built index from the planner and from pg_dump until its commit. It fires in the last
+-- transaction of CREATE INDEX CONCURRENTLY, so no other one sees the index as valid.
+CREATE OR REPLACE FUNCTION lazyrep_internal.on_index_build_end() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    index_id oid := lazyrep_internal.find_built_index(requested_id);
+    built_id text;
 BEGIN
-    IF index_id IS NOT NULL THEN
-        UPDATE pg_index SET indisvalid = false WHERE indexrelid = index_id;
-        PERFORM lazyrep_internal.invalidate_table(indrelid) FROM pg_index WHERE indexrelid = index_id;
-        UPDATE lazyrep_internal.index_changes SET state = 'complete' WHERE change_id = requested_id;
+    IF TG_TAG <> 'CREATE INDEX' THEN
+        RETURN;
     END IF;
-    RETURN index_id;
+    FOR built_id IN
+        SELECT change_id FROM lazyrep_internal.index_changes
+        WHERE state = 'building' AND process_id = lazyrep_pg_backend_pid()
+    LOOP
+        UPDATE pg_index SET indisvalid = false FROM pg_class c
+        WHERE c.oid = indexrelid AND relname = lazyrep_internal.get_pending_name(built_id) AND indisvalid;
+        IF FOUND THEN
+            UPDATE lazyrep_internal.index_changes SET state = 'complete' WHERE change_id = built_id;
+        END IF;
+    END LOOP;
 END $$;
 
 -- Precedes the drop of the change's index, which no commit may use from then on.

@@ -16,7 +16,7 @@ BEGIN
 END $$;
 
 -- The concurrent statements that this replica works on. An index is 'building', then 'complete', and
--- 'ready' once no transaction can have a plan from the moment in which it was valid. While it is
+-- 'ready' once the transactions that have used its table during the build have ended. While it is
 -- 'enforcing', writesets claim that it has checked them. It ends as 'committed' or 'abandoned'. A
 -- REINDEX is always 'reindexing'.
 CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.index_changes (
@@ -143,17 +143,27 @@ BEGIN
     PERFORM lazyrep_internal.run_ddl_with_stable_names(settings, statement, is_trial, first_id);
 END $$;
 
--- Waits for the open transactions that have locked the table, and for a while for all others. The
+-- Waits for the open transactions that have locked the table, for the writers of its partition or
+-- inheritance tree, which the commit would abort too, and for a while for all others. The
 -- caller's own snapshot would delay other builds, so each look at the locks is a transaction.
 CREATE OR REPLACE PROCEDURE lazyrep_internal.await_transactions(table_id oid, others_timeout interval)
 LANGUAGE plpgsql AS $$
 DECLARE
     deadline timestamptz := clock_timestamp() + others_timeout;
+    -- pg_partition_tree would lock the members.
+    tree_ids oid[] := ARRAY(
+        WITH RECURSIVE members (id) AS (
+            SELECT table_id
+            UNION SELECT unnest(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = id
+                UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM members)
+        TABLE members);
     locker_ids text[];
     other_ids text[];
     delay_seconds float8 := 0.002;
 BEGIN
-    SELECT array_agg(virtualtransaction) FILTER (WHERE relation = table_id), array_agg(virtualxid)
+    SELECT array_agg(virtualtransaction) FILTER (WHERE relation = table_id
+            OR (relation = ANY (tree_ids) AND mode IN ('RowShareLock', 'RowExclusiveLock'))),
+        array_agg(virtualxid)
     INTO locker_ids, other_ids
     FROM pg_lock_status() WHERE granted AND pid IN (
         SELECT pid FROM pg_stat_get_activity(NULL)
@@ -191,8 +201,7 @@ BEGIN
             SELECT lazyrep_internal.get_pending_name(change_id) FROM lazyrep_internal.index_changes);
 END $$;
 
--- A pending index is valid between the end of its build and complete_index_build, and a new foreign key
--- can then choose it. One server would not have that index yet.
+-- A new foreign key can choose an index that is still pending in the transaction's snapshot.
 CREATE OR REPLACE FUNCTION lazyrep_internal.check_referenced_indexes(relation_ids oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN

@@ -255,6 +255,17 @@ BEGIN
     WHERE missing_value IS NOT NULL AND lazyrep_internal.has_unchecked_input(type_id);
 END $$;
 
+-- SET ... FROM CURRENT stores a value of the session, and replicas have only those of read_ddl_settings.
+CREATE OR REPLACE FUNCTION lazyrep_internal.record_routine_settings() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.record_agent_statement(format(
+        'UPDATE pg_catalog.pg_proc SET proconfig = %L WHERE oid = %L::pg_catalog.regprocedure',
+        proconfig, p.oid::regprocedure))
+    FROM pg_event_trigger_ddl_commands() JOIN pg_proc p ON p.oid = objid
+    WHERE classid = 'pg_proc'::regclass AND proconfig IS NOT NULL;
+END $$;
+
 -- The evaluated FOR VALUES clauses of the command after start_id, in their order.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_new_bounds(start_id bigint) RETURNS text[]
 LANGUAGE plpgsql AS $$

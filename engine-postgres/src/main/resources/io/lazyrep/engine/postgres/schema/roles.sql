@@ -119,6 +119,14 @@ BEGIN
     END IF;
 END $$;
 
+-- Returns the statement that precedes a new use of role_name. Another server, or a base backup, can have a
+-- local role of that name. It is renamed, because the new role must not get its attributes and privileges.
+CREATE OR REPLACE FUNCTION lazyrep_internal.format_name_release(role_name text) RETURNS text
+LANGUAGE sql STABLE AS $$
+    SELECT format('UPDATE pg_authid SET rolname = concat(''local_'', oid, ''_'', rolname) WHERE rolname = %L'
+        ' AND oid NOT IN (SELECT role_id FROM lazyrep_internal.assigned_role_keys); ', role_name)
+$$;
+
 -- The dispatchers enforce a connection limit for sessions. The server would apply it to pooled backends,
 -- so it is stored as a number below -1, which the server ignores.
 CREATE OR REPLACE FUNCTION lazyrep_internal.encode_connection_limits() RETURNS void
@@ -235,6 +243,28 @@ BEGIN
             AND setting = ANY (regexp_split_to_array(earlier.apply_sql, '[{,}]')));
 END $$;
 
+-- Returns old_state, a result of read_shared_objects, without the objects of the local roles that an operator
+-- has dropped directly on this server. A DROP ROLE of this transaction would still hold its lock.
+CREATE OR REPLACE FUNCTION lazyrep_internal.omit_dropped_local_roles(old_state jsonb) RETURNS jsonb
+LANGUAGE plpgsql AS $$
+DECLARE
+    dropped_ids text[] := ARRAY(
+        SELECT object ->> 'identity' FROM jsonb_array_elements(old_state) object WHERE object ->> 'rank' = '1'
+        EXCEPT SELECT oid::text FROM pg_authid
+        EXCEPT SELECT role_id::text FROM lazyrep_internal.assigned_role_keys);
+BEGIN
+    IF dropped_ids = '{}' THEN
+        RETURN old_state;
+    END IF;
+    dropped_ids := ARRAY(SELECT unnest(dropped_ids) EXCEPT SELECT objid::text FROM pg_lock_status()
+        WHERE pid = lazyrep_pg_backend_pid() AND classid = 'pg_authid'::regclass AND mode = 'AccessExclusiveLock');
+    -- The ids of an object's roles are among the last two words of its identity.
+    RETURN (SELECT jsonb_agg(object ORDER BY ordinal)
+        FROM jsonb_array_elements(old_state) WITH ORDINALITY objects (object, ordinal),
+            string_to_array(object ->> 'identity', ' ') words
+        WHERE NOT words[cardinality(words) - 1:] && dropped_ids);
+END $$;
+
 -- Records the statements that repeat what changed since the last call in this transaction.
 CREATE OR REPLACE FUNCTION lazyrep_internal.capture_shared_objects() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -255,7 +285,7 @@ BEGIN
     old_state := coalesce(
         (SELECT convert_from(first_value, 'UTF8')::jsonb FROM lazyrep_internal.own_events
             WHERE kind = 'R' ORDER BY command_id DESC LIMIT 1),
-        (SELECT objects FROM lazyrep_internal.applied_shared_objects));
+        (SELECT lazyrep_internal.omit_dropped_local_roles(objects) FROM lazyrep_internal.applied_shared_objects));
     IF new_state = old_state THEN
         RETURN;
     END IF;
@@ -273,7 +303,8 @@ BEGIN
             WHEN later.rank IS NULL THEN earlier.drop_sql
             -- The key is longer than any name.
             WHEN later.rank = 1 AND earlier.rank IS NULL
-                THEN format('CREATE ROLE %1$I; SELECT lazyrep_internal.assign_role_id(%1$L, %2$L);'
+                THEN lazyrep_internal.format_name_release(later.role_name)
+                || format('CREATE ROLE %1$I; SELECT lazyrep_internal.assign_role_id(%1$L, %2$L);'
                         ' SELECT lazyrep_internal.assign_role_key(%1$L, %3$L); ',
                     later.role_name, lazyrep_internal.propose_first_id(),
                     encode(sha256(uuid_send(gen_random_uuid())), 'hex')) || later.apply_sql
@@ -281,7 +312,8 @@ BEGIN
                 THEN format('SELECT lazyrep_internal.assign_role_key(%1$L, NULL); ALTER ROLE %1$I RENAME TO %2$I',
                     earlier.role_name, interim_prefix || earlier.identity)
             WHEN later.role_name <> earlier.role_name
-                THEN format('ALTER ROLE %I RENAME TO %I; ', interim_prefix || earlier.identity, later.role_name)
+                THEN lazyrep_internal.format_name_release(later.role_name)
+                    || format('ALTER ROLE %I RENAME TO %I; ', interim_prefix || earlier.identity, later.role_name)
                     || later.apply_sql
             ELSE later.apply_sql END
         FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state) earlier
@@ -304,13 +336,11 @@ BEGIN
         END IF;
         statements := statements || statement;
     END LOOP;
-    -- A role that was dropped directly on this server must fail the trial, or other servers would lose theirs.
     SELECT lazyrep_internal.find_local_roles(array_to_string(statements, ' '), array_agg(oid), array_agg(rolname))
     INTO local_roles FROM (
         SELECT identity::oid, role_name::name
         FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state)
-        WHERE rank = 1 AND (pg_stat_get_xact_tuples_deleted('pg_authid'::regclass) > 0
-            OR identity IN (SELECT oid::text FROM pg_authid))
+        WHERE rank = 1
         UNION SELECT oid, rolname FROM pg_authid WHERE NOT lazyrep_internal.is_own_row(xmin)
     ) earlier_roles (oid, rolname);
     IF local_roles IS NOT NULL THEN

@@ -42,6 +42,7 @@ DECLARE
     searched_tables oid[] := '{}';
     written_tables oid[] := '{}';
     used_sequences oid[] := '{}';
+    locked_tables oid[] := '{}';
 BEGIN
     FOR locked IN
         SELECT l.*, (SELECT relkind FROM lazyrep_internal.user_relations WHERE oid = l.relation_id)
@@ -58,12 +59,20 @@ BEGIN
             WHEN locked.blocks_maintenance THEN 'm' WHEN is_writer THEN 'x' END;
         CONTINUE WHEN kind IS NULL;
         RETURN NEXT;
+        IF locked.blocks_writers AND locked.relkind IN ('r', 'p') THEN
+            locked_tables := locked_tables || relation_id;
+        END IF;
         IF is_writer AND locked.relkind = 'r' AND NOT locked.blocks_writers AND (locked.may_lock_rows
             OR (locked.may_write_rows AND lazyrep_internal.may_have_skipped_rows(relation_id)))
         THEN
             searched_tables := searched_tables || relation_id;
         END IF;
     END LOOP;
+    IF locked_tables <> '{}' THEN
+        RETURN QUERY SELECT 'E'::"char", l.relation FROM pg_lock_status() l
+        WHERE l.pid = lazyrep_pg_backend_pid() AND l.locktype = 'relation' AND l.mode = 'AccessExclusiveLock'
+            AND l.relation = ANY (locked_tables);
+    END IF;
     -- Formats 1 to 3 have accepted any rule. With DO INSTEAD, only the lock of the sequence shows a draw.
     IF is_writer AND used_sequences <> '{}' THEN
         PERFORM lazyrep_internal.check_identity_rule(oid) FROM pg_rewrite

@@ -119,6 +119,36 @@ class BackendIsolationTest extends SharedReplica {
   }
 
   @Test
+  void resolvesDeclaredTypesAgainAfterASchemaChange() {
+    session.query(
+        "CREATE TABLE prices (amount int)",
+        """
+        CREATE FUNCTION get_amount() RETURNS text LANGUAGE plpgsql
+        AS 'DECLARE amount prices.amount%TYPE := 10.49; BEGIN RETURN amount; END'""");
+    // The backend with the compiled routine is borrowed during the change.
+    TestSession.Transaction caller = otherSession.begin();
+    assertThat(caller.query("SELECT get_amount()")).containsExactly("10");
+    session.query("ALTER TABLE prices ALTER amount TYPE numeric");
+    caller.commit();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      assertThat(replica.openSession().query("SELECT get_amount()")).containsExactly("10.49");
+    }
+  }
+
+  @Test
+  void plansARoutineAgainAfterANewTableHidesAnother() {
+    session.query(
+        "CREATE SCHEMA first",
+        "CREATE TABLE public.holders AS SELECT 'old' AS name",
+        """
+        CREATE FUNCTION count_holders() RETURNS bigint LANGUAGE plpgsql SET search_path = first, public
+        AS 'BEGIN RETURN (SELECT count(*) FROM holders); END'""");
+    assertThat(session.query("SELECT count_holders()")).containsExactly("1");
+    session.query("CREATE TABLE first.holders (name text)");
+    assertThat(replica.openSession().query("SELECT count_holders()")).containsExactly("0");
+  }
+
+  @Test
   void definesACustomParameterOnlyForItsSession() {
     session.query(
         "CREATE FUNCTION set_local() RETURNS int LANGUAGE sql AS 'SET LOCAL leak.a = 1; SELECT 0'");

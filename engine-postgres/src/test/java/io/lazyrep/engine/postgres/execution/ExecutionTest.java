@@ -376,6 +376,30 @@ class ExecutionTest extends SharedReplica {
   }
 
   @Test
+  void keepsTheTemporaryTablesOfABlockerThatCancelsSlowly() {
+    session.query(
+        "CREATE TABLE tallies (id int PRIMARY KEY, total int)",
+        "INSERT INTO tallies VALUES (1, 0)");
+    otherSession.query("CREATE TEMP TABLE basket AS SELECT 7 AS seat");
+    TestSession.Transaction winner = session.begin();
+    winner.query("UPDATE tallies SET total = 1");
+    Writeset writeset = winner.finishWithoutCommit();
+    TestSession.Transaction blocker = otherSession.begin();
+    blocker.query("UPDATE tallies SET total = 2", "SAVEPOINT s");
+    // Cancellation is repeated every 20 ms, so this outlasts the 100 ms of other backends.
+    blocker.send(
+        TestSession.toQueries(
+            "DO 'BEGIN FOR i IN 1..9 LOOP BEGIN PERFORM pg_sleep(9); EXCEPTION WHEN query_canceled THEN END; END LOOP; END'"),
+        false);
+
+    replica.commit(writeset, version -> {});
+
+    assertThat(blocker.awaitResult().getSqlState()).isEqualTo("40001");
+    assertThat(otherSession.query("TABLE basket")).containsExactly("7");
+    otherSession.query("DROP TABLE basket");
+  }
+
+  @Test
   void neverShowsATruncatedTableAsEmptyToAnOlderSnapshot() {
     session.query("CREATE TABLE truncated AS SELECT 1 AS id");
     TestSession.Transaction reader = otherSession.begin();

@@ -86,8 +86,10 @@ class ReturningCaptureTest extends SharedReplica {
         "DELETE FROM child WHERE id = 1"
       })
   void buildsTheSameWritesetAsTheTriggers(String statement) {
-    analyzeAll(statement);
-    assertThat(captureWriteset(statement))
+    // KEY_UPDATE reads that table too.
+    String query = "SELECT FROM t";
+    analyzeAll(query, statement);
+    assertThat(captureWriteset(query, statement))
         .usingRecursiveComparison()
         .isEqualTo(captureWriteset(KEY_UPDATE, statement));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,26 @@ class RelationSizesTest {
     Files.writeString(data.resolve("global/pg_control"), "shut down again");
     RelationSizes.checkSizes(data);
     assertThat(directory.resolve("relation-sizes")).doesNotExist();
+  }
+
+  @Test
+  void keepsSmallestSizeUntilItIsConfirmed() throws IOException {
+    storeUnconfirmedSize(16384);
+    storeUnconfirmedSize(8192);
+    assertThat(storeUnconfirmedSize(16384)).containsValue(8192L);
+    RelationSizes.deleteUnconfirmedSizes(data);
+    assertThat(storeUnconfirmedSize(16384)).containsValue(16384L);
+  }
+
+  @Test
+  void trustsNoSizeAfterCorruptUnconfirmedRecord() throws IOException {
+    Files.writeString(directory.resolve("unconfirmed-relation-sizes"), "corrupt content");
+    assertThat(storeUnconfirmedSize(16384)).isEmpty();
+  }
+
+  private Map<String, Long> storeUnconfirmedSize(long sizeBytes) throws IOException {
+    RelationSizes actual = new RelationSizes(0, Map.of("base/5/16384", sizeBytes));
+    return RelationSizes.storeUnconfirmedSizes(data, actual).sizesByPath();
   }
 
   @Test

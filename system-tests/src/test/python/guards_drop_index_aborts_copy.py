@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+"""A plain DROP INDEX on one partition aborts an autocommit COPY into another.
+
+Class: other. Promise: S1.
+Trigger: DROP INDEX on events_2 during a COPY into events_1, whose lock does not expire.
+Cause: the statement names no table, so it does not wait for the COPY's lock.
+Control: CREATE INDEX, which names its table.
+"""
+
+import concurrent.futures
+
+import psycopg
+
+from harness import Cluster, run_reproducer, wait_for_result
+from operator_support import execute_on_server
+
+# It ends the COPY if the DDL waits for it, as in the control.
+DDL_TIMEOUT_SECONDS = 20
+
+
+def reproduce(launcher, port, is_control):
+    statement = "CREATE INDEX ON events_2 (region)" if is_control else "DROP INDEX by_region"
+    with Cluster(launcher, port, replicas=1, dispatchers=1, settings={"dispatcher.fence_idle_timeout_ms": 600_000}) as cluster, \
+            concurrent.futures.ThreadPoolExecutor(1) as executor:
+        cluster.retry_transaction("""
+            CREATE TABLE events (region int) PARTITION BY LIST (region);
+            CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
+            CREATE TABLE events_2 PARTITION OF events FOR VALUES IN (2);
+            CREATE INDEX by_region ON events_2 (region)""")
+        loader = psycopg.connect(**cluster.get_connection_options(), autocommit=True)
+        try:
+            with loader.cursor().copy("COPY events_1 FROM STDIN") as copy:
+                copy.write("1\n")
+                wait_for_result(lambda: execute_on_server(cluster, "replica-1", "SELECT pid FROM pg_stat_progress_copy"),
+                                "the start of the COPY")
+                ddl = executor.submit(cluster.retry_transaction, statement)
+                concurrent.futures.wait([ddl], timeout=DDL_TIMEOUT_SECONDS)
+        except psycopg.errors.SerializationFailure:
+            return False, "the COPY got 40001"
+        ddl.result()
+        return True, "the COPY and the DDL committed"
+
+
+run_reproducer(reproduce)

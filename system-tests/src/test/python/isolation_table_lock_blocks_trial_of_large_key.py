@@ -1,0 +1,31 @@
+#!/usr/bin/python3
+"""A transaction with a table lock, a large indexed value and a temporary table never commits.
+
+Trigger: LOCK TABLE, an indexed value above 2,000 bytes, and CREATE TEMP TABLE. The control omits the temporary table.
+Expected: it commits, because there is no other client.
+Cause: the trial of the value runs on another connection, and waits for the transaction's own lock. The transaction
+  cannot roll back first, because it would lose its temporary table.
+"""
+
+from harness import Cluster, execute, run_reproducer
+from isolation_support import try_execute
+
+ATTEMPT_COUNT = 3
+
+
+def reproduce(launcher, port, is_control):
+    with Cluster(launcher, port, replicas=1, dispatchers=1) as cluster:
+        cluster.retry_transaction("CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE INDEX ON notes (body)")
+        connection = cluster.connect()
+        sqlstates = []
+        while None not in sqlstates and len(sqlstates) < ATTEMPT_COUNT:
+            execute(connection, "BEGIN")
+            if not is_control:
+                execute(connection, "CREATE TEMP TABLE staged (id int)")
+            execute(connection, "LOCK TABLE notes")
+            execute(connection, "INSERT INTO notes VALUES (1, repeat('a', 2500))")
+            sqlstates.append(try_execute(connection, "COMMIT")[1])
+    return None in sqlstates, f"SQLSTATEs of the commits: {sqlstates}"
+
+
+run_reproducer(reproduce)
