@@ -4,7 +4,7 @@ import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Reactor;
-import io.lazyrep.dispatcher.freshness.BarrierFeed;
+import io.lazyrep.dispatcher.barrier.BarrierFeed;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

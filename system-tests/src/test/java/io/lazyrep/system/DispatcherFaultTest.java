@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
-import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.config.DispatcherSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

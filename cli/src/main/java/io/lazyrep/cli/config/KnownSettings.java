@@ -3,7 +3,7 @@ package io.lazyrep.cli.config;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.Setting;
-import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.engine.h2.H2Settings;
 import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.transport.TlsSettings;

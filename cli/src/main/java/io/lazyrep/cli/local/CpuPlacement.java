@@ -4,7 +4,7 @@ import io.lazyrep.cli.config.NodeSettings;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
-import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.config.DispatcherSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

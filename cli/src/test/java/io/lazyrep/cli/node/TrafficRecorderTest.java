@@ -3,8 +3,8 @@ package io.lazyrep.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.cli.admin.Traffic;
-import io.lazyrep.dispatcher.transaction.DispatcherMetrics;
-import io.lazyrep.dispatcher.transaction.DispatcherMetrics.TransactionOutcome;
+import io.lazyrep.dispatcher.model.DispatcherMetrics;
+import io.lazyrep.dispatcher.model.DispatcherMetrics.TransactionOutcome;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.concurrent.TimeUnit;

@@ -33,7 +33,7 @@ public final class Contention {
   }
 
   /** Keeps its statements out of groups for a short time, since the cause may be transient. */
-  void suspendGrouping(long nowNanos) {
+  public void suspendGrouping(long nowNanos) {
     groupingResumeNanos = nowNanos + GROUPING_SUSPENSION_NANOS;
   }
 

@@ -5,8 +5,12 @@ import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.group.ForwardedMember;
+import io.lazyrep.dispatcher.group.QueuedBatch;
+import io.lazyrep.dispatcher.group.StatementGroup;
+import io.lazyrep.dispatcher.group.StatementQueue;
+import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
-import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -69,7 +73,7 @@ public final class ContentionControl {
   }
 
   /** May be called from any thread. */
-  ClusterAccess getCluster() {
+  public ClusterAccess getCluster() {
     return cluster;
   }
 

@@ -2,7 +2,8 @@ package io.lazyrep.dispatcher.contention;
 
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.dispatcher.transaction.Batch;
+import io.lazyrep.dispatcher.group.StatementGroup;
+import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class ContentionState {
   @Nullable Batch firstBatch;
 
   /** Present if its shape has lost a conflict. */
-  @Nullable Contention history;
+  public @Nullable Contention history;
 
   boolean isContended;
 
@@ -26,12 +27,12 @@ public final class ContentionState {
   @Nullable Permit permit;
 
   /** Present while it waits for a group or runs in one. */
-  @Nullable GroupMembership queue;
+  public @Nullable GroupMembership queue;
 
   /** The schema version at which its statement was found fit for a group. */
-  long analyzedSchemaVersion;
+  public long analyzedSchemaVersion;
 
-  TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
+  public TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
 
   public TransactionStart.Mode getMode() {
     return mode;
@@ -112,7 +113,7 @@ public final class ContentionState {
   }
 
   /** Returns false if it had already left, because its client has gone. */
-  boolean leaveQueue() {
+  public boolean leaveQueue() {
     boolean wasQueued = queue != null;
     queue = null;
     return wasQueued;

@@ -5,7 +5,7 @@ import io.lazyrep.dispatcher.transaction.Transaction;
 /**
  * The queue in which a statement waits for its group, as the statement's own event loop sees it.
  */
-interface GroupMembership {
+public interface GroupMembership {
   /** Handles a CancelRequest of a member. One whose group has been submitted still commits. */
   void cancel(Transaction member);
 

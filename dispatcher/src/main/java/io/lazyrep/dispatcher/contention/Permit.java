@@ -3,9 +3,9 @@ package io.lazyrep.dispatcher.contention;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.model.Watchdog;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.Watchdog;
 import org.jspecify.annotations.Nullable;
 
 /**

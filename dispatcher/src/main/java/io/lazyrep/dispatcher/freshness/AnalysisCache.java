@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.barrier.VersionVector;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -7,14 +7,17 @@ import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.InjectedFault;
-import io.lazyrep.dispatcher.lock.WaitLimit;
+import io.lazyrep.dispatcher.barrier.RecentChanges;
+import io.lazyrep.dispatcher.barrier.RowSet;
+import io.lazyrep.dispatcher.barrier.VersionVector;
+import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.WaitLimit;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.RowLocking;
 import io.lazyrep.dispatcher.statement.ScopeFilter;
 import io.lazyrep.dispatcher.statement.TableCreation;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
-import io.lazyrep.dispatcher.transaction.Batch;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.pgwire.WireFormat;
@@ -235,7 +238,7 @@ public final class Freshness {
   }
 
   /** Whether {@code attempt} has run {@code batch} under the definitions of the barrier. */
-  boolean hasAnalyzedSchema(Attempt attempt, Batch batch) {
+  public boolean hasAnalyzedSchema(Attempt attempt, Batch batch) {
     long replicaVersion = attempt.getReplica().getSchemaVersion();
     return replicaVersion <= barrierSchemaVersion
         || (replicaVersion <= versions.getSchemaVersion()

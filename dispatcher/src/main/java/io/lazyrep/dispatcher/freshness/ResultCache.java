@@ -70,7 +70,7 @@ public final class ResultCache {
   }
 
   /** Encodes everything but the rows that a result depends on, which includes no variable. */
-  byte[] encodeKey(SessionState stateWithoutVariables, List<Operation> operations) {
+  public byte[] encodeKey(SessionState stateWithoutVariables, List<Operation> operations) {
     return keyEncoder.encode(stateWithoutVariables, operations);
   }
 

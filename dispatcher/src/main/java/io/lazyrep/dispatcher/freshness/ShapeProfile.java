@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.freshness;
 
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.dispatcher.barrier.VersionVector;
 import io.lazyrep.dispatcher.routing.DurationHistory;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.freshness;
 
+import io.lazyrep.dispatcher.barrier.VersionVector;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.lock;
 import io.lazyrep.core.certification.message.HeldLock;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.model.LockMode;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
 import java.util.LinkedHashSet;

@@ -5,6 +5,8 @@ import io.lazyrep.core.activity.SessionActivity;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.model.LockMode;
+import io.lazyrep.dispatcher.model.WaitLimit;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
 import java.util.Comparator;

@@ -2,8 +2,8 @@ package io.lazyrep.dispatcher.routing;
 
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
-import io.lazyrep.dispatcher.freshness.BarrierBatcher;
-import io.lazyrep.dispatcher.freshness.VersionVector;
+import io.lazyrep.dispatcher.barrier.BarrierBatcher;
+import io.lazyrep.dispatcher.barrier.VersionVector;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;

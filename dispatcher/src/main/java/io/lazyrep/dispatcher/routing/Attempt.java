@@ -306,7 +306,7 @@ public final class Attempt {
   }
 
   /** Reports the approximate time of its end, inside this call if it has already ended. */
-  void setEndListener(LongConsumer newEndListener) {
+  public void setEndListener(LongConsumer newEndListener) {
     endListener = newEndListener;
     if (hasEnded) {
       newEndListener.accept(replica.getLastMessageNanos());

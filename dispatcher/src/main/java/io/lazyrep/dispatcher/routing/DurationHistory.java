@@ -5,14 +5,14 @@ public final class DurationHistory {
   private long latestNanos = -1;
   private long expectedNanos;
 
-  void addSample(long durationNanos) {
+  public void addSample(long durationNanos) {
     // A stall of the cluster makes one transaction of every session long, but not two.
     expectedNanos = latestNanos < 0 ? durationNanos : Math.min(latestNanos, durationNanos);
     latestNanos = durationNanos;
   }
 
   /** Returns 0 before the first sample. */
-  long getExpectedNanos() {
+  public long getExpectedNanos() {
     return expectedNanos;
   }
 }

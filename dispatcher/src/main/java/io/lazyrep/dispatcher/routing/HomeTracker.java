@@ -5,7 +5,7 @@ import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
-import io.lazyrep.dispatcher.freshness.BarrierBatcher;
+import io.lazyrep.dispatcher.barrier.BarrierBatcher;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

@@ -10,8 +10,8 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Scheduler;
-import io.lazyrep.dispatcher.freshness.CommitHistory;
-import io.lazyrep.dispatcher.transaction.ClusterErrors;
+import io.lazyrep.dispatcher.barrier.CommitHistory;
+import io.lazyrep.dispatcher.model.ClusterErrors;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -182,7 +182,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   }
 
   /** Whether a long transaction would start after a wait that is small beside its duration. */
-  boolean canStartLong(long nowNanos) {
+  public boolean canStartLong(long nowNanos) {
     return isServing
         && hasLeaderContact
         && !isFull

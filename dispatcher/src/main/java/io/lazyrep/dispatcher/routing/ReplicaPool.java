@@ -7,8 +7,8 @@ import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
-import io.lazyrep.dispatcher.DispatcherSettings;
-import io.lazyrep.dispatcher.freshness.CommitHistory;
+import io.lazyrep.dispatcher.barrier.CommitHistory;
+import io.lazyrep.dispatcher.config.DispatcherSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -143,7 +143,7 @@ public final class ReplicaPool {
    * precedence over that and over packing. A transaction that {@code isInteractive} shares no
    * engine round trip with others, so it is spread over the warm replicas of a host.
    */
-  @Nullable ReplicaConnection choose(
+  public @Nullable ReplicaConnection choose(
       long requiredVersion,
       @Nullable ReplicaConnection excluded,
       boolean isShort,
@@ -189,17 +189,17 @@ public final class ReplicaPool {
   }
 
   /** Returns null if a long transaction must be routed like any other. */
-  @Nullable ReplicaConnection chooseForLong(
+  public @Nullable ReplicaConnection chooseForLong(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
     return longTransactions.chooseReplica(requiredVersion, excluded, reactor.getNanoTime());
   }
 
-  boolean routesByKey() {
+  public boolean routesByKey() {
     return keyRouting.isActive();
   }
 
   /** Returns the replica that caches the pages of the routing key {@code key}, unless it is hot. */
-  @Nullable ReplicaConnection findOwner(long key) {
+  public @Nullable ReplicaConnection findOwner(long key) {
     return keyRouting.recordRequest(key)
         ? null
         : chooseByHash(key, reactor.getNanoTime(), Long.MAX_VALUE);

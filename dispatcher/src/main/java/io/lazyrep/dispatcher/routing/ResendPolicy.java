@@ -1,5 +1,7 @@
 package io.lazyrep.dispatcher.routing;
 
+import io.lazyrep.dispatcher.model.MedianLatency;
+
 /**
  * Limits the duplicate attempts that hide a slow replica. The delay follows the typical latency and
  * the count is a fixed share of the traffic, so an overloaded cluster gets little extra work.

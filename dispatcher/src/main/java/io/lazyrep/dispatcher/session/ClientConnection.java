@@ -4,7 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.activity.SessionActivity;
 import io.lazyrep.core.execution.Credentials;
-import io.lazyrep.dispatcher.transaction.SessionGuard;
+import io.lazyrep.dispatcher.model.SessionGuard;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

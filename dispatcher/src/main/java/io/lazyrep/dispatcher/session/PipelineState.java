@@ -1,9 +1,9 @@
 package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.transaction.Batch;
-import io.lazyrep.dispatcher.transaction.BatchExecution;
-import io.lazyrep.dispatcher.transaction.IndexChangeCoordinator;
+import io.lazyrep.dispatcher.execution.BatchExecution;
+import io.lazyrep.dispatcher.maintenance.IndexChangeCoordinator;
+import io.lazyrep.dispatcher.model.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Pipeline} waits for, with the data that exists only during that wait. */

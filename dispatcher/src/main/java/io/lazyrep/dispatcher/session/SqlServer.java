@@ -4,7 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.statement.StatementCache;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;

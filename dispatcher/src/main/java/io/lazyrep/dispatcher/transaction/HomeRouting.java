@@ -6,6 +6,8 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.HomeProfile;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
+import io.lazyrep.dispatcher.freshness.StatementFreshness;
+import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HomeRouting {
   /** What a batch needs before it can be sent. */
-  enum Requirement {
+  public enum Requirement {
     NONE,
     ANALYSIS,
     CLAIM
@@ -81,7 +83,7 @@ public final class HomeRouting {
   }
 
   /** Whether it needs the home, and {@code attempt} runs on another replica. */
-  boolean isAwayFromHome(ClusterAccess cluster, SessionContext session, Attempt attempt) {
+  public boolean isAwayFromHome(ClusterAccess cluster, SessionContext session, Attempt attempt) {
     ReplicaConnection home = findReplica(cluster, session);
     return home != null && home != attempt.getReplica();
   }
@@ -90,7 +92,7 @@ public final class HomeRouting {
    * Whether the {@code LOCK TABLE} statements of {@code batch} claim all tables and take no fence.
    * A fence would delay the commits of the writers whose locks the statements wait for at home.
    */
-  static boolean locksTablesAtHome(
+  public static boolean locksTablesAtHome(
       ClusterAccess cluster, SessionContext session, Transaction transaction, Batch batch) {
     return transaction.runsAtReadCommitted()
         && batch.onlyFencesForLocks()
@@ -100,7 +102,7 @@ public final class HomeRouting {
   }
 
   /** Follows the certifier's refusal of a writeset that ran elsewhere. */
-  void requireHome() {
+  public void requireHome() {
     needsHome = true;
   }
 
@@ -120,7 +122,7 @@ public final class HomeRouting {
    * @param canAwaitAnalysis false if a statement without an analysis counts for all tables
    * @param canAwaitProbe false once the batch should have started
    */
-  Requirement plan(
+  public Requirement plan(
       ClusterAccess cluster,
       SessionContext session,
       Transaction transaction,
@@ -204,17 +206,17 @@ public final class HomeRouting {
   }
 
   /** Whether it has homed a table itself. */
-  boolean hasClaims() {
+  public boolean hasClaims() {
     return claimedTables != null;
   }
 
   /** The tables to claim after {@link Requirement#CLAIM}. */
-  Set<String> getClaimedTables() {
+  public Set<String> getClaimedTables() {
     return claimedTables == null ? Set.of() : claimedTables;
   }
 
   /** Makes the client's retry, and later transactions of its kind, start at home. */
-  void recordFailedMove(SessionContext session) {
+  public void recordFailedMove(SessionContext session) {
     session.setHomePreference();
     if (firstProfile != null) {
       firstProfile.recordFailedMove();
@@ -225,7 +227,7 @@ public final class HomeRouting {
    * Whether the transaction must leave {@code open} before {@code batch}, because of its replica or
    * its level. A transaction that cannot move stays, unless the batch locks rows.
    */
-  boolean mustReplace(
+  public boolean mustReplace(
       ClusterAccess cluster,
       SessionContext session,
       Transaction transaction,

@@ -2,7 +2,7 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.TimeoutSettings;
-import io.lazyrep.dispatcher.lock.WaitLimit;
+import io.lazyrep.dispatcher.model.WaitLimit;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.Map;
 import java.util.Objects;
@@ -30,19 +30,19 @@ public final class LockLimits {
   private LockLimits() {}
 
   /** Returns the limit of a statement that has waited since {@code startNanos}, or null. */
-  static @Nullable WaitLimit create(
+  public static @Nullable WaitLimit create(
       SessionContext session, TimeoutSettings timeouts, long startNanos) {
     return WaitLimit.findEarlier(
         findLockLimit(timeouts, startNanos), findExecutionLimit(session, timeouts, startNanos));
   }
 
   /** Returns the lock_timeout of a wait that began at {@code startNanos}, or null. */
-  static @Nullable WaitLimit findLockLimit(TimeoutSettings timeouts, long startNanos) {
+  public static @Nullable WaitLimit findLockLimit(TimeoutSettings timeouts, long startNanos) {
     return parseLimit(timeouts.lock(), startNanos, LOCK_TIMEOUT);
   }
 
   /** Returns the earlier of the transaction_timeout and the statement_timeout, or null. */
-  static @Nullable WaitLimit findExecutionLimit(
+  public static @Nullable WaitLimit findExecutionLimit(
       SessionContext session, TimeoutSettings timeouts, long statementStartNanos) {
     return WaitLimit.findEarlier(
         parseLimit(timeouts.statement(), statementStartNanos, STATEMENT_TIMEOUT),
@@ -53,7 +53,7 @@ public final class LockLimits {
    * Returns the transaction_timeout, or null. Unless the session's own setting has started the
    * timer, it starts at {@code startNanos}.
    */
-  static @Nullable WaitLimit findTransactionLimit(
+  public static @Nullable WaitLimit findTransactionLimit(
       SessionContext session, TimeoutSettings timeouts, long startNanos) {
     OptionalLong timerStartNanos = session.getTransactionTimerStartNanos();
     // A new value does not restart a running timer, and 0 stops it.
@@ -66,7 +66,7 @@ public final class LockLimits {
   }
 
   /** Returns the statement_timeout of a statement that began at {@code startNanos}, or null. */
-  static @Nullable WaitLimit findStatementLimit(SessionContext session, long startNanos) {
+  public static @Nullable WaitLimit findStatementLimit(SessionContext session, long startNanos) {
     return parseLimit(
         session.getSetting(TrackedSetting.STATEMENT_TIMEOUT), startNanos, STATEMENT_TIMEOUT);
   }
@@ -78,7 +78,7 @@ public final class LockLimits {
   }
 
   /** Returns 0 if {@code value} is no duration. */
-  static long parseNanos(String value) {
+  public static long parseNanos(String value) {
     if (value.isEmpty()) {
       return 0;
     }

@@ -12,6 +12,9 @@ import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.RetryFences;
 import io.lazyrep.dispatcher.lock.SessionLocks;
+import io.lazyrep.dispatcher.model.LocalState;
+import io.lazyrep.dispatcher.model.ReportedParameters;
+import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.DurationHistory;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
@@ -142,7 +145,7 @@ public final class SessionContext {
   }
 
   /** Returns the timeouts without the open transaction's changes by functions and routines. */
-  TimeoutSettings getTimeoutSettings() {
+  public TimeoutSettings getTimeoutSettings() {
     return new TimeoutSettings(
         getSetting(TrackedSetting.LOCK_TIMEOUT),
         getSetting(TrackedSetting.STATEMENT_TIMEOUT),
@@ -150,7 +153,7 @@ public final class SessionContext {
   }
 
   /** Must precede each batch. The timer starts with the first that has a transaction_timeout. */
-  void updateTransactionTimer(long nowNanos) {
+  public void updateTransactionTimer(long nowNanos) {
     if (LockLimits.parseNanos(getSetting(TrackedSetting.TRANSACTION_TIMEOUT)) == 0) {
       transactionTimerStartNanos = OptionalLong.empty();
     } else if (transactionTimerStartNanos.isEmpty()) {
@@ -238,7 +241,7 @@ public final class SessionContext {
     endTransaction(true);
   }
 
-  static SqlError createLossError(String reason) {
+  public static SqlError createLossError(String reason) {
     return SqlError.of("57P02", "terminating the session: " + reason);
   }
 
@@ -250,7 +253,7 @@ public final class SessionContext {
     }
   }
 
-  ContentionControl getContention() {
+  public ContentionControl getContention() {
     return contention;
   }
 
@@ -277,7 +280,7 @@ public final class SessionContext {
   }
 
   /** Whether a statement that runs a second time may find state that its first run has changed. */
-  boolean hasUnrepeatableState() {
+  public boolean hasUnrepeatableState() {
     return pinnedReplica != null && state.variables().containsKey(SessionState.UNREPEATABLE_KEY);
   }
 
@@ -302,16 +305,16 @@ public final class SessionContext {
   }
 
   /** Makes the leading reads of its next transactions take locks, so that a retry can commit. */
-  void suspendDetachedReads(long nowNanos) {
+  public void suspendDetachedReads(long nowNanos) {
     detachedReadLossNanos = OptionalLong.of(nowNanos);
   }
 
-  boolean canDetachReads(long nowNanos) {
+  public boolean canDetachReads(long nowNanos) {
     return detachedReadLossNanos.isEmpty()
         || nowNanos - detachedReadLossNanos.getAsLong() > DETACHED_READ_SUSPENSION_NANOS;
   }
 
-  RetryFences getRetryFences() {
+  public RetryFences getRetryFences() {
     return retryFences;
   }
 
@@ -333,16 +336,16 @@ public final class SessionContext {
   }
 
   /** How long the latest update ran. Replicas may need as long again to apply it. */
-  long getLastUpdateNanos() {
+  public long getLastUpdateNanos() {
     return lastUpdateNanos;
   }
 
-  void setLastUpdateNanos(long durationNanos) {
+  public void setLastUpdateNanos(long durationNanos) {
     lastUpdateNanos = durationNanos;
   }
 
   /** Ends the session after its statement, because {@code replica} lacks its part of a commit. */
-  void recordMissedCommit(ReplicaConnection replica) {
+  public void recordMissedCommit(ReplicaConnection replica) {
     fatalError =
         createLossError(
             "its temporary tables or cursors on " + replica.getId() + " missed a commit");
@@ -353,7 +356,7 @@ public final class SessionContext {
   }
 
   /** Takes over what a result changed whether or not its transaction commits. */
-  void applyCompletion(ReplicaConnection replica, Completion completion) {
+  public void applyCompletion(ReplicaConnection replica, Completion completion) {
     lastReplicaId = replica.getId();
     parameters.update(completion.reportedParameters());
     if (completion.outcome() instanceof Outcome.Open open && open.idleTimeout() != null) {
@@ -366,7 +369,7 @@ public final class SessionContext {
     }
   }
 
-  void applyCommit(@Nullable ReplicaConnection newPinnedReplica, Outcome.Finished finished) {
+  public void applyCommit(@Nullable ReplicaConnection newPinnedReplica, Outcome.Finished finished) {
     pinnedReplica = newPinnedReplica;
     if (finished.settings() != null) {
       setState(finished.settings(), state.variables());

@@ -4,8 +4,15 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.dispatcher.barrier.TransactionIds;
 import io.lazyrep.dispatcher.contention.ContentionState;
 import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.StatementFreshness;
+import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.DispatcherMetrics;
+import io.lazyrep.dispatcher.model.LocalState;
+import io.lazyrep.dispatcher.model.TransactionHistory;
+import io.lazyrep.dispatcher.replay.TransactionReplay;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.FenceReferences;
 import io.lazyrep.dispatcher.statement.Identifiers;
@@ -52,35 +59,35 @@ public final class Transaction {
   public @Nullable Attempt attempt;
 
   /** Present once {@link #attempt} is. */
-  @Nullable Freshness freshness;
+  public @Nullable Freshness freshness;
 
   /** The argument of {@link #abort}. */
-  @Nullable SqlError abortError;
+  public @Nullable SqlError abortError;
 
-  final TransactionHistory history = new TransactionHistory();
-  final FenceReferences fenceReferences = new FenceReferences();
+  public final TransactionHistory history = new TransactionHistory();
+  public final FenceReferences fenceReferences = new FenceReferences();
 
   /** The context of its first attempt, which a replay needs too. */
   public @Nullable TransactionStart firstStart;
 
   /** The last commit of a previous holder of its advisory locks, which its queries must see. */
-  long lockHolderVersion;
+  public long lockHolderVersion;
 
   /** The level of its next attempt. See {@link ReadCommitted} for why it can be stronger. */
-  boolean runsAtReadCommitted;
+  public boolean runsAtReadCommitted;
 
-  final StatementFreshness statementFreshness = new StatementFreshness();
+  public final StatementFreshness statementFreshness = new StatementFreshness();
 
   /** See {@link TransactionStart#readVersions}. Its detached reads share this map. */
   public Map<String, Long> detachedReadVersions = new HashMap<>(0);
 
   /** Whether it has lost a conflict or must move home, and its attempt has ended. */
-  boolean needsReplay;
+  public boolean needsReplay;
 
-  boolean hasEffects;
+  public boolean hasEffects;
 
   /** Whether it has run a locking clause or LOCK TABLE, on an engine with READ COMMITTED. */
-  boolean hasExplicitLock;
+  public boolean hasExplicitLock;
 
   /** When its last batch ended, if it has written rows. */
   private OptionalLong writerIdleSinceNanos = OptionalLong.empty();
@@ -172,7 +179,7 @@ public final class Transaction {
         && !hasQueried()
         && savepoints.isEmpty()
         && !history.hasTableLocks()
-        && SnapshotRenewal.canReplay(session, this)) {
+        && TransactionReplay.canReplay(session, this)) {
       firstStart = firstStart.toReadWrite();
       isReadOnly = false;
       needsReplay = true;
@@ -218,29 +225,29 @@ public final class Transaction {
   }
 
   /** Whether the client gets READ COMMITTED from an attempt at snapshot isolation. */
-  boolean isOptimistic(SessionContext session) {
+  public boolean isOptimistic(SessionContext session) {
     return !runsAtReadCommitted && (isDetachedRead || isReadCommitted(session));
   }
 
   /** Returns whether the next attempt runs at READ COMMITTED, and the last one did not. */
-  boolean leaveOptimisticLevel(SessionContext session) {
+  public boolean leaveOptimisticLevel(SessionContext session) {
     boolean wasOptimistic = isOptimistic(session);
     runsAtReadCommitted |= wasOptimistic;
     return wasOptimistic;
   }
 
-  void recordBatchArrival(long nowNanos) {
+  public void recordBatchArrival(long nowNanos) {
     wasIdleAfterWrite |= nowNanos - writerIdleSinceNanos.orElse(nowNanos) > IDLE_WRITER_NANOS;
   }
 
-  void recordBatchSuccess(Batch batch, long nowNanos) {
+  public void recordBatchSuccess(Batch batch, long nowNanos) {
     if (batch.isUpdate() || writerIdleSinceNanos.isPresent()) {
       writerIdleSinceNanos = OptionalLong.of(nowNanos);
     }
   }
 
   /** Whether its client has paused after a write. */
-  boolean wasIdleAfterWrite() {
+  public boolean wasIdleAfterWrite() {
     return wasIdleAfterWrite;
   }
 
@@ -264,7 +271,7 @@ public final class Transaction {
     return read;
   }
 
-  boolean isDetachedRead() {
+  public boolean isDetachedRead() {
     return isDetachedRead;
   }
 
@@ -326,7 +333,7 @@ public final class Transaction {
   }
 
   /** Ends it for good: no replay follows, and later batches get {@code error}. */
-  void abort(SqlError error) {
+  public void abort(SqlError error) {
     abortError = error;
     needsReplay = false;
     abortAttempt();
@@ -412,7 +419,7 @@ public final class Transaction {
   }
 
   /** A lower bound of the version of its snapshot. */
-  long getSnapshotVersion() {
+  public long getSnapshotVersion() {
     return freshness == null ? 0 : freshness.getSnapshotVersion();
   }
 

@@ -1,7 +1,8 @@
 package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.execution.Operation;
-import io.lazyrep.dispatcher.freshness.VersionVector;
+import io.lazyrep.dispatcher.barrier.VersionVector;
+import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.statement.TargetTables;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
@@ -53,7 +54,7 @@ public final class TransactionMeter {
     waitNanos += nowNanos - waitStartNanos;
   }
 
-  void markCachedRead() {
+  public void markCachedRead() {
     isCachedRead = true;
   }
 
@@ -68,12 +69,12 @@ public final class TransactionMeter {
   }
 
   /** The certifiers have named the table of the conflict that is counted next. */
-  void setReportedTable(String table) {
+  public void setReportedTable(String table) {
     reportedTable = table;
   }
 
   /** The engine has reported the conflict that is counted next for the operation at this index. */
-  void setFailedOperation(Batch batch, int operationIndex) {
+  public void setFailedOperation(Batch batch, int operationIndex) {
     List<Operation> operations = batch.getOperations();
     for (int index = 0; index <= operationIndex && operationIndex < operations.size(); index++) {
       if (operations.get(index) instanceof Operation.Bind bind) {

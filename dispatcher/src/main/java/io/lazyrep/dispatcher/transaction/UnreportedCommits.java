@@ -2,6 +2,8 @@ package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.dispatcher.barrier.TransactionIds;
+import io.lazyrep.dispatcher.model.ClusterErrors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -43,7 +45,7 @@ public final class UnreportedCommits {
   }
 
   /** Must precede the submission of {@code id}. Returns false if that is no longer allowed. */
-  synchronized boolean tryAddSubmission(TransactionId id) {
+  public synchronized boolean tryAddSubmission(TransactionId id) {
     if (isClosed) {
       return false;
     }
@@ -61,12 +63,12 @@ public final class UnreportedCommits {
   }
 
   /** Records that {@code id} can no longer commit. */
-  synchronized void removeSubmission(TransactionId id) {
+  public synchronized void removeSubmission(TransactionId id) {
     submissions.removeIf(submission -> submission.id().equals(id));
     members.forEach(member -> member.removeSubmission(id));
   }
 
-  synchronized long getLastNumber() {
+  public synchronized long getLastNumber() {
     return lastNumber;
   }
 
@@ -99,7 +101,7 @@ public final class UnreportedCommits {
   }
 
   /** Returns {@code cause}, or 08007 if a submission after {@code afterNumber} is unreported. */
-  synchronized SqlError selectError(SqlError cause, long afterNumber) {
+  public synchronized SqlError selectError(SqlError cause, long afterNumber) {
     List<String> unreportedIds =
         submissions.stream()
             .filter(submission -> submission.number() > afterNumber)

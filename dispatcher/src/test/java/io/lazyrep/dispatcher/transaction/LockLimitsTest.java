@@ -2,7 +2,8 @@ package io.lazyrep.dispatcher.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.dispatcher.lock.WaitLimit;
+import io.lazyrep.dispatcher.model.ClusterErrors;
+import io.lazyrep.dispatcher.model.WaitLimit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -2,7 +2,7 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.dispatcher.DispatcherSettings;
+import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.system.ProgramResult;
 import io.lazyrep.system.Programs;
 import io.lazyrep.system.Sql;

@@ -1,0 +1,181 @@
+package io.lazyrep.dispatcher.barrier;
+
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.certification.message.Homing;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.model.MedianLatency;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refreshes the version vector of one event loop from a {@link BarrierFeed}. A caller is served
+ * only by a round that is sent after its call.
+ */
+public final class BarrierBatcher {
+  /** The callers that wait for the round {@code number} or a later one. */
+  private static final class Round {
+    final long number;
+    final List<Waiter> waiters = new ArrayList<>();
+    int cancelledCount;
+    boolean isSendAwaited;
+
+    Round(long number) {
+      this.number = number;
+    }
+  }
+
+  private static final class Waiter implements Cancellable {
+    final Round round;
+    @Nullable Runnable sendCallback;
+    @Nullable Runnable callback;
+
+    Waiter(Round round, @Nullable Runnable sendCallback, Runnable callback) {
+      this.sendCallback = sendCallback;
+      this.round = round;
+      this.callback = callback;
+    }
+
+    @Override
+    public void cancel() {
+      if (callback == null) {
+        return;
+      }
+      callback = null;
+      // Bounds the list while no certifier answers and clients keep retrying.
+      if (++round.cancelledCount > round.waiters.size() / 2) {
+        round.waiters.removeIf(waiter -> waiter.callback == null);
+        round.cancelledCount = 0;
+      }
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final BarrierFeed feed;
+  private final VersionVector versions;
+  private final CommitHistory history;
+  private final MedianLatency roundTrip = new MedianLatency();
+  private final Deque<Round> openRounds = new ArrayDeque<>();
+  private long lastAnswerNanos;
+  private Homing homing = Homing.NONE;
+  private long homingRound;
+  private long rateStartNanos;
+  private long rateStartVersion;
+  private double commitsPerSecond;
+
+  public BarrierBatcher(
+      Scheduler scheduler, BarrierFeed feed, VersionVector versions, CommitHistory history) {
+    this.scheduler = scheduler;
+    this.feed = feed;
+    this.versions = versions;
+    this.history = history;
+    feed.subscribe(scheduler, this::onBarrier);
+  }
+
+  /** Runs {@code callback} once the vector includes every commit that preceded this call. */
+  public Cancellable await(Runnable callback) {
+    return await(null, callback);
+  }
+
+  /**
+   * Also runs {@code sendCallback}, at most once and before {@code callback}, when the round is
+   * sent. The callers of a round then start their requests together, so that these share packets.
+   */
+  public Cancellable await(@Nullable Runnable sendCallback, Runnable callback) {
+    Round round = InjectedFault.SKIP_BARRIER.isEnabled() ? skipRound() : joinNextRound();
+    Waiter waiter = new Waiter(round, sendCallback, callback);
+    round.waiters.add(waiter);
+    if (sendCallback != null && !round.isSendAwaited) {
+      round.isSendAwaited = true;
+      feed.runAtSend(round.number, () -> scheduler.execute(() -> reportSend(round)));
+    }
+    return waiter;
+  }
+
+  /** The median time from the sending of a round to its answer on this loop. */
+  public long getRoundTripNanos() {
+    return roundTrip.getNanos();
+  }
+
+  /** The home replica and its tables, as of the latest round. */
+  public Homing getHoming() {
+    return homing;
+  }
+
+  /** The time since the last answer. */
+  public long getAgeNanos() {
+    return scheduler.getNanoTime() - lastAnswerNanos;
+  }
+
+  /** The rate of the whole cluster, as of the last interval of at least a second. */
+  public double getCommitsPerSecond() {
+    return commitsPerSecond;
+  }
+
+  private void updateCommitRate() {
+    double elapsedSeconds = (lastAnswerNanos - rateStartNanos) / 1e9;
+    if (rateStartVersion == 0 || elapsedSeconds >= 1) {
+      commitsPerSecond =
+          rateStartVersion == 0
+              ? 0
+              : (versions.getCommittedVersion() - rateStartVersion) / elapsedSeconds;
+      rateStartNanos = lastAnswerNanos;
+      rateStartVersion = versions.getCommittedVersion();
+    }
+  }
+
+  private Round joinNextRound() {
+    if (openRounds.isEmpty() || openRounds.getLast().number != feed.getNextRound()) {
+      openRounds.add(new Round(feed.requestRound()));
+    }
+    return openRounds.getLast();
+  }
+
+  /** Refreshes the vector only once a second, so that transactions can start on stale versions. */
+  private Round skipRound() {
+    if (versions.getCommittedVersion() == 0
+        || scheduler.getNanoTime() - lastAnswerNanos > 1_000_000_000) {
+      return joinNextRound();
+    }
+    Round round = new Round(0);
+    scheduler.execute(() -> releaseWaiters(round));
+    return round;
+  }
+
+  private void onBarrier(long roundNumber, long sendNanos, Barrier barrier) {
+    lastAnswerNanos = scheduler.getNanoTime();
+    roundTrip.addSample(lastAnswerNanos - sendNanos);
+    versions.merge(barrier);
+    updateCommitRate();
+    if (roundNumber > homingRound) {
+      homingRound = roundNumber;
+      homing = barrier.homing();
+    }
+    history.addSample(barrier.committedVersion(), lastAnswerNanos);
+    while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {
+      releaseWaiters(openRounds.removeFirst());
+    }
+  }
+
+  private static void reportSend(Round round) {
+    for (Waiter waiter : round.waiters.toArray(new Waiter[0])) {
+      if (waiter.sendCallback != null && waiter.callback != null) {
+        waiter.sendCallback.run();
+      }
+    }
+  }
+
+  private static void releaseWaiters(Round round) {
+    for (Waiter waiter : round.waiters.toArray(new Waiter[0])) {
+      Runnable callback = waiter.callback;
+      if (callback != null) {
+        waiter.callback = null;
+        callback.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.lazyrep.dispatcher.barrier;
+
+import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.runtime.PacingInterval;
+import io.lazyrep.core.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Reads the barriers of all event loops of a dispatcher, in numbered rounds. A round is sent only
+ * after its number has stopped being {@link #getNextRound}, so it includes every commit that
+ * preceded the call that returned the number. Every subscriber gets every answer, which keeps its
+ * scope changes free of gaps. The public methods may be called from any thread.
+ */
+public final class BarrierFeed {
+  private static final int MAX_ROUNDS_IN_FLIGHT = 8;
+
+  /** Rounds overlap only if a round trip takes longer than this, as it does between machines. */
+  private static final long MIN_INTERVAL_NANOS = 1_000_000;
+
+  private static final int ROUNDS_PER_ROUND_TRIP = 3;
+
+  /** The part of {@link CertifierClient} that a feed uses. */
+  @FunctionalInterface
+  interface Source {
+    void requestBarrier(long knownVersion, Consumer<Barrier> callback);
+  }
+
+  /** Receives the answers, possibly not in the order of their rounds. */
+  @FunctionalInterface
+  interface Listener {
+    void onBarrier(long round, long sendNanos, Barrier barrier);
+  }
+
+  private static final class Subscriber {
+    final Executor loop;
+    final Listener listener;
+
+    /** The highest version among the barriers that were passed to {@code loop}. */
+    long knownVersion;
+
+    Subscriber(Executor loop, Listener listener) {
+      this.loop = loop;
+      this.listener = listener;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Source source;
+
+  // Written under the lock.
+  private List<Subscriber> subscribers = List.of();
+  private volatile long nextRound = 1;
+  private boolean isRoundRequested;
+  private List<Runnable> sendListeners = new ArrayList<>();
+
+  // Confined to the scheduler.
+  private final PacingInterval interval =
+      new PacingInterval(MIN_INTERVAL_NANOS, ROUNDS_PER_ROUND_TRIP);
+  private boolean isSendPending;
+  private boolean isTimerRunning;
+  private int inFlightCount;
+  private long lastSendNanos;
+
+  /** {@code certifier} belongs to {@code scheduler}. */
+  public BarrierFeed(Scheduler scheduler, CertifierClient certifier) {
+    this(scheduler, certifier::requestBarrier);
+  }
+
+  BarrierFeed(Scheduler scheduler, Source source) {
+    this.scheduler = scheduler;
+    this.source = source;
+  }
+
+  /** {@code listener} runs on {@code loop} for each round that is sent after this call. */
+  synchronized void subscribe(Executor loop, Listener listener) {
+    List<Subscriber> extended = new ArrayList<>(subscribers);
+    extended.add(new Subscriber(loop, listener));
+    subscribers = extended;
+  }
+
+  /** Returns the first round that has not been sent. */
+  long getNextRound() {
+    return nextRound;
+  }
+
+  /** Returns {@link #getNextRound}, and ensures that this round is sent. */
+  long requestRound() {
+    long round;
+    synchronized (this) {
+      round = nextRound;
+      if (isRoundRequested) {
+        return round;
+      }
+      isRoundRequested = true;
+    }
+    scheduler.execute(
+        () -> {
+          isSendPending = true;
+          sendIfDue();
+        });
+    return round;
+  }
+
+  /** Runs {@code listener}, on any thread, once the requested {@code round} is being sent. */
+  void runAtSend(long round, Runnable listener) {
+    synchronized (this) {
+      if (round == nextRound) {
+        sendListeners.add(listener);
+        return;
+      }
+    }
+    listener.run();
+  }
+
+  private void sendIfDue() {
+    if (!isSendPending || inFlightCount >= MAX_ROUNDS_IN_FLIGHT) {
+      return;
+    }
+    long delayNanos = lastSendNanos + interval.getNanos() - scheduler.getNanoTime();
+    if (inFlightCount == 0 || delayNanos <= 0) {
+      sendRound();
+    } else if (!isTimerRunning) {
+      isTimerRunning = true;
+      scheduler.schedule(
+          Duration.ofNanos(delayNanos),
+          () -> {
+            isTimerRunning = false;
+            sendIfDue();
+          });
+    }
+  }
+
+  private void sendRound() {
+    long round;
+    List<Subscriber> recipients;
+    List<Runnable> listeners;
+    synchronized (this) {
+      round = nextRound;
+      nextRound = round + 1;
+      isRoundRequested = false;
+      recipients = subscribers;
+      listeners = sendListeners;
+      sendListeners = new ArrayList<>();
+    }
+    listeners.forEach(Runnable::run);
+    isSendPending = false;
+    inFlightCount++;
+    long sendNanos = scheduler.getNanoTime();
+    lastSendNanos = sendNanos;
+    long knownVersion = Long.MAX_VALUE;
+    for (Subscriber recipient : recipients) {
+      knownVersion = Math.min(knownVersion, recipient.knownVersion);
+    }
+    source.requestBarrier(
+        knownVersion,
+        barrier -> {
+          inFlightCount--;
+          interval.recordRoundTrip(scheduler.getNanoTime() - sendNanos);
+          for (Subscriber recipient : recipients) {
+            recipient.knownVersion = Math.max(recipient.knownVersion, barrier.committedVersion());
+            recipient.loop.execute(() -> recipient.listener.onBarrier(round, sendNanos, barrier));
+          }
+          sendIfDue();
+        });
+  }
+}

@@ -1,0 +1,23 @@
+package io.lazyrep.dispatcher.config;
+
+import io.lazyrep.core.config.ClusterConfig;
+import java.time.Duration;
+
+/** The parsed timeouts of {@link DispatcherSettings}. */
+public record Timeouts(
+    long startNanos,
+    long commitNanos,
+    long replicaNanos,
+    long admissionNanos,
+    Duration deadlock,
+    Duration fenceIdle) {
+  public static Timeouts of(ClusterConfig config) {
+    return new Timeouts(
+        config.get(DispatcherSettings.START_TIMEOUT).toNanos(),
+        config.get(DispatcherSettings.COMMIT_TIMEOUT).toNanos(),
+        config.get(DispatcherSettings.REPLICA_TIMEOUT).toNanos(),
+        config.get(DispatcherSettings.ADMISSION_TIMEOUT).toNanos(),
+        config.get(DispatcherSettings.DEADLOCK_TIMEOUT),
+        config.get(DispatcherSettings.FENCE_IDLE_TIMEOUT));
+  }
+}

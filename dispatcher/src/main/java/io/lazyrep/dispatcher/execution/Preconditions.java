@@ -1,0 +1,561 @@
+package io.lazyrep.dispatcher.execution;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.execution.TableReference;
+import io.lazyrep.core.execution.TimeoutSettings;
+import io.lazyrep.core.execution.TreeMember;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.RetryFences;
+import io.lazyrep.dispatcher.freshness.ShapeProfile;
+import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.ClusterErrors;
+import io.lazyrep.dispatcher.model.LockMode;
+import io.lazyrep.dispatcher.model.SessionGuard;
+import io.lazyrep.dispatcher.model.WaitLimit;
+import io.lazyrep.dispatcher.replay.TransactionReplay;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.statement.FenceRequest;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.HomeRouting;
+import io.lazyrep.dispatcher.transaction.LockLimits;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.sql.StatementKind;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a batch waits for before it is sent: admission, its fences and, if it can get a new
+ * snapshot, the barrier. One wait is pending at a time.
+ */
+public final class Preconditions {
+  private static final int APPLY_TIME_FACTOR = 4;
+  private static final Duration ANALYSIS_POLL_INTERVAL = Duration.ofMillis(1);
+
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final SessionGuard guard;
+  private final Transaction transaction;
+  private final long arrivalNanos;
+  private final ExecutionStateMachine machine;
+  private final BooleanSupplier queueHook;
+  private final @Nullable Runnable barrierSendCallback;
+  private final Runnable readyCallback;
+  private final Consumer<SqlError> errorCallback;
+  private final Batch batch;
+  private final boolean finish;
+  private List<TableReference> unresolvedTables;
+
+  /** The tables to fence, named {@code schema.name}. */
+  private Set<String> fences = Set.of();
+
+  private List<LockMode> treeLocks = List.of();
+
+  /** Whether the batch is an autocommit {@code COPY FROM}, whose table it resolves. */
+  private final boolean isCopy;
+
+  /** The roots of the trees for which {@link #acquireCopyLock} is still due, in lock order. */
+  private List<String> copyRootNames = List.of();
+
+  /** Those that the open attempt had before the batch, which a function can have changed. */
+  private Map<String, String> attemptSettings = Map.of();
+
+  /** The open attempt on the replica of the last {@link #selectResolver}, or 0. */
+  private long resolverAttemptId;
+
+  private boolean hasDeferredFences;
+  private Map<String, Long> fencedVersions = Map.of();
+  private long minimumVersion;
+  private long startDeadlineNanos;
+  private @Nullable Cancellable pending;
+  private @Nullable SqlError timeoutError;
+  private long timeoutNanos;
+  private boolean hasEarlyBarrier;
+
+  /** The last attempt that has waited for a lock without a backend, and since when. */
+  private @Nullable Attempt suspendedAttempt;
+
+  private long suspensionNanos;
+
+  /** {@code queueHook} precedes the barrier, and returns true if it has taken the batch over. */
+  Preconditions(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      boolean finish,
+      long arrivalNanos,
+      ExecutionStateMachine machine,
+      BooleanSupplier queueHook,
+      @Nullable Runnable barrierSendCallback,
+      Runnable readyCallback,
+      Consumer<SqlError> errorCallback) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.batch = batch;
+    this.finish = finish;
+    boolean locksTablesAtHome = HomeRouting.locksTablesAtHome(cluster, session, transaction, batch);
+    unresolvedTables =
+        transaction.fenceReferences.addBatch(
+            batch.getStatements(), !locksTablesAtHome && !batch.getFences().tables().isEmpty());
+    ParsedStatement statement = batch.findOnlyExecution();
+    List<TableReference> copyTargets =
+        statement == null || transaction.hasStarted() || transaction.isExplicit()
+            ? List.of()
+            : FenceRequest.listCopyTargets(statement);
+    isCopy = !copyTargets.isEmpty();
+    if (isCopy) {
+      unresolvedTables = copyTargets;
+    }
+    if (transaction.hasStarted() && TransactionReplay.isApplicable(transaction, batch)) {
+      // An idle transaction has lost its fences, which a replay needs again.
+      fences = transaction.history.listFencedTables();
+    } else if (!transaction.hasStarted()
+        && !finish
+        && !transaction.isReadCommitted(session)
+        && !transaction.isReadOnly(session)) {
+      for (RetryFences retryFences : listRetryFences(batch)) {
+        addFences(retryFences.takeTables(batch.hashShapes(), cluster.getNanoTime()));
+      }
+    }
+    this.arrivalNanos = arrivalNanos;
+    session.updateTransactionTimer(arrivalNanos);
+    this.machine = machine;
+    this.queueHook = queueHook;
+    guard = session.getGuard();
+    this.barrierSendCallback =
+        barrierSendCallback == null ? null : guard.wrapCallback(barrierSendCallback);
+    this.readyCallback = readyCallback;
+    this.errorCallback = errorCallback;
+    renewStartDeadline();
+  }
+
+  /** Runs {@code next} once the transaction is admitted as an update, which it needs only once. */
+  void awaitAdmission(Runnable next) {
+    boolean isAdmitted = transaction.isAdmitted || cluster.admission().tryAdmit();
+    transaction.isAdmitted = true;
+    if (isAdmitted) {
+      next.run();
+    } else {
+      cluster.metrics().recordDelayedUpdate();
+      setTimedWait(
+          cluster.admission().await(() -> proceed(next)),
+          cluster.timeouts().admissionNanos(),
+          ClusterErrors.OVERLOADED);
+    }
+  }
+
+  /** Takes the missing fences, awaits the barrier if one is needed, and reports readiness. */
+  void await() {
+    Optional<String> table =
+        hasDeferredFences || fences.isEmpty()
+            ? Optional.empty()
+            : session.getLocks().findMissingFence(fences);
+    Optional<LockMode> treeLock =
+        table.isEmpty() ? Optional.empty() : session.getLocks().findMissingTreeLock(treeLocks);
+    if (!hasDeferredFences && !unresolvedTables.isEmpty()) {
+      machine.transitionTo(Phase.AWAITING_FENCE);
+      setTimedWait(
+          cluster.barriers().await(guard.wrapCallback(this::resolveTables)),
+          cluster.timeouts().startNanos(),
+          ClusterErrors.NO_QUORUM);
+    } else if (!copyRootNames.isEmpty()) {
+      acquireCopyLock(copyRootNames.get(0));
+    } else if (treeLock.isPresent()) {
+      acquireTreeLock(treeLock.get(), this::await);
+    } else if (table.isPresent()) {
+      acquireFence(table.get());
+    } else if (transaction.hasStarted()
+        && !TransactionReplay.isApplicable(transaction, batch)
+        && !needsStatementBarrier()
+        && !mayReleaseLocks()) {
+      proceed(readyCallback);
+    } else if (transaction.hasStarted() || !queueHook.getAsBoolean()) {
+      awaitBarrier();
+    } else {
+      machine.transitionTo(Phase.QUEUED);
+      if (transaction.contention.hasPermit()) {
+        pending = cluster.barriers().await(() -> hasEarlyBarrier = true);
+      }
+    }
+  }
+
+  /** Continues after the queue hook. */
+  void resumeAfterQueue() {
+    renewStartDeadline();
+    stopWaiting();
+    // The barrier of its arrival makes it fresh, and the permit gives its predecessors' version.
+    if (hasEarlyBarrier && transaction.contention.hasPermit()) {
+      raiseMinimumVersion(transaction.contention.getPermitVersion());
+      proceed(readyCallback);
+    } else {
+      awaitBarrier();
+    }
+  }
+
+  /** Continues after a lost conflict. The earlier barrier suffices unless fences were added. */
+  public void resumeAfterLoss() {
+    renewStartDeadline();
+    raiseMinimumVersion(transaction.contention.getPermitVersion());
+    if (fences.isEmpty() && unresolvedTables.isEmpty()) {
+      proceed(readyCallback);
+    } else {
+      await();
+    }
+  }
+
+  /** Claims the tables of the transaction, and then awaits a barrier that reports its home. */
+  void awaitClaim() {
+    machine.transitionTo(Phase.AWAITING_HOME);
+    Attempt attempt = transaction.attempt;
+    setTimedWait(
+        cluster
+            .homes()
+            .claim(
+                transaction.home.getClaimedTables(),
+                attempt != null
+                    ? attempt.getReplica()
+                    : session.getPinnedReplica() != null
+                        ? session.getPinnedReplica()
+                        : session.getPreferredReplica(),
+                guard.wrapCallback(this::awaitBarrier)),
+        cluster.timeouts().startNanos(),
+        ClusterErrors.NO_QUORUM);
+  }
+
+  /** Reports readiness again after a short delay, in which an analysis can arrive. */
+  void awaitAnalysis() {
+    machine.transitionTo(Phase.AWAITING_HOME);
+    pending =
+        cluster
+            .scheduler()
+            .schedule(ANALYSIS_POLL_INTERVAL, guard.wrapCallback(this::awaitBarrier));
+  }
+
+  /**
+   * Whether a later batch must see the commits that precede it. At READ COMMITTED it must, unless
+   * it can run neither a query nor a trigger. A commit runs deferred triggers.
+   */
+  boolean needsStatementBarrier() {
+    if (!transaction.runsAtReadCommitted()) {
+      return false;
+    }
+    return finish
+        || batch.getStatementCount() == 0
+        || batch.resumesPortal()
+        || !batch.getStatements().stream().allMatch(ParsedStatement::touchesNoTable);
+  }
+
+  /**
+   * Whether it needs a barrier for the reason in {@link HolderRollback}. Any error releases locks,
+   * but a commit with a preview cannot fail in the engine.
+   */
+  private boolean mayReleaseLocks() {
+    Attempt holder = transaction.findLockHolder();
+    return holder != null && !(finish && batch.isEmpty() && holder.hasPreview());
+  }
+
+  private void awaitBarrier() {
+    hasEarlyBarrier = false;
+    machine.transitionTo(Phase.AWAITING_BARRIER);
+    setTimedWait(
+        cluster.barriers().await(barrierSendCallback, this::onBarrier),
+        cluster.timeouts().startNanos(),
+        ClusterErrors.NO_QUORUM);
+  }
+
+  private void onBarrier() {
+    if ((!hasDeferredFences && !batch.getFences().tables().isEmpty())
+        || !fencedVersions.isEmpty()) {
+      // DDL must see the latest rows of its tables, and can lock more of them than it names.
+      raiseMinimumVersion(cluster.versions().getCommittedVersion());
+    }
+    proceed(readyCallback);
+  }
+
+  /** The last version that accessed each table whose fence this batch has taken. */
+  public Map<String, Long> getFencedVersions() {
+    return fencedVersions;
+  }
+
+  public void awaitAfter(Duration delay) {
+    if (delay.isZero()) {
+      await();
+    } else {
+      pending = cluster.scheduler().schedule(delay, guard.wrapCallback(this::await));
+    }
+  }
+
+  /** Lets the batch try without its fences, until {@link #restoreFences}. */
+  void deferFences() {
+    hasDeferredFences = true;
+  }
+
+  boolean hasDeferredFences() {
+    return hasDeferredFences;
+  }
+
+  void restoreFences() {
+    hasDeferredFences = false;
+  }
+
+  /** Makes later waits fence {@code tables}, which are named {@code schema.name}. */
+  public void addFences(List<String> tables) {
+    fences = new HashSet<>(fences);
+    fences.addAll(tables);
+  }
+
+  /** A client retries in the same session, or with the same {@code firstBatch} in another. */
+  public List<RetryFences> listRetryFences(Batch firstBatch) {
+    ShapeProfile profile =
+        firstBatch.getStatements().isEmpty()
+            ? null
+            : new Freshness(cluster, session, false).findProfile(firstBatch.getStatements().get(0));
+    return profile == null
+        ? List.of(session.getRetryFences())
+        : List.of(session.getRetryFences(), profile.getRetryFences());
+  }
+
+  /** The version that a replica must have applied, whatever the tables of the batch. */
+  public long getMinimumVersion() {
+    return minimumVersion;
+  }
+
+  public void raiseMinimumVersion(long version) {
+    minimumVersion = Math.max(minimumVersion, version);
+  }
+
+  /** Whether a replica should have started the batch by now. */
+  public boolean isLate(long nowNanos) {
+    return nowNanos - startDeadlineNanos >= 0;
+  }
+
+  public void renewStartDeadline() {
+    startDeadlineNanos =
+        cluster.getNanoTime()
+            + cluster.timeouts().startNanos()
+            + APPLY_TIME_FACTOR * session.getLastUpdateNanos();
+  }
+
+  /** Applies the session's timeouts to a wait on the replica that no backend sees. */
+  public void limitQueueWait(Attempt attempt, boolean awaitsLock) {
+    long nowNanos = cluster.getNanoTime();
+    TimeoutSettings timeouts = session.getTimeoutSettings();
+    if (awaitsLock && attempt != suspendedAttempt) {
+      suspendedAttempt = attempt;
+      suspensionNanos = nowNanos;
+    }
+    WaitLimit lockLimit =
+        LockLimits.findLockLimit(timeouts, awaitsLock ? suspensionNanos : arrivalNanos);
+    WaitLimit executionLimit = LockLimits.findExecutionLimit(session, timeouts, arrivalNanos);
+    WaitLimit limit = WaitLimit.findEarlier(awaitsLock ? lockLimit : null, executionLimit);
+    if (limit != null && limit.hasExpired(nowNanos)) {
+      errorCallback.accept(limit.error());
+      return;
+    }
+    if (lockLimit != null && lockLimit.hasExpired(nowNanos)) {
+      // Only the backend can tell whether the batch would wait for a lock.
+      attempt.requestAdmission();
+    }
+    if (executionLimit != null && !transaction.hasStarted() && batch.findOnlyExecution() != null) {
+      // The timers of the backend will start late.
+      timeoutNanos = executionLimit.deadlineNanos();
+      timeoutError = executionLimit.error();
+    }
+  }
+
+  /** Returns the error of a wait that has expired. */
+  @Nullable SqlError findTimeout(long nowNanos) {
+    return nowNanos - timeoutNanos >= 0 ? timeoutError : null;
+  }
+
+  void stopWaiting() {
+    if (pending != null) {
+      pending.cancel();
+    }
+    pending = null;
+    timeoutError = null;
+  }
+
+  /** A replica that cannot start the batch does not reply, so no fence is held in vain. */
+  private void resolveTables() {
+    long version = cluster.versions().getCommittedVersion();
+    renewStartDeadline();
+    setTimedWait(
+        cluster
+            .replicas()
+            .lookUp(
+                previous -> selectResolver(version, previous),
+                requestId ->
+                    new ReplicaRequest.ResolveTables(
+                        requestId,
+                        version,
+                        resolverAttemptId,
+                        session.getStateWithoutVariables(),
+                        session.getPinnedReplica() != null,
+                        unresolvedTables),
+                ReplicaResponse.TablesResolved.class,
+                reply -> proceed(() -> onTablesResolved(reply))),
+        startDeadlineNanos - cluster.getNanoTime(),
+        ClusterErrors.NO_FRESH_REPLICA);
+  }
+
+  private @Nullable ReplicaConnection selectResolver(
+      long version, @Nullable ReplicaConnection previous) {
+    Attempt open = findResponsiveAttempt();
+    resolverAttemptId = open == null ? 0 : open.getId();
+    ReplicaConnection pinned = session.getPinnedReplica();
+    if (open != null) {
+      return open.getReplica();
+    } else if (pinned != null && pinned.isServing()) {
+      return pinned;
+    }
+    String fixedId = session.getSetting(TrackedSetting.REPLICA);
+    if (fixedId.isEmpty()) {
+      return cluster.replicas().choose(version, previous);
+    }
+    ReplicaConnection fixed = cluster.replicas().find(fixedId);
+    return fixed != null && fixed.isServing() ? fixed : null;
+  }
+
+  private @Nullable Attempt findResponsiveAttempt() {
+    Attempt open = transaction.attempt;
+    return open == null
+            || open.hasEnded()
+            || open.getReplica().getOverdueNanos(cluster.getNanoTime())
+                > cluster.timeouts().replicaNanos()
+        ? null
+        : open;
+  }
+
+  private void onTablesResolved(ReplicaResponse.TablesResolved reply) {
+    unresolvedTables = List.of();
+    if (!isCopy) {
+      batch.fencedTables = batch.addReadLocks(reply.tables());
+      // The readers that the lock waits for must be able to commit. The next batch fences the rest.
+      boolean defersReadLocks =
+          !finish
+              && !transaction.runsAtReadCommitted()
+              && !batch.takesSnapshot()
+              && transaction.history.isBeforeSnapshot();
+      addFences(defersReadLocks ? reply.tables() : batch.fencedTables);
+      treeLocks = batch.listTreeLocks(reply.treeMembers());
+    }
+    copyRootNames =
+        reply.treeMembers().stream()
+            .map(TreeMember::rootName)
+            .filter(this::needsCopyLock)
+            .distinct()
+            .sorted()
+            .toList();
+    if (batch.getStatements().stream()
+        .noneMatch(statement -> statement.kind() == StatementKind.SET)) {
+      attemptSettings = reply.settings();
+    }
+    renewStartDeadline();
+    await();
+  }
+
+  private TimeoutSettings getTimeoutSettings() {
+    TimeoutSettings tracked = session.getTimeoutSettings();
+    return new TimeoutSettings(
+        attemptSettings.getOrDefault(TrackedSetting.LOCK_TIMEOUT.getKey(), tracked.lock()),
+        attemptSettings.getOrDefault(
+            TrackedSetting.STATEMENT_TIMEOUT.getKey(), tracked.statement()),
+        tracked.transaction());
+  }
+
+  private @Nullable WaitLimit createFenceLimit() {
+    return batch.getFences().waits()
+        ? LockLimits.create(session, getTimeoutSettings(), arrivalNanos)
+        : WaitLimit.ofNoWait(arrivalNanos);
+  }
+
+  /** A started transaction can hold a row lock that a {@code COPY} waits for, so it needs none. */
+  private boolean needsCopyLock(String rootName) {
+    return isCopy
+        || (!transaction.hasStarted()
+            && batch.getFences().purpose() != FenceRequest.Purpose.ATTACH_PARTITION
+            && batch.getFences().purpose() != FenceRequest.Purpose.MAINTENANCE_OPTIONS
+            && treeLocks.contains(new LockMode(new LockName.TableTree(rootName), false)));
+  }
+
+  /**
+   * Makes DDL on a tree wait for the {@code COPY} statements that it would abort, which share this
+   * lock. Locks have no queue, so the DDL first stops further ones with the admission lock.
+   */
+  private void acquireCopyLock(String rootName) {
+    int fenceCount = session.getLocks().getFenceCount();
+    copyRootNames = copyRootNames.subList(1, copyRootNames.size());
+    LockMode copyLock = new LockMode(new LockName.TableTree("copy into " + rootName), isCopy);
+    acquireTreeLock(
+        new LockMode(new LockName.TableTree("admission to " + rootName), isCopy),
+        () -> {
+          if (isCopy) {
+            session.getLocks().releaseFencesAfter(fenceCount, () -> {});
+          }
+          acquireTreeLock(copyLock, this::await);
+        });
+  }
+
+  private void acquireTreeLock(LockMode lock, Runnable next) {
+    machine.transitionTo(Phase.AWAITING_FENCE);
+    pending =
+        session
+            .getLocks()
+            .acquireFence(
+                lock,
+                createFenceLimit(),
+                version -> {
+                  renewStartDeadline();
+                  next.run();
+                },
+                errorCallback);
+  }
+
+  private void acquireFence(String table) {
+    machine.transitionTo(Phase.AWAITING_FENCE);
+    pending =
+        session
+            .getLocks()
+            .acquireFence(
+                table,
+                createFenceLimit(),
+                version -> {
+                  fencedVersions = fencedVersions.isEmpty() ? new HashMap<>() : fencedVersions;
+                  fencedVersions.put(table, version);
+                  raiseMinimumVersion(version);
+                  renewStartDeadline();
+                  await();
+                },
+                errorCallback);
+  }
+
+  private void setTimedWait(Cancellable wait, long durationNanos, SqlError error) {
+    pending = wait;
+    timeoutNanos = cluster.getNanoTime() + durationNanos;
+    timeoutError = error;
+  }
+
+  private void proceed(Runnable next) {
+    stopWaiting();
+    guard.execute(next);
+  }
+}

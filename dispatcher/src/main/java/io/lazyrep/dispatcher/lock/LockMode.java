@@ -1,6 +1,0 @@
-package io.lazyrep.dispatcher.lock;
-
-import io.lazyrep.core.certification.message.LockName;
-
-/** A cluster-wide lock in one of its two modes. */
-public record LockMode(LockName name, boolean shared) {}

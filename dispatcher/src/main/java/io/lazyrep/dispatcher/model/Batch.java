@@ -1,0 +1,313 @@
+package io.lazyrep.dispatcher.model;
+
+import io.lazyrep.core.Hashing;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.execution.TreeMember;
+import io.lazyrep.core.writeset.ReadLocks;
+import io.lazyrep.dispatcher.statement.FenceRequest;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.StatementCache;
+import io.lazyrep.sql.ColumnAddition;
+import io.lazyrep.sql.RelativeTime;
+import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.TokenCursor;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that one Run sends to a replica. */
+public final class Batch {
+  private static final int MAX_OPERATIONS = 4096;
+  private static final long MAX_BYTES = 1 << 20;
+
+  /** Parse, Bind, Describe and Execute of one large statement stay together. */
+  private static final int MIN_OPERATIONS = 4;
+
+  private final List<Operation> operations = new ArrayList<>(4);
+  private final List<ParsedStatement> statements = new ArrayList<>(1);
+  private FenceRequest fences = FenceRequest.NONE;
+  private long byteCount;
+  private int executionCount;
+  private byte @Nullable [] arguments;
+  private boolean needsSnapshot;
+  private boolean isUpdate;
+  private boolean locksRows;
+  private boolean resumesPortal;
+  private @Nullable String boundPortal;
+
+  /** The tables of {@link #getFences}, once a replica has resolved them. */
+  public List<String> fencedTables = List.of();
+
+  /** Adds an operation. {@code statement} is the one that it starts to execute, if any. */
+  public void add(Operation operation, @Nullable ParsedStatement statement) {
+    operations.add(operation);
+    byteCount += estimateBytes(operation);
+    if (operation instanceof Operation.Bind bind) {
+      executionCount++;
+      arguments = bind.arguments();
+      boundPortal = bind.portal();
+    } else if (operation instanceof Operation.Execute execute) {
+      resumesPortal |= !execute.portal().equals(boundPortal);
+    } else if (operation instanceof Operation.Query) {
+      executionCount++;
+    }
+    needsSnapshot |=
+        !(operation instanceof Operation.Parse
+            || operation instanceof Operation.DescribeStatement
+            || operation instanceof Operation.Echo
+            || operation instanceof Operation.ReportParameters);
+    if (statement != null
+        && (statements.isEmpty() || !statements.get(statements.size() - 1).equals(statement))) {
+      statements.add(statement);
+      fences = fences.merge(statement.fences());
+      isUpdate |= statement.isUpdate();
+      locksRows |= statement.locksRows();
+    }
+  }
+
+  /** Appends what a replay of {@code other} needs. */
+  void addAll(Batch other) {
+    operations.addAll(other.operations);
+    statements.addAll(other.statements);
+    byteCount += other.byteCount;
+  }
+
+  public boolean isEmpty() {
+    return operations.isEmpty();
+  }
+
+  public boolean isFull() {
+    return operations.size() >= MAX_OPERATIONS
+        || (byteCount >= MAX_BYTES && operations.size() >= MIN_OPERATIONS);
+  }
+
+  /** False if it only needs the schema. */
+  public boolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
+  /** Whether it starts a statement whose result can depend on rows. */
+  public boolean takesSnapshot() {
+    for (ParsedStatement statement : statements) {
+      if (statement.takesSnapshot()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public int getStatementCount() {
+    return statements.size();
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  public List<Operation> getOperations() {
+    return operations;
+  }
+
+  /** The statements that it executes, without consecutive repetitions. */
+  public List<ParsedStatement> getStatements() {
+    return statements;
+  }
+
+  /** Whether it has the server parse a statement that {@link #getStatements} does not list. */
+  public boolean parsesUnlistedStatement() {
+    for (Operation operation : operations) {
+      Statement parsed = findParsedStatement(operation);
+      if (parsed != null
+          && statements.stream()
+              .noneMatch(listed -> listed.statement().text().equals(parsed.text()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Statement findParsedStatement(Operation operation) {
+    if (operation instanceof Operation.Parse parse) {
+      return parse.statement();
+    }
+    return operation instanceof Operation.DescribeStatement describe ? describe.statement() : null;
+  }
+
+  /** Returns its statement if it has one Bind or Query, and executes nothing else. */
+  public @Nullable ParsedStatement findOnlyExecution() {
+    return executionCount == 1 && statements.size() == 1 ? statements.get(0) : null;
+  }
+
+  /** Whether no function can run before its last statement, because all earlier ones are SET. */
+  public boolean onlySetsBeforeLastExecution() {
+    return executionCount == statements.size()
+        && statements.stream()
+            .limit(Math.max(0, executionCount - 1))
+            .allMatch(statement -> statement.kind() == StatementKind.SET);
+  }
+
+  /** The arguments of its last Bind. */
+  public byte @Nullable [] getArguments() {
+    return arguments;
+  }
+
+  /** Whether a literal or an argument may stand for the transaction's time. */
+  public boolean hasRelativeTime() {
+    for (ParsedStatement statement : statements) {
+      if (statement.hasRelativeTime()) {
+        return true;
+      }
+    }
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Bind bind
+          && RelativeTime.occursIn(new String(bind.arguments(), StandardCharsets.ISO_8859_1))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the first statement that has a shape. */
+  public @Nullable ParsedStatement findFirstAnalyzed() {
+    for (ParsedStatement statement : statements) {
+      if (statement.shape() != null) {
+        return statement;
+      }
+    }
+    return null;
+  }
+
+  /** Hashes the text and the parameter values of {@link #findFirstAnalyzed}, which must exist. */
+  public long hashFirstStatement() {
+    Statement first = Objects.requireNonNull(findFirstAnalyzed()).statement();
+    long hash = first.text().hashCode();
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Bind bind && bind.statement().equals(first)) {
+        return Hashing.hash(hash, bind.arguments());
+      }
+    }
+    return Hashing.hash(0, first.text());
+  }
+
+  /** Whether it probably needs no fence to commit on a busy table. */
+  public boolean onlyAddsColumns() {
+    return !fences.tables().isEmpty()
+        && statements.size() == 1
+        && ColumnAddition.matches(statements.get(0).statement().text());
+  }
+
+  /** Whether it has DDL that can lock a table which its text does not name, and so cannot fence. */
+  public boolean dropsOrAltersObject() {
+    return statements.stream()
+        .filter(statement -> statement.kind() == StatementKind.DDL)
+        .map(statement -> new TokenCursor(SqlLexer.tokenize(statement.statement().text(), 4)))
+        .anyMatch(
+            cursor ->
+                cursor.acceptAny("drop", "alter")
+                    && !cursor.accept("table")
+                    && !cursor.accept("index", "concurrently"));
+  }
+
+  /** Whether it has fences, and all are those of {@code LOCK TABLE}. */
+  public boolean onlyFencesForLocks() {
+    return !fences.tables().isEmpty()
+        && statements.stream()
+            .allMatch(
+                statement ->
+                    statement.kind() == StatementKind.LOCK
+                        || statement.fences().tables().isEmpty());
+  }
+
+  public int hashShapes() {
+    return statements.stream().map(ParsedStatement::shape).toList().hashCode();
+  }
+
+  /** Returns {@code tables}, which it fences, and their {@link ReadLocks} if it can take those. */
+  public List<String> addReadLocks(List<String> tables) {
+    return onlyFencesForLocks() && statements.stream().anyMatch(FenceRequest::isAccessExclusiveLock)
+        ? tables.stream().flatMap(table -> Stream.of(table, ReadLocks.getName(table))).toList()
+        : tables;
+  }
+
+  /**
+   * Returns its locks for the trees of {@code members}, which it fences, in lock order. Only
+   * truncations of partitions can commit beside each other.
+   */
+  public List<LockMode> listTreeLocks(List<TreeMember> members) {
+    if (onlyFencesForLocks()) {
+      return List.of();
+    }
+    boolean onlyTruncates = fences.purpose() == FenceRequest.Purpose.TRUNCATE;
+    Map<String, Boolean> isSharedByRoot = new TreeMap<>();
+    for (TreeMember member : members) {
+      isSharedByRoot.merge(
+          member.rootName(), onlyTruncates && member.isLeafPartition(), Boolean::logicalAnd);
+    }
+    return isSharedByRoot.entrySet().stream()
+        .map(tree -> new LockMode(new LockName.TableTree(tree.getKey()), tree.getValue()))
+        .toList();
+  }
+
+  public FenceRequest getFences() {
+    return fences;
+  }
+
+  /** Whether a statement writes by its keyword. Others may write too. */
+  public boolean isUpdate() {
+    return isUpdate;
+  }
+
+  /** Whether a statement has a locking clause. */
+  public boolean locksRows() {
+    return locksRows;
+  }
+
+  /** Whether it may execute a statement that {@link #getStatements} does not list. */
+  public boolean resumesPortal() {
+    return resumesPortal;
+  }
+
+  public boolean closesPortal() {
+    return operations.stream().anyMatch(Operation.ClosePortal.class::isInstance);
+  }
+
+  /** Whether that operation creates or releases a savepoint, which always ends a batch. */
+  public boolean isSavepointCommand(int operationIndex) {
+    if (operationIndex != operations.size() - 1 || statements.isEmpty()) {
+      return false;
+    }
+    StatementKind kind = statements.get(statements.size() - 1).kind();
+    return kind == StatementKind.SAVEPOINT || kind == StatementKind.RELEASE;
+  }
+
+  /** Whether it only continues a {@code COPY FROM STDIN}. */
+  public boolean continuesCopy() {
+    return !operations.isEmpty()
+        && (operations.get(0) instanceof Operation.CopyData
+            || operations.get(0) instanceof Operation.CopyDone
+            || operations.get(0) instanceof Operation.CopyFail);
+  }
+
+  private static long estimateBytes(Operation operation) {
+    if (operation instanceof Operation.Bind bind) {
+      return (long) StatementCache.estimateBytes(bind.statement()) / 2 + bind.arguments().length;
+    } else if (operation instanceof Operation.Query query) {
+      return query.statement().text().length();
+    } else if (operation instanceof Operation.Parse parse) {
+      return StatementCache.estimateBytes(parse.statement()) / 2;
+    } else if (operation instanceof Operation.DescribeStatement describe) {
+      return StatementCache.estimateBytes(describe.statement()) / 2;
+    } else if (operation instanceof Operation.CopyData copy) {
+      return copy.data().length;
+    }
+    return operation instanceof Operation.Echo echo ? echo.messages().length : 0;
+  }
+}

@@ -1,0 +1,290 @@
+package io.lazyrep.dispatcher.replay;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.ReadLocks;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.dispatcher.contention.ContentionControl;
+import io.lazyrep.dispatcher.execution.Preconditions;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.freshness.RetryFences;
+import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.ClusterErrors;
+import io.lazyrep.dispatcher.plan.ReadCommitted;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a transaction again after one of its batches has lost a conflict. A first batch simply
+ * restarts. A later one follows a replay of the earlier batches, which must give the same results.
+ * Each {@code tryAfter} method returns false if the client must get the error instead.
+ */
+public final class ConflictRecovery {
+  /** The execution of the batch. */
+  public interface Caller {
+    /** Whether nothing that the batch has done prevents a retry or a replay. */
+    boolean canRunAgain();
+
+    /** Aborts the attempt until the preconditions report readiness again. */
+    void suspend();
+  }
+
+  private static final int ROW_CONFLICTS_BEFORE_HOME = 4;
+
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final Batch batch;
+  private final boolean finish;
+  private final Preconditions preconditions;
+  private final RetryPolicy retryPolicy;
+  private final Caller caller;
+  private final List<String> retriedTables = new ArrayList<>();
+  private int rowConflictCount;
+
+  // These describe the last conflict.
+  private String table = "";
+  private long rowKey;
+  private SqlError error = ClusterErrors.createRowConflict("");
+
+  public ConflictRecovery(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Batch batch,
+      boolean finish,
+      Preconditions preconditions,
+      RetryPolicy retryPolicy,
+      Caller caller) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.batch = batch;
+    this.finish = finish;
+    this.preconditions = preconditions;
+    this.retryPolicy = retryPolicy;
+    this.caller = caller;
+  }
+
+  /** The error for the last conflict. */
+  public SqlError getError() {
+    return error;
+  }
+
+  /** Whether the last conflict is known to concern the rows of a table. */
+  public boolean hasTable() {
+    return !table.isEmpty();
+  }
+
+  /** Follows a failure of the batch itself, for which {@link RetryPolicy#isConflict} holds. */
+  public boolean tryAfterFailure(Outcome.Failed failure) {
+    boolean isDeadlock = !RetryPolicy.isRowConflict(failure);
+    transaction.meter.setFailedOperation(batch, failure.operationIndex());
+    table = transaction.meter.takeConflictTable(failure.errorResponse(), cluster.versions());
+    rowKey = isDeadlock ? 0 : getFreshness().hashTargetRow(batch);
+    error = ClusterErrors.createRowConflict(table);
+    if (hasTable()) {
+      recordRowConflict();
+    }
+    // The client of an open transaction must learn of a deadlock, which its next run may repeat.
+    return tryRecovery(
+        !transaction.hasStarted() || (!isDeadlock && hasTable() && !hasScanned(findBatchTables())),
+        null);
+  }
+
+  /** Follows the 40001 with which the replica of {@code attempt} has ended the transaction. */
+  public boolean tryAfterAbort(Attempt attempt, SqlError abortError) {
+    table =
+        transaction.meter.takeConflictTable(
+            ClusterErrors.encodeError(abortError), cluster.versions());
+    rowKey = 0;
+    error = abortError;
+    boolean hidesCause =
+        hasTable()
+            || (attempt.isReadCommitted() && attempt.getReplica().isHealthy(cluster.getNanoTime()));
+    return tryRecovery(!transaction.hasStarted() || (hidesCause && !hasObservedLoss(null)), null);
+  }
+
+  public boolean tryAfterVerdict(Verdict.Aborted abort, @Nullable Writeset writeset) {
+    boolean isConflict = abort.cause() == Verdict.Cause.CONFLICT;
+    // Without a key, the winner has locked or altered the whole table.
+    if (isConflict && abort.key() != 0) {
+      recordRowConflict();
+    }
+    table = abort.table();
+    rowKey = abort.key();
+    error = ClusterErrors.describeAbort(abort);
+    boolean hasMissedHolder = isConflict && isDetachedReadLock(writeset);
+    if (hasMissedHolder) {
+      session.suspendDetachedReads(cluster.getNanoTime());
+    }
+    if (writeset != null && ReadLocks.findTable(table) != null) {
+      // The client also retries after a replay that differs.
+      recordRetryFences(writeset);
+    }
+    return tryRecovery(
+        transaction.getRevealedId() == null
+            && !hasMissedHolder
+            && !hasLockAfterDetachedRead(writeset)
+            && (!transaction.hasStarted()
+                || ((isConflict || transaction.runsAtReadCommitted())
+                    && !hasObservedLoss(List.of(table)))),
+        writeset);
+  }
+
+  private void recordRetryFences(Writeset lostWriteset) {
+    if (transaction.runsAtReadCommitted() || !hasExclusiveAccess(lostWriteset)) {
+      return;
+    }
+    List<String> tables =
+        lostWriteset.tables().stream()
+            .filter(access -> access.mode() == TableAccess.Mode.EXCLUSIVE)
+            .map(TableAccess::table)
+            .toList();
+    Batch firstBatch = transaction.history.listBatches().stream().findFirst().orElse(batch);
+    for (RetryFences retryFences : preconditions.listRetryFences(firstBatch)) {
+      retryFences.recordFailure(tables, firstBatch.hashShapes(), cluster.getNanoTime());
+    }
+  }
+
+  /** Whether the conflict can concern a detached read, which a replay would not repeat. */
+  private boolean hasLockAfterDetachedRead(@Nullable Writeset writeset) {
+    return transaction.detachedReadVersions.containsKey(table) && hasExclusiveAccess(writeset);
+  }
+
+  /** Whether it has lost to a {@code LOCK TABLE} that a detached read has not waited for. */
+  private boolean isDetachedReadLock(@Nullable Writeset writeset) {
+    String readTable = ReadLocks.findTable(table);
+    return readTable != null
+        && transaction.detachedReadVersions.containsKey(readTable)
+        && !hasExclusiveAccess(writeset);
+  }
+
+  private boolean hasExclusiveAccess(@Nullable Writeset writeset) {
+    return writeset != null
+        && writeset.tables().stream()
+            .anyMatch(
+                access ->
+                    access.mode() == TableAccess.Mode.EXCLUSIVE && access.table().equals(table));
+  }
+
+  /** Follows a conflict of a replay. The transaction keeps the permit that it holds. */
+  public boolean tryAfterReplayConflict() {
+    return tryRecovery(true, null);
+  }
+
+  /** Prepares for the client's own retry, and for the metric of the error. */
+  public void recordFailure() {
+    session.getContention().recordFailure(session, transaction, rowKey);
+    transaction.meter.setReportedTable(table);
+    retriedTables.clear();
+  }
+
+  /**
+   * Follows the end of the batch, when it is known that the retries have hidden these conflicts.
+   */
+  public void recordHiddenConflicts() {
+    retriedTables.forEach(cluster.metrics()::recordRetriedConflict);
+  }
+
+  private void recordRowConflict() {
+    rowConflictCount++;
+    session.getContention().recordConflict(transaction);
+  }
+
+  private boolean tryRecovery(boolean isAllowed, @Nullable Writeset lostWriteset) {
+    Duration delay = isAllowed && caller.canRunAgain() ? retryPolicy.recordLoss() : null;
+    if (delay == null) {
+      recordFailure();
+      return false;
+    }
+    retriedTables.add(table);
+    cluster.metrics().recordRetry();
+    transaction.leaveOptimisticLevel(session);
+    if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
+      preconditions.addFences(listWrittenTables(lostWriteset));
+      if (ReadLocks.findTable(table) != null) {
+        preconditions.addFences(List.of(table));
+      }
+    }
+    preconditions.renewStartDeadline();
+    transaction.needsReplay = transaction.hasStarted();
+    caller.suspend();
+    ContentionControl control = session.getContention();
+    control.classify(transaction, batch);
+    boolean isGroupable = isGroupable();
+    if (rowConflictCount >= ROW_CONFLICTS_BEFORE_HOME && !isGroupable) {
+      control.markContended(transaction);
+    }
+    if (!isGroupable
+        && needsPermit()
+        && control.awaitRow(
+            session,
+            transaction,
+            rowKey,
+            session.getGuard().wrapCallback(preconditions::resumeAfterLoss))) {
+      return true;
+    } else if (transaction.contention.hasPermit() && rowKey != 0) {
+      preconditions.resumeAfterLoss();
+    } else {
+      preconditions.awaitAfter(delay);
+    }
+    return true;
+  }
+
+  /** A replay that will probably differ should fail without a wait. */
+  private boolean needsPermit() {
+    return !transaction.runsAtReadCommitted()
+        && !(transaction.hasStarted() && transaction.contention.expectsFailedMove());
+  }
+
+  /** Such statements commit far faster in groups, which they would delay by taking turns. */
+  private boolean isGroupable() {
+    return finish
+        && !transaction.hasStarted()
+        && !transaction.isExplicit()
+        && batch.isUpdate()
+        && ReadCommitted.canRunOptimistically(cluster, session, batch);
+  }
+
+  /**
+   * Whether an earlier write that has lost in one of {@code tables} stays the loser, even if a
+   * replay would give the same results. A null {@code tables} means any.
+   */
+  private boolean hasObservedLoss(@Nullable List<String> tables) {
+    return (transaction.wasIdleAfterWrite() && !transaction.home.hasClaims()) || hasScanned(tables);
+  }
+
+  /** A scan at snapshot isolation has seen the row before its change, whatever it has returned. */
+  private boolean hasScanned(@Nullable List<String> tables) {
+    return !transaction.runsAtReadCommitted()
+        && transaction.history.listBatches().stream()
+            .anyMatch(earlier -> getFreshness().mayScan(earlier, tables));
+  }
+
+  private @Nullable List<String> findBatchTables() {
+    return getFreshness().hasKnownTables(batch) ? getFreshness().findKnownTables(batch) : null;
+  }
+
+  private List<String> listWrittenTables(@Nullable Writeset writeset) {
+    return writeset == null
+        ? getFreshness().findKnownTables(batch)
+        : writeset.tables().stream()
+            .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
+            .map(TableAccess::table)
+            .toList();
+  }
+
+  private Freshness getFreshness() {
+    return Objects.requireNonNull(transaction.freshness);
+  }
+}

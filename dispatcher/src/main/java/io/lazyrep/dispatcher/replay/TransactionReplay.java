@@ -1,0 +1,306 @@
+package io.lazyrep.dispatcher.replay;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.ReadLocks;
+import io.lazyrep.dispatcher.execution.Preconditions;
+import io.lazyrep.dispatcher.freshness.Freshness;
+import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.ClusterErrors;
+import io.lazyrep.dispatcher.model.TransactionHistory;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an open transaction a newer snapshot before its next batch, by a replay of its {@link
+ * TransactionHistory} in another attempt. That is needed for its first query, after an advisory
+ * lock whose previous holder committed later than the snapshot, for a lock of a table that has
+ * changed since the snapshot, after a lost conflict, on the way to the home replica, and to move it
+ * from an early snapshot (see {@link Freshness}).
+ */
+public final class TransactionReplay implements Attempt.Listener {
+  private final ClusterAccess cluster;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final TransactionHistory history;
+  private final Preconditions preconditions;
+  private final Runnable readyCallback;
+  private final Consumer<SqlError> abortCallback;
+  private Freshness freshness;
+  private final ByteBuf output = Unpooled.buffer();
+  private final Deque<TransactionHistory.LockResult> lockResults = new ArrayDeque<>();
+  private @Nullable HedgedExecution hedgedExecution;
+  private @Nullable ReplicaConnection avoidedReplica;
+  private boolean isMove;
+
+  /** Present for {@link #startReplacement}. */
+  private @Nullable Runnable conflictCallback;
+
+  private SqlError mismatchError = ClusterErrors.REPLAY_DIFFERS;
+
+  /** Create it once the batch's barrier has returned, or for {@link #startMove}. */
+  public TransactionReplay(
+      ClusterAccess cluster,
+      SessionContext session,
+      Transaction transaction,
+      Preconditions preconditions,
+      Runnable readyCallback,
+      Consumer<SqlError> abortCallback) {
+    this.cluster = cluster;
+    this.session = session;
+    this.transaction = transaction;
+    this.preconditions = preconditions;
+    this.readyCallback = readyCallback;
+    this.abortCallback = abortCallback;
+    history = transaction.history;
+    freshness = new Freshness(cluster, session, false);
+  }
+
+  /** Whether {@code batch} of an open transaction needs a barrier, and then {@link #start}. */
+  public static boolean isApplicable(Transaction transaction, Batch batch) {
+    if (transaction.runsAtReadCommitted() || transaction.needsReplay) {
+      // The next statement takes a new snapshot anyway.
+      return transaction.needsReplay;
+    }
+    return (transaction.history.isBeforeSnapshot() && !batch.isEmpty())
+        || !batch.getFences().tables().isEmpty()
+        || missesLockHolder(transaction, batch);
+  }
+
+  /** Whether a replay can repeat the transaction. A pinned session's cursors do not roll back. */
+  public static boolean canReplay(SessionContext session, Transaction transaction) {
+    ReplicaConnection pinned = session.getPinnedReplica();
+    return transaction.abortError == null
+        && (pinned == null
+            ? transaction.history.isRepeatable()
+            : pinned.isServing() && transaction.history.isBeforeSnapshot());
+  }
+
+  /** The commit of an update counts as a query, because it runs the deferred triggers. */
+  private static boolean missesLockHolder(Transaction transaction, Batch batch) {
+    return transaction.lockHolderVersion > transaction.getSnapshotVersion()
+        && (batch.takesSnapshot()
+            || transaction.hasLostAttempt()
+            || (batch.isEmpty() && transaction.isAdmitted));
+  }
+
+  /** Replays the history if {@code batch} needs that. A callback can run inside this call. */
+  public void start(Batch batch) {
+    long snapshotVersion = transaction.getSnapshotVersion();
+    Set<String> earlierTables = history.listFencedTables();
+    boolean hasChangedTable = false;
+    for (Map.Entry<String, Long> fence : preconditions.getFencedVersions().entrySet()) {
+      // A reader that has committed before the first query is visible after the renewal.
+      boolean isRenewable =
+          history.isBeforeSnapshot() && ReadLocks.findTable(fence.getKey()) != null;
+      if (fence.getValue() > snapshotVersion
+          && earlierTables.contains(fence.getKey())
+          && !isRenewable) {
+        abortCallback.accept(ClusterErrors.createLostTableLock(fence.getKey()));
+        return;
+      }
+      hasChangedTable |= fence.getValue() > snapshotVersion;
+    }
+    boolean isRequired = missesLockHolder(transaction, batch);
+    boolean isUseful =
+        (hasChangedTable && !history.hasVolatileResult())
+            || (history.isBeforeSnapshot() && isOutdatedFor(batch));
+    if ((isRequired || isUseful) && canReplay(session, transaction)) {
+      // DDL can also succeed on the old snapshot, so that is kept until the replay has matched.
+      if (isRequired || history.isBeforeSnapshot() || !history.hasOnlyQueries()) {
+        Objects.requireNonNull(transaction.attempt).abort();
+      }
+      preconditions.raiseMinimumVersion(transaction.lockHolderVersion);
+      startReplay();
+    } else if (isRequired) {
+      abortCallback.accept(ClusterErrors.STALE_LOCK_HOLDER);
+    } else {
+      readyCallback.run();
+    }
+  }
+
+  /** Replays the history at the version of the transaction's own barrier, or later. */
+  public void startMove() {
+    if (!canReplay(session, transaction)) {
+      abortCallback.accept(ClusterErrors.STALE_UNDECLARED_TABLE);
+      return;
+    }
+    cluster.metrics().recordMove();
+    isMove = true;
+    freshness = Objects.requireNonNull(transaction.freshness);
+    freshness.requireBarrier();
+    // Its row locks would block the replay.
+    Objects.requireNonNull(transaction.attempt).abort();
+    preconditions.renewStartDeadline();
+    startReplay();
+  }
+
+  /**
+   * Aborts the transaction's attempt, and replays the history at the latest known version.
+   *
+   * @param error ends the transaction if a result differs
+   * @param onConflict runs instead of the other callbacks if the replay loses a conflict
+   */
+  public void startReplacement(SqlError error, Runnable onConflict) {
+    cluster.metrics().recordMove();
+    mismatchError = error;
+    conflictCallback = onConflict;
+    Objects.requireNonNull(transaction.attempt).abort();
+    preconditions.raiseMinimumVersion(transaction.lockHolderVersion);
+    preconditions.renewStartDeadline();
+    startReplay();
+  }
+
+  private boolean isOutdatedFor(Batch batch) {
+    long requiredVersion =
+        batch.takesSnapshot()
+            ? cluster.versions().getCommittedVersion()
+            : cluster.versions().getSchemaVersion();
+    return requiredVersion > transaction.getSnapshotVersion() || transaction.hasLostAttempt();
+  }
+
+  private void startReplay() {
+    output.clear();
+    lockResults.clear();
+    lockResults.addAll(history.listLockResults());
+    hedgedExecution =
+        new HedgedExecution(
+            cluster,
+            session,
+            transaction,
+            freshness,
+            history.createReplay(),
+            false,
+            preconditions.getMinimumVersion(),
+            this);
+    ReplicaConnection previous = Objects.requireNonNull(transaction.attempt).getReplica();
+    if ((isMove || conflictCallback != null)
+        && avoidedReplica == null
+        && previous.isServing()
+        && transaction.home.findReplica(cluster, session) == null) {
+      // Another replica may return the same rows in another order.
+      hedgedExecution.startOn(previous);
+    } else {
+      hedgedExecution.start(avoidedReplica);
+    }
+  }
+
+  public void check(long nowNanos) {
+    boolean isLate = preconditions.isLate(nowNanos);
+    if (hedgedExecution != null) {
+      hedgedExecution.check(nowNanos);
+      if (isLate && !hedgedExecution.isProgressing(nowNanos)) {
+        abortCallback.accept(ClusterErrors.NO_FRESH_REPLICA);
+      }
+    } else {
+      startReplay();
+    }
+  }
+
+  /** The attempts of the replay, or null between two tries. */
+  public @Nullable HedgedExecution getHedgedExecution() {
+    return hedgedExecution;
+  }
+
+  /** Aborts the replay, if one runs. */
+  public void cancel() {
+    if (hedgedExecution != null) {
+      hedgedExecution.abort();
+      hedgedExecution = null;
+    }
+  }
+
+  @Override
+  public void onOutput(Attempt source, byte[] messages) {
+    output.writeBytes(messages);
+    source.acknowledge(messages.length);
+    if (output.readableBytes() > TransactionHistory.MAX_BYTES) {
+      rejectReplay();
+    }
+  }
+
+  @Override
+  public void onQueued(Attempt source, boolean awaitsLock) {
+    preconditions.limitQueueWait(source, awaitsLock);
+  }
+
+  @Override
+  public void onLockCall(Attempt source, LockCall call) {
+    if (call instanceof LockCall.Claim claim && !claim.isIrreversible()) {
+      source.answerLockCall(true);
+    } else if (!lockResults.isEmpty() && lockResults.element().call().equals(call)) {
+      source.answerLockCall(lockResults.remove().result());
+    } else {
+      rejectReplay();
+    }
+  }
+
+  @Override
+  public void onDone(Attempt source, byte[] messages, Completion completion) {
+    if (conflictCallback != null
+        && completion.outcome() instanceof Outcome.Failed failure
+        && RetryPolicy.isConflict(failure)) {
+      cancel();
+      conflictCallback.run();
+    } else if (completion.outcome() instanceof Outcome.Aborted aborted) {
+      // The next check tries again.
+      hedgedExecution = null;
+      avoidedReplica = source.getReplica();
+      if (preconditions.isLate(cluster.getNanoTime())) {
+        abortCallback.accept(aborted.error());
+      }
+    } else if (completion.outcome() instanceof Outcome.Open open
+        && lockResults.isEmpty()
+        && history.matchesOutput(output.writeBytes(messages))
+        && freshness.checkResult(source, history.createReplay(), completion.snapshotVersion())) {
+      hedgedExecution = null;
+      Objects.requireNonNull(transaction.attempt).abort();
+      transaction.attempt = source;
+      transaction.needsReplay = false;
+      if (conflictCallback != null) {
+        transaction.contention.recordMove(false);
+      }
+      transaction.freshness = freshness;
+      transaction.hasEffects = open.hasEffects();
+      session.applyCompletion(source.getReplica(), completion);
+      proceed();
+    } else {
+      rejectReplay();
+    }
+  }
+
+  private void rejectReplay() {
+    cancel();
+    if (conflictCallback != null) {
+      cluster.metrics().recordFailedMove();
+      transaction.contention.recordMove(true);
+    } else if (isMove) {
+      cluster.metrics().recordFailedMove();
+      freshness.recordFailedMove();
+    }
+    if (transaction.hasLostAttempt()) {
+      abortCallback.accept(mismatchError);
+    } else {
+      proceed();
+    }
+  }
+
+  private void proceed() {
+    preconditions.renewStartDeadline();
+    readyCallback.run();
+  }
+}
