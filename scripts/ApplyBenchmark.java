@@ -5,7 +5,7 @@ import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.engine.postgres.ReplicatedDatabase;
+import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.PostgresServer;

@@ -69,7 +69,7 @@ final class FakeEngine implements Engine {
       }
 
       @Override
-      public void resolve(long version) {}
+      public void commitLocalState(long version) {}
 
       @Override
       public void cancel() {}

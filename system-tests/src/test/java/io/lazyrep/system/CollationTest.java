@@ -3,7 +3,7 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterFile;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import io.lazyrep.check.CheckSettings;
 import io.lazyrep.check.model.ModelKind;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;

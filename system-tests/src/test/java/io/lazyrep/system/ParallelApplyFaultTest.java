@@ -8,7 +8,7 @@ import io.lazyrep.check.CheckSettings;
 import io.lazyrep.check.model.ModelKind;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.InjectedFault;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterFile;

@@ -3,7 +3,7 @@ package io.lazyrep.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import io.lazyrep.cli.admin.ClusterStatus;
 import io.lazyrep.cli.local.Processes;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

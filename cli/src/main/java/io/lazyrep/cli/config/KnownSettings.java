@@ -5,7 +5,7 @@ import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.Setting;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.engine.h2.H2Settings;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.transport.TlsSettings;
 import java.util.Comparator;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.lazyrep.cli.transfer;
 
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.engine.postgres.migration.ChangeTranslator;
-import io.lazyrep.engine.postgres.migration.SourcePublication;
-import io.lazyrep.engine.postgres.migration.UnresumableImportException;
-import io.lazyrep.engine.postgres.migration.decoding.ChangeBatch;
-import io.lazyrep.engine.postgres.migration.decoding.ChangeId;
-import io.lazyrep.engine.postgres.migration.decoding.SourceMessage;
-import io.lazyrep.engine.postgres.migration.decoding.SpoolPosition;
-import io.lazyrep.engine.postgres.migration.decoding.SpoolReader;
+import io.lazyrep.engine.postgres.importer.ChangeTranslator;
+import io.lazyrep.engine.postgres.importer.SourcePublication;
+import io.lazyrep.engine.postgres.importer.UnresumableImportException;
+import io.lazyrep.engine.postgres.importer.decoding.ChangeBatch;
+import io.lazyrep.engine.postgres.importer.decoding.ChangeId;
+import io.lazyrep.engine.postgres.importer.decoding.SourceMessage;
+import io.lazyrep.engine.postgres.importer.decoding.SpoolPosition;
+import io.lazyrep.engine.postgres.importer.decoding.SpoolReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.engine.postgres.migration.SourceDatabase;
-import io.lazyrep.engine.postgres.migration.SourcePublication;
+import io.lazyrep.engine.postgres.importer.SourceDatabase;
+import io.lazyrep.engine.postgres.importer.SourcePublication;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

@@ -1,13 +1,13 @@
 package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.error.CommandException;
-import io.lazyrep.engine.postgres.migration.ContentSummary;
-import io.lazyrep.engine.postgres.migration.SchemaFingerprint;
-import io.lazyrep.engine.postgres.migration.SourceDatabase;
-import io.lazyrep.engine.postgres.migration.SourcePublication;
-import io.lazyrep.engine.postgres.migration.UnresumableImportException;
-import io.lazyrep.engine.postgres.migration.decoding.ChangeId;
-import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
+import io.lazyrep.engine.postgres.importer.ContentSummary;
+import io.lazyrep.engine.postgres.importer.SchemaFingerprint;
+import io.lazyrep.engine.postgres.importer.SourceDatabase;
+import io.lazyrep.engine.postgres.importer.SourcePublication;
+import io.lazyrep.engine.postgres.importer.UnresumableImportException;
+import io.lazyrep.engine.postgres.importer.decoding.ChangeId;
+import io.lazyrep.engine.postgres.importer.decoding.SourceTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;

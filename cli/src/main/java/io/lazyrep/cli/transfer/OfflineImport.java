@@ -2,8 +2,8 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.storage.RecordFiles;
-import io.lazyrep.engine.postgres.migration.SourceDatabase;
-import io.lazyrep.engine.postgres.migration.StagingDatabase;
+import io.lazyrep.engine.postgres.importer.SourceDatabase;
+import io.lazyrep.engine.postgres.importer.StagingDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.lazyrep.cli.transfer;
 
-import io.lazyrep.engine.postgres.migration.SourceDatabase;
-import io.lazyrep.engine.postgres.migration.SourcePublication;
-import io.lazyrep.engine.postgres.migration.StagingDatabase;
-import io.lazyrep.engine.postgres.migration.decoding.ChangeId;
-import io.lazyrep.engine.postgres.migration.decoding.SourceMessage;
-import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
-import io.lazyrep.engine.postgres.migration.decoding.SpoolPosition;
+import io.lazyrep.engine.postgres.importer.SourceDatabase;
+import io.lazyrep.engine.postgres.importer.SourcePublication;
+import io.lazyrep.engine.postgres.importer.StagingDatabase;
+import io.lazyrep.engine.postgres.importer.decoding.ChangeId;
+import io.lazyrep.engine.postgres.importer.decoding.SourceMessage;
+import io.lazyrep.engine.postgres.importer.decoding.SourceTable;
+import io.lazyrep.engine.postgres.importer.decoding.SpoolPosition;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.engine.postgres.migration.SourceDatabase;
-import io.lazyrep.engine.postgres.migration.SourceLocale;
-import io.lazyrep.engine.postgres.migration.SourcePublication;
-import io.lazyrep.engine.postgres.migration.StagingDatabase;
+import io.lazyrep.engine.postgres.importer.SourceDatabase;
+import io.lazyrep.engine.postgres.importer.SourceLocale;
+import io.lazyrep.engine.postgres.importer.SourcePublication;
+import io.lazyrep.engine.postgres.importer.StagingDatabase;
 import io.lazyrep.engine.postgres.schema.DatabaseLocale;
 import java.io.IOException;
 import java.nio.file.Path;

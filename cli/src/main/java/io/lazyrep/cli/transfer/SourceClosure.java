@@ -1,7 +1,7 @@
 package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.admin.Polling;
-import io.lazyrep.engine.postgres.migration.SourcePublication;
+import io.lazyrep.engine.postgres.importer.SourcePublication;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

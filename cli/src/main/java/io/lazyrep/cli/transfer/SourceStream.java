@@ -1,11 +1,11 @@
 package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.admin.Polling;
-import io.lazyrep.engine.postgres.migration.decoding.SourceMessage;
-import io.lazyrep.engine.postgres.migration.decoding.SourceTable;
-import io.lazyrep.engine.postgres.migration.decoding.SpoolPosition;
-import io.lazyrep.engine.postgres.migration.decoding.SpoolReader;
-import io.lazyrep.engine.postgres.migration.decoding.SpoolWriter;
+import io.lazyrep.engine.postgres.importer.decoding.SourceMessage;
+import io.lazyrep.engine.postgres.importer.decoding.SourceTable;
+import io.lazyrep.engine.postgres.importer.decoding.SpoolPosition;
+import io.lazyrep.engine.postgres.importer.decoding.SpoolReader;
+import io.lazyrep.engine.postgres.importer.decoding.SpoolWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.lazyrep.cli.transfer;
 
-import io.lazyrep.engine.postgres.migration.ChangeTranslator;
-import io.lazyrep.engine.postgres.migration.SourcePublication;
-import io.lazyrep.engine.postgres.migration.StagingDatabase;
-import io.lazyrep.engine.postgres.migration.ViewVersions;
+import io.lazyrep.engine.postgres.importer.ChangeTranslator;
+import io.lazyrep.engine.postgres.importer.SourcePublication;
+import io.lazyrep.engine.postgres.importer.StagingDatabase;
+import io.lazyrep.engine.postgres.importer.ViewVersions;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;

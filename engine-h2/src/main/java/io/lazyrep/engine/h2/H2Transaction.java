@@ -48,7 +48,7 @@ final class H2Transaction implements EngineTransaction {
   }
 
   @Override
-  public void resolve(long version) {
+  public void commitLocalState(long version) {
     throw new IllegalStateException("no transaction of the embedded engine awaits its verdict");
   }
 

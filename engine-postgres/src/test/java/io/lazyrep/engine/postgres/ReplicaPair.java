@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.EngineSnapshot;

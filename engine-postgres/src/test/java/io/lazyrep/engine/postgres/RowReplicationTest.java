@@ -7,6 +7,7 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

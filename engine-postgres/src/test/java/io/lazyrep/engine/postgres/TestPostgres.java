@@ -2,8 +2,10 @@ package io.lazyrep.engine.postgres;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.netty.channel.EventLoop;

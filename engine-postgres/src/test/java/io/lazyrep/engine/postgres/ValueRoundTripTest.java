@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.engine.postgres.changes.BinaryValues;
+import io.lazyrep.engine.postgres.catalog.BinaryValues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

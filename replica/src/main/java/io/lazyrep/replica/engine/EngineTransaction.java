@@ -14,7 +14,7 @@ public interface EngineTransaction {
   void run(List<Operation> operations, boolean finish);
 
   /** Tells a transaction that awaits its verdict that it committed. One onComplete follows. */
-  void resolve(long version);
+  void commitLocalState(long version);
 
   /** See {@code ReplicaRequest.KeepLocks}. */
   default void keepLocks() {}
@@ -25,7 +25,7 @@ public interface EngineTransaction {
   }
 
   /** See {@code ReplicaRequest.Settle}. The transaction then ends by itself. */
-  default void settle(long version) {
+  default void commitInPlace(long version) {
     abort();
   }
 

@@ -248,7 +248,7 @@ final class AgentAttempt implements TransactionListener {
   void resolve(long version) {
     setRunning(true);
     isResolving = true;
-    Objects.requireNonNull(transaction).resolve(version);
+    Objects.requireNonNull(transaction).commitLocalState(version);
   }
 
   @Nullable EngineTransaction getTransaction() {
@@ -268,7 +268,7 @@ final class AgentAttempt implements TransactionListener {
 
   void settle(long version) {
     end();
-    Objects.requireNonNull(transaction).settle(version);
+    Objects.requireNonNull(transaction).commitInPlace(version);
   }
 
   /** A COPY whose Run does not fail, or that is between two Runs, fails in the next one. */

@@ -1,7 +1,7 @@
 package io.lazyrep.system.applications;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import io.lazyrep.system.SharedClusters;
 import io.lazyrep.system.TestCluster;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.lazyrep.system.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import io.lazyrep.system.TestCluster;
 import io.lazyrep.system.applications.PlainPostgres;
 import java.nio.file.Path;

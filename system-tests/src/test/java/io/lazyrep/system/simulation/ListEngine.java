@@ -251,7 +251,7 @@ final class ListEngine implements Engine {
     }
 
     @Override
-    public void resolve(long version) {
+    public void commitLocalState(long version) {
       throw new AssertionError("no transaction awaits its verdict");
     }
 

@@ -17,9 +17,9 @@ import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.LockTableRecovery;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.execution.ExecutionErrors;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * one after another.
  */
 public final class Applier {
-  private record StoredState(LogPosition position, Epoch.@Nullable Incomplete incompleteEpoch) {}
+  private record StoredState(
+      LogPosition position, ParallelBatch.@Nullable Incomplete incompleteBatch) {}
 
   private final BackendConnection connection;
   private final Executor eventLoop;
@@ -51,7 +52,7 @@ public final class Applier {
   private final PositionWriter positions = new PositionWriter();
   private final ParallelApplier parallelApplier;
   private final EarlyApplier earlyApplier;
-  private Epoch.@Nullable Incomplete incompleteEpoch;
+  private ParallelBatch.@Nullable Incomplete incompleteBatch;
   private RowPlanner planner;
   private LogPosition position;
 
@@ -79,12 +80,13 @@ public final class Applier {
     this.planner = new RowPlanner(catalog);
     this.parallelApplier = new ParallelApplier(connector, positions, cluster, metrics);
     this.earlyApplier = new EarlyApplier(connector, cluster, metrics, () -> planner);
-    this.incompleteEpoch = stored.incompleteEpoch();
-    this.position = incompleteEpoch == null ? stored.position() : incompleteEpoch.epoch().base();
+    this.incompleteBatch = stored.incompleteBatch();
+    this.position =
+        incompleteBatch == null ? stored.position() : incompleteBatch.parallelBatch().base();
     this.schemaVersion = position.version();
     this.globalSchemaVersion = schemaVersion;
-    if (incompleteEpoch != null) {
-      getGate().tryBeginEpoch(incompleteEpoch.epoch().end().version());
+    if (incompleteBatch != null) {
+      getGate().tryBeginParallelBatch(incompleteBatch.parallelBatch().end().version());
     }
   }
 
@@ -105,15 +107,15 @@ public final class Applier {
                     .findFirst()
                     .orElse(LogPosition.START))
         .thenCombine(
-            Epoch.findIncomplete(connection),
-            (position, epoch) -> new StoredState(position, epoch.orElse(null)))
+            ParallelBatch.findIncomplete(connection),
+            (position, parallelBatch) -> new StoredState(position, parallelBatch.orElse(null)))
         .thenCombine(
             CatalogLoader.load(connection),
             (stored, catalog) ->
                 new Applier(connection, connector, cluster, metrics, catalog, stored))
         .thenCompose(
             applier ->
-                applier.incompleteEpoch != null
+                applier.incompleteBatch != null
                     ? CompletableFuture.completedFuture(applier)
                     : applier
                         .earlyApplier
@@ -123,7 +125,7 @@ public final class Applier {
 
   /** Implements {@code Engine.getIncompleteBatchEnd}. */
   public @Nullable LogPosition getIncompleteBatchEnd() {
-    return incompleteEpoch == null ? null : incompleteEpoch.epoch().end();
+    return incompleteBatch == null ? null : incompleteBatch.parallelBatch().end();
   }
 
   public LockTableRecovery getLockTableRecovery() {
@@ -136,9 +138,11 @@ public final class Applier {
 
   /** The backends that can wait for a lock while {@link #isBusy} holds. */
   public List<Integer> listBusyProcessIds() {
-    List<Integer> lanes = parallelApplier.listBusyProcessIds();
+    List<Integer> workers = parallelApplier.listBusyProcessIds();
     int largeProcessId = earlyApplier.getCommittingProcessId();
-    return lanes.isEmpty() ? List.of(largeProcessId == 0 ? getProcessId() : largeProcessId) : lanes;
+    return workers.isEmpty()
+        ? List.of(largeProcessId == 0 ? getProcessId() : largeProcessId)
+        : workers;
   }
 
   public EarlyApplier getEarlyApplier() {
@@ -263,9 +267,9 @@ public final class Applier {
 
     return submitJob(
         () ->
-            incompleteEpoch == null
+            incompleteBatch == null
                 ? applyWithinLockTable(batch)
-                : completeEpoch(incompleteEpoch, batch)
+                : completeParallelBatch(incompleteBatch, batch)
                     .thenCompose(completed -> earlyApplier.recoverTransactions(connection))
                     .thenRun(() -> recordAppliedBatch(batch)));
   }
@@ -282,7 +286,7 @@ public final class Applier {
                   || getGate().isCommitting()) {
                 return CompletableFuture.failedFuture(failure);
               }
-              // The lanes of an epoch have rolled back.
+              // The workers of a parallel batch have rolled back.
               getGate().open();
               return rollBack()
                   .thenCompose(
@@ -295,7 +299,7 @@ public final class Applier {
   private void recordAppliedBatch(List<CommittedWriteset> batch) {
     replacements.recordUnlessInspected(batch);
     position = batch.get(batch.size() - 1).getPosition();
-    incompleteEpoch = null;
+    incompleteBatch = null;
     getGate().open();
     earlyApplier.onBatchApplied(batch);
   }
@@ -358,23 +362,23 @@ public final class Applier {
             });
   }
 
-  /** Applies the lanes that a crash has lost, in one transaction. */
-  private CompletableFuture<Void> completeEpoch(
-      Epoch.Incomplete incomplete, List<CommittedWriteset> batch) {
-    Epoch epoch = incomplete.epoch();
-    Optional<EpochPlan> plan =
+  /** Applies the workers that a crash has lost, in one transaction. */
+  private CompletableFuture<Void> completeParallelBatch(
+      ParallelBatch.Incomplete incomplete, List<CommittedWriteset> batch) {
+    ParallelBatch parallelBatch = incomplete.parallelBatch();
+    Optional<ParallelBatchPlan> plan =
         planner
-            .planEpoch(decodeSteps(batch), epoch.laneCount())
-            .filter(repeated -> repeated.hash() == epoch.planHash());
-    if (plan.isEmpty() || !batch.get(batch.size() - 1).getPosition().equals(epoch.end())) {
+            .planParallelBatch(decodeSteps(batch), parallelBatch.workerCount())
+            .filter(repeated -> repeated.hash() == parallelBatch.planHash());
+    if (plan.isEmpty() || !batch.get(batch.size() - 1).getPosition().equals(parallelBatch.end())) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
-              "the log does not repeat the interrupted epoch of versions %d to %d"
-                  .formatted(epoch.base().version() + 1, epoch.end().version())));
+              "the log does not repeat the interrupted parallel batch of versions %d to %d"
+                  .formatted(parallelBatch.base().version() + 1, parallelBatch.end().version())));
     }
-    for (int lane = 0; lane < epoch.laneCount(); lane++) {
-      if (!incomplete.committedLanes().contains(lane)) {
-        positions.enqueueLane(connection, epoch, plan.get(), lane);
+    for (int worker = 0; worker < parallelBatch.workerCount(); worker++) {
+      if (!incomplete.committedWorkers().contains(worker)) {
+        positions.enqueueWorker(connection, parallelBatch, plan.get(), worker);
       }
     }
     return connection.sync();

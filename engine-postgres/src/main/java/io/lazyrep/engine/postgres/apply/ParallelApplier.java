@@ -4,7 +4,7 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -26,21 +26,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies a large batch as an epoch: several connections, the lanes, each write a part of its rows,
- * and commit once all have succeeded. One epoch runs at a time. See journal/parallel-apply.md.
+ * Applies a large batch as a parallel batch: several connections, the workers, each write a part of
+ * its rows, and commit once all have succeeded. One parallel batch runs at a time. See
+ * journal/parallel-apply.md.
  */
 final class ParallelApplier {
   private static final Logger LOG = LoggerFactory.getLogger(ParallelApplier.class);
 
-  /** All statements of an epoch are in memory at once. */
-  private static final int MAX_EPOCH_BYTES = 4 << 20;
+  /** All statements of a parallel batch are in memory at once. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
 
   /** Planning more writesets than this would delay the transactions on the event loop. */
   private static final int MAX_INLINE_WRITESETS = 200;
 
   /**
-   * PostgreSQL cannot see a wait between lanes as a deadlock. {@link LaneFunction} prevents such
-   * waits, and this timeout ends one that it has not foreseen.
+   * PostgreSQL cannot see a wait between workers as a deadlock. {@link WorkerFunction} prevents
+   * such waits, and this timeout ends one that it has not foreseen.
    */
   private static final String LOCK_TIMEOUT = "1s";
 
@@ -48,28 +49,29 @@ final class ParallelApplier {
       RowPlanner planner,
       long firstVersion,
       int writesetCount,
-      CompletableFuture<Optional<EpochPlan>> plan) {}
+      CompletableFuture<Optional<ParallelBatchPlan>> plan) {}
 
   private final Connector connector;
   private final PositionWriter positions;
   private final SnapshotGate gate;
-  private final Map<String, String> laneSettings;
-  private final LanePolicy policy;
-  private final DistributionSummary laneCounts;
+  private final Map<String, String> workerSettings;
+  private final WorkerPolicy policy;
+  private final DistributionSummary workerCounts;
   private final Counter fallbackCounter;
-  private final List<BackendConnection> lanes = new ArrayList<>();
+  private final List<BackendConnection> workers = new ArrayList<>();
   private final Deque<PendingPlan> pendingPlans = new ArrayDeque<>();
 
   ParallelApplier(
       Connector connector, PositionWriter positions, ClusterConfig cluster, MeterRegistry metrics) {
     this.connector = connector;
     this.positions = positions;
-    int maxLaneCount = PostgresSettings.getMaxApplyLanes(cluster);
-    gate = new SnapshotGate(connector.getEventLoop(), maxLaneCount > 1, metrics);
-    laneSettings = SessionSettings.createApplierSettings(cluster.get(PostgresSettings.FILLFACTOR));
-    laneSettings.put("lock_timeout", LOCK_TIMEOUT);
-    policy = new LanePolicy(maxLaneCount, cluster.get(PostgresSettings.WRITESETS_PER_LANE));
-    laneCounts =
+    int maxWorkerCount = PostgresSettings.getMaxApplyWorkers(cluster);
+    gate = new SnapshotGate(connector.getEventLoop(), maxWorkerCount > 1, metrics);
+    workerSettings =
+        SessionSettings.createApplierSettings(cluster.get(PostgresSettings.FILLFACTOR));
+    workerSettings.put("lock_timeout", LOCK_TIMEOUT);
+    policy = new WorkerPolicy(maxWorkerCount, cluster.get(PostgresSettings.WRITESETS_PER_LANE));
+    workerCounts =
         DistributionSummary.builder("lazyrep.postgres.apply_lanes")
             .serviceLevelObjectives(1, 2, 4, 6, 8)
             .register(metrics);
@@ -80,31 +82,31 @@ final class ParallelApplier {
     return gate;
   }
 
-  /** The backends of the lanes that have not answered. */
+  /** The backends of the workers that have not answered. */
   List<Integer> listBusyProcessIds() {
-    return lanes.stream()
-        .filter(lane -> !lane.isIdle())
+    return workers.stream()
+        .filter(worker -> !worker.isIdle())
         .map(BackendConnection::getProcessId)
         .toList();
   }
 
   void discardRowStatements() {
-    lanes.forEach(BackendConnection::clearStatementCache);
+    workers.forEach(BackendConnection::clearStatementCache);
   }
 
   /** Starts planning {@code batch}, which {@link #apply} will probably get next. */
   void planAhead(RowPlanner planner, List<CommittedWriteset> batch) {
-    int laneCount = chooseLaneCount(batch);
-    if (laneCount > 1) {
+    int workerCount = chooseWorkerCount(batch);
+    if (workerCount > 1) {
       pendingPlans.add(
           new PendingPlan(
-              planner, batch.get(0).version(), batch.size(), plan(planner, batch, laneCount)));
+              planner, batch.get(0).version(), batch.size(), plan(planner, batch, workerCount)));
     }
   }
 
   /**
-   * Applies {@code batch} as an epoch, or else with {@code serialApply}. The caller then advances
-   * its position and opens the gate.
+   * Applies {@code batch} as a parallel batch, or else with {@code serialApply}. The caller then
+   * advances its position and opens the gate.
    */
   CompletableFuture<Void> apply(
       RowPlanner planner,
@@ -116,25 +118,25 @@ final class ParallelApplier {
     return takePlan(planner, batch)
         .thenCompose(
             plan ->
-                plan.isPresent() && gate.tryBeginEpoch(end.version())
-                    ? runEpoch(base, end, plan.get())
+                plan.isPresent() && gate.tryBeginParallelBatch(end.version())
+                    ? runParallelBatch(base, end, plan.get())
                     : CompletableFuture.completedFuture(0))
         .thenCompose(
-            laneCount ->
-                laneCount > 0
-                    ? CompletableFuture.completedFuture(laneCount)
+            workerCount ->
+                workerCount > 0
+                    ? CompletableFuture.completedFuture(workerCount)
                     : serialApply.get().thenApply(applied -> 1))
         .thenAccept(
-            laneCount -> {
-              laneCounts.record(laneCount);
-              policy.recordBatch(measureBatch(batch), laneCount, startNanos, System.nanoTime());
+            workerCount -> {
+              workerCounts.record(workerCount);
+              policy.recordBatch(measureBatch(batch), workerCount, startNanos, System.nanoTime());
             });
   }
 
-  private int chooseLaneCount(List<CommittedWriteset> batch) {
-    return batch.get(0).changesSchema() || Applier.countBytes(batch) > MAX_EPOCH_BYTES
+  private int chooseWorkerCount(List<CommittedWriteset> batch) {
+    return batch.get(0).changesSchema() || Applier.countBytes(batch) > MAX_BATCH_BYTES
         ? 1
-        : policy.chooseLaneCount(measureBatch(batch));
+        : policy.chooseWorkerCount(measureBatch(batch));
   }
 
   /** Returns the number of writesets, or of kilobytes if that is larger. */
@@ -142,7 +144,7 @@ final class ParallelApplier {
     return (int) Math.max(batch.size(), Applier.countBytes(batch) >> 10);
   }
 
-  private CompletableFuture<Optional<EpochPlan>> takePlan(
+  private CompletableFuture<Optional<ParallelBatchPlan>> takePlan(
       RowPlanner planner, List<CommittedWriteset> batch) {
     long firstVersion = batch.get(0).version();
     while (!pendingPlans.isEmpty() && pendingPlans.element().firstVersion() <= firstVersion) {
@@ -153,77 +155,82 @@ final class ParallelApplier {
         return pending.plan();
       }
     }
-    int laneCount = chooseLaneCount(batch);
-    return laneCount > 1
-        ? plan(planner, batch, laneCount)
+    int workerCount = chooseWorkerCount(batch);
+    return workerCount > 1
+        ? plan(planner, batch, workerCount)
         : CompletableFuture.completedFuture(Optional.empty());
   }
 
-  private CompletableFuture<Optional<EpochPlan>> plan(
-      RowPlanner planner, List<CommittedWriteset> batch, int laneCount) {
-    Supplier<Optional<EpochPlan>> planning =
-        () -> planner.planEpoch(Applier.decodeSteps(batch), laneCount);
+  private CompletableFuture<Optional<ParallelBatchPlan>> plan(
+      RowPlanner planner, List<CommittedWriteset> batch, int workerCount) {
+    Supplier<Optional<ParallelBatchPlan>> planning =
+        () -> planner.planParallelBatch(Applier.decodeSteps(batch), workerCount);
     return measureBatch(batch) <= MAX_INLINE_WRITESETS
         ? CompletableFuture.supplyAsync(planning, Runnable::run)
         : CompletableFuture.supplyAsync(planning)
             .whenCompleteAsync((plan, failure) -> {}, connector.getEventLoop());
   }
 
-  /** Returns a future of the lane count, or of 0 if the lanes have rolled back. */
-  private CompletableFuture<Integer> runEpoch(LogPosition base, LogPosition end, EpochPlan plan) {
-    int laneCount = plan.lanes().size();
-    Epoch epoch = new Epoch(base, end, plan.hash(), laneCount);
-    return connectLanes(laneCount)
+  /** Returns a future of the worker count, or of 0 if the workers have rolled back. */
+  private CompletableFuture<Integer> runParallelBatch(
+      LogPosition base, LogPosition end, ParallelBatchPlan plan) {
+    int workerCount = plan.workers().size();
+    ParallelBatch parallelBatch = new ParallelBatch(base, end, plan.hash(), workerCount);
+    return connectWorkers(workerCount)
         .thenCompose(
             connected ->
-                runOnLanes(
-                    laneCount,
-                    lane -> {
-                      lanes.get(lane).enqueue("BEGIN");
-                      positions.enqueueLane(lanes.get(lane), epoch, plan, lane);
-                      return lanes.get(lane).sync();
+                runOnWorkers(
+                    workerCount,
+                    worker -> {
+                      workers.get(worker).enqueue("BEGIN");
+                      positions.enqueueWorker(workers.get(worker), parallelBatch, plan, worker);
+                      return workers.get(worker).sync();
                     }))
         .handle(
             (written, failure) ->
                 failure == null
-                    ? commitLanes(laneCount).thenApply(committed -> laneCount)
-                    : rollBackLanes(epoch, failure).thenApply(rolledBack -> 0))
+                    ? commitWorkers(workerCount).thenApply(committed -> workerCount)
+                    : rollBackWorkers(parallelBatch, failure).thenApply(rolledBack -> 0))
         .thenCompose(result -> result);
   }
 
   /** Most replicas never have a backlog, so the connections are opened on demand. */
-  private CompletableFuture<Void> connectLanes(int laneCount) {
-    lanes.removeIf(lane -> !lane.isOpen());
-    return runOnLanes(
-        laneCount - lanes.size(),
-        lane -> connector.connectAsSuperuser(laneSettings).thenAccept(lanes::add));
+  private CompletableFuture<Void> connectWorkers(int workerCount) {
+    workers.removeIf(worker -> !worker.isOpen());
+    return runOnWorkers(
+        workerCount - workers.size(),
+        worker -> connector.connectAsSuperuser(workerSettings).thenAccept(workers::add));
   }
 
-  /** After a failure some lanes may have committed, and only recovery can complete the epoch. */
-  private CompletableFuture<Void> commitLanes(int laneCount) {
+  /**
+   * After a failure some workers may have committed, and only recovery can complete the parallel
+   * batch.
+   */
+  private CompletableFuture<Void> commitWorkers(int workerCount) {
     return gate.close()
-        .thenCompose(closed -> runOnLanes(laneCount, lane -> lanes.get(lane).query("COMMIT")));
+        .thenCompose(
+            closed -> runOnWorkers(workerCount, worker -> workers.get(worker).query("COMMIT")));
   }
 
-  /** No lane has committed, and a backend that has lost its connection rolls back by itself. */
-  private CompletableFuture<Void> rollBackLanes(Epoch epoch, Throwable failure) {
+  /** No worker has committed, and a backend that has lost its connection rolls back by itself. */
+  private CompletableFuture<Void> rollBackWorkers(ParallelBatch parallelBatch, Throwable failure) {
     if (!(Futures.unwrap(failure) instanceof PostgresException error)) {
       return CompletableFuture.failedFuture(failure);
     }
     fallbackCounter.increment();
     LOG.warn(
-        "applying versions {} to {} on one connection, after a lane has failed: {}",
-        epoch.base().version() + 1,
-        epoch.end().version(),
+        "applying versions {} to {} on one connection, after a worker has failed: {}",
+        parallelBatch.base().version() + 1,
+        parallelBatch.end().version(),
         error.getMessage());
-    lanes.removeIf(lane -> !lane.isOpen());
-    return runOnLanes(lanes.size(), lane -> lanes.get(lane).executeScript("ROLLBACK"));
+    workers.removeIf(worker -> !worker.isOpen());
+    return runOnWorkers(workers.size(), worker -> workers.get(worker).executeScript("ROLLBACK"));
   }
 
-  /** Completes once the futures of all lanes have, also if one fails. */
-  private static CompletableFuture<Void> runOnLanes(
-      int laneCount, IntFunction<CompletableFuture<?>> action) {
+  /** Completes once the futures of all workers have, also if one fails. */
+  private static CompletableFuture<Void> runOnWorkers(
+      int workerCount, IntFunction<CompletableFuture<?>> action) {
     return CompletableFuture.allOf(
-        IntStream.range(0, laneCount).mapToObj(action).toArray(CompletableFuture<?>[]::new));
+        IntStream.range(0, workerCount).mapToObj(action).toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 public interface PendingIndexes {
   PendingIndexes NONE = new PendingIndexes() {};
 
-  /** Whether a table of {@code batch} may have a unique one, on which lanes could deadlock. */
+  /** Whether a table of {@code batch} may have a unique one, on which workers could deadlock. */
   default boolean hasUniqueIndex(List<CommittedWriteset> batch) {
     return false;
   }

@@ -30,21 +30,25 @@ final class PositionWriter {
     connection.enqueue(
         "DELETE FROM lazyrep_internal.applied_positions WHERE version < $1::int8",
         target.version());
-    // It deletes whole epochs, so every snapshot keeps its sum of weights.
+    // It deletes whole parallel batches, so every snapshot keeps its sum of weights.
     connection.enqueue(
         "DELETE FROM lazyrep_internal.applied_lanes WHERE version < $1::int8", target.version());
     connection.enqueue("DELETE FROM lazyrep_internal.sealed_transactions");
     return true;
   }
 
-  /** Enqueues the statements of {@code lane} with its position rows. */
-  void enqueueLane(BackendConnection connection, Epoch epoch, EpochPlan plan, int lane) {
-    for (Call call : plan.lanes().get(lane)) {
+  /** Enqueues the statements of {@code worker} with its position rows. */
+  void enqueueWorker(
+      BackendConnection connection,
+      ParallelBatch parallelBatch,
+      ParallelBatchPlan plan,
+      int worker) {
+    for (Call call : plan.workers().get(worker)) {
       connection.enqueue(call.sql(), call.parameters());
     }
-    epoch.enqueueLaneRow(connection, lane);
-    if (lane == 0) {
-      enqueuePosition(connection, epoch.base(), epoch.end());
+    parallelBatch.enqueueWorkerRow(connection, worker);
+    if (worker == 0) {
+      enqueuePosition(connection, parallelBatch.base(), parallelBatch.end());
     }
   }
 }

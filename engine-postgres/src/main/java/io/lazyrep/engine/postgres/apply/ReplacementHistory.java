@@ -30,7 +30,7 @@ public final class ReplacementHistory {
     }
   }
 
-  /** Covers an epoch. No statement overlaps one, but a cursor can. */
+  /** Covers a parallel batch. No statement overlaps one, but a cursor can. */
   void recordUnlessInspected(List<CommittedWriteset> batch) {
     if (batch.get(batch.size() - 1).version() != inspectedVersion) {
       recordTables(batch);

@@ -146,11 +146,11 @@ final class RowPlanner {
   }
 
   /**
-   * Divides the statements for {@code steps} among {@code laneCount} lanes. Returns nothing if they
-   * need one transaction: TRUNCATE locks out the other lanes, and a client's code can read or lock
-   * their rows.
+   * Divides the statements for {@code steps} among {@code workerCount} workers. Returns nothing if
+   * they need one transaction: TRUNCATE locks out the other workers, and a client's code can read
+   * or lock their rows.
    */
-  Optional<EpochPlan> planEpoch(List<Step> steps, int laneCount) {
+  Optional<ParallelBatchPlan> planParallelBatch(List<Step> steps, int workerCount) {
     List<Supplier<Call>> partCalls = new ArrayList<>(0);
     Map<TableName, RowCoalescer> coalescers = new LinkedHashMap<>();
     SequencePositions positions = new SequencePositions();
@@ -171,30 +171,33 @@ final class RowPlanner {
         return Optional.empty();
       }
     }
-    List<List<Supplier<Call>>> lanes =
-        Stream.<List<Supplier<Call>>>generate(ArrayList::new).limit(laneCount).toList();
-    LaneFunction function = new LaneFunction(laneCount);
+    List<List<Supplier<Call>>> workers =
+        Stream.<List<Supplier<Call>>>generate(ArrayList::new).limit(workerCount).toList();
+    WorkerFunction function = new WorkerFunction(workerCount);
     for (RowCoalescer coalescer : coalescers.values()) {
       Step.Rows rows = coalescer.merge();
       List<Step.Rows> parts =
           function.splitRows(
               getTable(rows.table()), rows, coalescer.hasInsertionOf(MIN_ANALYZED_ROWS));
-      int largestLane = 0;
-      for (int lane = 0; lane < laneCount; lane++) {
+      int largestWorker = 0;
+      for (int worker = 0; worker < workerCount; worker++) {
         addRowCalls(
-            lanes.get(lane), parts.get(lane), ApplyMode.DIRECT, coalescer.keepsComputedValues());
-        if (parts.get(lane).inserted().size() > parts.get(largestLane).inserted().size()) {
-          largestLane = lane;
+            workers.get(worker),
+            parts.get(worker),
+            ApplyMode.DIRECT,
+            coalescer.keepsComputedValues());
+        if (parts.get(worker).inserted().size() > parts.get(largestWorker).inserted().size()) {
+          largestWorker = worker;
         }
       }
       // The lock of ANALYZE conflicts with itself.
-      addAnalysisCall(lanes.get(largestLane), rows);
+      addAnalysisCall(workers.get(largestWorker), rows);
     }
-    addPositionCalls(lanes.get(0), positions);
-    lanes.get(0).addAll(partCalls);
+    addPositionCalls(workers.get(0), positions);
+    workers.get(0).addAll(partCalls);
     return Optional.of(
-        new EpochPlan(
-            lanes.stream().map(calls -> calls.stream().map(Supplier::get).toList()).toList(),
+        new ParallelBatchPlan(
+            workers.stream().map(calls -> calls.stream().map(Supplier::get).toList()).toList(),
             function.getPlanHash()));
   }
 

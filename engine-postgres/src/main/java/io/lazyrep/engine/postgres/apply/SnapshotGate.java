@@ -18,12 +18,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps readers from using a snapshot that was taken between the commits of an epoch's lanes.
+ * Keeps readers from using a snapshot that was taken between the commits of a parallel batch's
+ * workers.
  *
  * <p>Correctness rests on one rule: a transaction either checks its snapshot with {@link
- * #writeCheck}, or no epoch runs from its start until it has that snapshot ({@link #trySkipCheck}).
- * Closing the gate and {@link #delayCommits} only make failed checks rare. A statement at READ
- * COMMITTED takes snapshots that no check can share, so it never overlaps an epoch.
+ * #writeCheck}, or no parallel batch runs from its start until it has that snapshot ({@link
+ * #trySkipCheck}). Closing the gate and {@link #delayCommits} only make failed checks rare. A
+ * statement at READ COMMITTED takes snapshots that no check can share, so it never overlaps a
+ * parallel batch.
  */
 public final class SnapshotGate {
   private static final String PARTIAL_SNAPSHOT = "LZ001";
@@ -31,7 +33,7 @@ public final class SnapshotGate {
   /** How long all transactions check their snapshots after the last backlog. */
   private static final long CHECK_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** The reason for a delay can itself wait for a lock of a lane. */
+  /** The reason for a delay can itself wait for a lock of a worker. */
   private static final long MAX_COMMIT_DELAY_MILLIS = 10;
 
   /** Receives the result of a check. It gets neither call if the statement fails otherwise. */
@@ -42,36 +44,42 @@ public final class SnapshotGate {
   }
 
   private final ScheduledExecutorService eventLoop;
-  private final boolean allowsEpochs;
+  private final boolean allowsParallelBatches;
   private final Counter checkCounter;
   private final Counter retryCounter;
   private final Set<Object> uncheckedReaders = new HashSet<>();
   private final Set<Object> commitDelays = new HashSet<>();
-  private long lastEpochVersion;
+  private long lastParallelBatchVersion;
   private long checkUntilNanos = System.nanoTime();
   private @Nullable CompletableFuture<Void> opening;
-  private @Nullable CompletableFuture<Void> epochEnd;
+  private @Nullable CompletableFuture<Void> parallelBatchEnd;
   private CompletableFuture<Void> delaysEnded = CompletableFuture.completedFuture(null);
 
-  SnapshotGate(ScheduledExecutorService eventLoop, boolean allowsEpochs, MeterRegistry metrics) {
-    this.allowsEpochs = allowsEpochs;
+  SnapshotGate(
+      ScheduledExecutorService eventLoop, boolean allowsParallelBatches, MeterRegistry metrics) {
+    this.allowsParallelBatches = allowsParallelBatches;
     this.eventLoop = eventLoop;
     checkCounter = metrics.counter("lazyrep.postgres.snapshots_checked");
     retryCounter = metrics.counter("lazyrep.postgres.snapshots_retried");
   }
 
-  /** Null while the gate is open. Otherwise the future completes after the epoch's commits. */
+  /**
+   * Null while the gate is open. Otherwise the future completes after the parallel batch's commits.
+   */
   public @Nullable CompletableFuture<Void> getOpening() {
     return InjectedFault.SKIP_SNAPSHOT_CHECK.isEnabled() ? null : opening;
   }
 
-  /** Null unless an epoch runs. Otherwise the future completes after its commits. */
-  public @Nullable CompletableFuture<Void> getEpochEnd() {
-    return InjectedFault.SKIP_SNAPSHOT_CHECK.isEnabled() ? null : epochEnd;
+  /** Null unless a parallel batch runs. Otherwise the future completes after its commits. */
+  public @Nullable CompletableFuture<Void> getParallelBatchEnd() {
+    return InjectedFault.SKIP_SNAPSHOT_CHECK.isEnabled() ? null : parallelBatchEnd;
   }
 
-  /** No epoch starts until the result is cancelled. {@link #getEpochEnd} must be null. */
-  public Cancellable excludeEpochs() {
+  /**
+   * No parallel batch starts until the result is cancelled. {@link #getParallelBatchEnd} must be
+   * null.
+   */
+  public Cancellable excludeParallelBatches() {
     Object reader = new Object();
     uncheckedReaders.add(reader);
     return () -> uncheckedReaders.remove(reader);
@@ -79,17 +87,17 @@ public final class SnapshotGate {
 
   /**
    * Returns null if a transaction that began at {@code appliedVersion} must check its snapshot.
-   * Otherwise no epoch starts until the result is cancelled.
+   * Otherwise no parallel batch starts until the result is cancelled.
    *
    * @param areShortQueries whether its statements certainly take a snapshot, and probably end soon
    */
   public @Nullable Cancellable trySkipCheck(long appliedVersion, boolean areShortQueries) {
-    if ((allowsEpochs && !areShortQueries)
-        || lastEpochVersion > appliedVersion
+    if ((allowsParallelBatches && !areShortQueries)
+        || lastParallelBatchVersion > appliedVersion
         || System.nanoTime() - checkUntilNanos < 0) {
       return null;
     }
-    return excludeEpochs();
+    return excludeParallelBatches();
   }
 
   /**
@@ -143,17 +151,17 @@ public final class SnapshotGate {
   }
 
   /** Makes new transactions check their snapshots. Returns false while an earlier one does not. */
-  boolean tryBeginEpoch(long endVersion) {
+  boolean tryBeginParallelBatch(long endVersion) {
     checkUntilNanos = System.nanoTime() + CHECK_PERIOD_NANOS;
     if (!uncheckedReaders.isEmpty()) {
       return false;
     }
-    lastEpochVersion = endVersion;
-    epochEnd = new CompletableFuture<>();
+    lastParallelBatchVersion = endVersion;
+    parallelBatchEnd = new CompletableFuture<>();
     return true;
   }
 
-  /** Delays new snapshots until {@link #open}. The lanes may commit once the future completes. */
+  /** Delays new snapshots until {@link #open}. The workers may commit once the future completes. */
   CompletableFuture<Void> close() {
     opening = new CompletableFuture<>();
     if (commitDelays.isEmpty()) {
@@ -172,7 +180,7 @@ public final class SnapshotGate {
     return ended.thenRun(() -> timeout.cancel(false));
   }
 
-  /** Whether some lanes of the current epoch can have committed. */
+  /** Whether some workers of the current parallel batch can have committed. */
   boolean isCommitting() {
     return opening != null;
   }
@@ -184,10 +192,10 @@ public final class SnapshotGate {
       checkUntilNanos = System.nanoTime() + CHECK_PERIOD_NANOS;
       waiters.complete(null);
     }
-    CompletableFuture<Void> epochWaiters = epochEnd;
-    if (epochWaiters != null) {
-      epochEnd = null;
-      epochWaiters.complete(null);
+    CompletableFuture<Void> parallelBatchWaiters = parallelBatchEnd;
+    if (parallelBatchWaiters != null) {
+      parallelBatchEnd = null;
+      parallelBatchWaiters.complete(null);
     }
   }
 }

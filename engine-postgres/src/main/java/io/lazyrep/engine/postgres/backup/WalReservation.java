@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.backup;
 
 import io.lazyrep.core.runtime.Futures;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.Row;

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.apply.EarlyApplier;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.replica.engine.EngineContext;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;

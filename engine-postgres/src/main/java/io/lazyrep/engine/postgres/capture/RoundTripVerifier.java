@@ -1,8 +1,8 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.BinaryValues;
 import io.lazyrep.engine.postgres.catalog.TableName;
-import io.lazyrep.engine.postgres.changes.BinaryValues;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
 import io.lazyrep.engine.postgres.changes.KnownValues;

@@ -10,7 +10,6 @@ import io.lazyrep.engine.postgres.catalog.CatalogRows.IndexColumn;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.Relation;
 import io.lazyrep.engine.postgres.catalog.KeyTypes.KeyForm;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
-import io.lazyrep.engine.postgres.changes.BinaryValues;
 import io.lazyrep.sql.SqlText;
 import java.util.ArrayList;
 import java.util.Collection;

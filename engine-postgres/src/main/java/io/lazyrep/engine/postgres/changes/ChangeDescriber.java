@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.changes;
 
 import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.engine.postgres.catalog.BinaryValues;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.sql.SqlText;

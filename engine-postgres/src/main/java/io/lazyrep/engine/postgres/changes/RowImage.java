@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.changes;
 
+import io.lazyrep.engine.postgres.catalog.BinaryValues;
 import java.nio.ByteBuffer;
 
 /**

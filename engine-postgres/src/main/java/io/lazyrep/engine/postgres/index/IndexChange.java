@@ -15,7 +15,7 @@ import io.lazyrep.engine.postgres.catalog.CatalogLoader;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
-import io.lazyrep.engine.postgres.execution.AnalysisContext;
+import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.sql.ConcurrentStatement;
 import java.util.EnumMap;
 import java.util.Map;

@@ -12,7 +12,7 @@ import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.apply.PendingIndexes;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
-import io.lazyrep.engine.postgres.execution.AnalysisContext;
+import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.ServerMonitor;
 import io.lazyrep.sql.ConcurrentStatement;
 import io.lazyrep.sql.SqlLexer;

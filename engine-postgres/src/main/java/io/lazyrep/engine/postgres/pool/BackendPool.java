@@ -5,11 +5,11 @@ import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
-import io.lazyrep.engine.postgres.PostgresSettings;
-import io.lazyrep.engine.postgres.ReplicatedDatabase;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.execution.ExecutionErrors;
+import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import java.time.Duration;
@@ -203,7 +203,7 @@ public final class BackendPool {
   }
 
   /** Whether a backend is borrowed or is still being released. */
-  boolean hasBusyBackend() {
+  public boolean hasBusyBackend() {
     return countBackends(backend -> !backend.isIdle) > 0;
   }
 

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.pool;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

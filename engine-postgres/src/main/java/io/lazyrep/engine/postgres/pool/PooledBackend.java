@@ -8,7 +8,7 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.LiteralSettings;
-import io.lazyrep.engine.postgres.transaction.StatementDescription;
+import io.lazyrep.engine.postgres.session.StatementDescription;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -70,7 +70,7 @@ public final class PooledBackend {
   public long schemaEpoch;
 
   /** When it was last borrowed or became idle. */
-  long ownerChangeNanos;
+  public long ownerChangeNanos;
 
   /** When its unanswered requests were sent. */
   public long busySinceNanos;
@@ -256,7 +256,7 @@ public final class PooledBackend {
   }
 
   /** Returns how long its statement may ignore cancellation before {@link #terminate}. */
-  Duration getTerminationDelay(Duration unpinnedDelay) {
+  public Duration getTerminationDelay(Duration unpinnedDelay) {
     return pinnedSession == null ? unpinnedDelay : PINNED_TERMINATE_DELAY;
   }
 

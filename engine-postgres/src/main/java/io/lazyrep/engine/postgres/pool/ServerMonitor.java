@@ -79,7 +79,7 @@ public final class ServerMonitor {
    * Returns the backends that block {@code processIds}, and cancels an autovacuum among them. It
    * omits the holder of a relation extension lock, which releases that as soon as the page exists.
    */
-  CompletableFuture<List<Integer>> findBlockers(List<Integer> processIds) {
+  public CompletableFuture<List<Integer>> findBlockers(List<Integer> processIds) {
     return connection
         .query(
             """
@@ -108,7 +108,7 @@ public final class ServerMonitor {
    * Returns the backends that exceed their share of the lock table, the one with the most locks
    * first.
    */
-  CompletableFuture<List<Integer>> findExcessiveLockHolders() {
+  public CompletableFuture<List<Integer>> findExcessiveLockHolders() {
     return connection
         .query(
             """

@@ -6,8 +6,8 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.engine.postgres.execution.ExecutionErrors;
-import io.lazyrep.engine.postgres.execution.ProfileCache;
+import io.lazyrep.engine.postgres.analysis.ProfileCache;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
 import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
@@ -86,8 +86,8 @@ public final class GroupableTransaction implements EngineTransaction {
   }
 
   @Override
-  public void resolve(long version) {
-    getSoloTransaction().resolve(version);
+  public void commitLocalState(long version) {
+    getSoloTransaction().commitLocalState(version);
   }
 
   @Override
@@ -101,8 +101,8 @@ public final class GroupableTransaction implements EngineTransaction {
   }
 
   @Override
-  public void settle(long version) {
-    getSoloTransaction().settle(version);
+  public void commitInPlace(long version) {
+    getSoloTransaction().commitInPlace(version);
   }
 
   @Override
@@ -161,7 +161,9 @@ public final class GroupableTransaction implements EngineTransaction {
     return soloTransaction != null && soloTransaction.needsBackendForLockTimeout();
   }
 
-  /** Repeats the first run after a suspension, or if its snapshot had a part of an epoch. */
+  /**
+   * Repeats the first run after a suspension, or if its snapshot had a part of a parallel batch.
+   */
   private void restartTransaction(List<Operation> firstOperations, boolean finish) {
     PostgresTransaction previous = getSoloTransaction();
     soloTransaction = null;

@@ -2,7 +2,7 @@ package io.lazyrep.engine.postgres.schema;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Futures;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.Row;

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.schema;
 
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.sql.SqlText;
 import java.util.HashMap;
 import java.util.Locale;

@@ -2,7 +2,7 @@ package io.lazyrep.engine.postgres.server;
 
 import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.replica.engine.EngineUnavailableException;
 import io.lazyrep.sql.SqlText;

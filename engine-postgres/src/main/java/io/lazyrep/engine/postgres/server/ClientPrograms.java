@@ -1,6 +1,6 @@
 package io.lazyrep.engine.postgres.server;
 
-import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.server;
 
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;

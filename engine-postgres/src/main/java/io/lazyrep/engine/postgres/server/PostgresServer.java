@@ -2,7 +2,7 @@ package io.lazyrep.engine.postgres.server;
 
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.storage.RecordFiles;
-import io.lazyrep.engine.postgres.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import io.lazyrep.engine.postgres.connection.Connector;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * it is cached, so that backends are matched by reference.
  */
 public final class ClientSettings {
-  static final String ROLE = "role";
+  public static final String ROLE = "role";
   public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
 
   /** Parameters that belong to one transaction, or that clients cannot change. */
@@ -67,7 +67,7 @@ public final class ClientSettings {
         effectiveValues.keySet().stream().anyMatch(DEFAULT_ISOLATION::equalsIgnoreCase);
   }
 
-  static boolean isTransient(String name) {
+  public static boolean isTransient(String name) {
     String lowerCaseName = name.toLowerCase(Locale.ROOT);
     return TRANSIENT_NAMES.contains(lowerCaseName) || lowerCaseName.startsWith("lazyrep_internal.");
   }

@@ -2,10 +2,9 @@ package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
-import io.lazyrep.engine.postgres.execution.CommitPredictor;
-import io.lazyrep.engine.postgres.execution.ProfileCache;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * journal/commit-without-a-round-trip.md}.
  */
 final class FinishPreviewer {
-  record Preview(CapturedChanges changes, @Nullable Writeset writeset) {}
+  record PrecomputedWriteset(CapturedChanges changes, @Nullable Writeset writeset) {}
 
   private static final int NO_STATEMENT = -1;
 
@@ -52,7 +51,7 @@ final class FinishPreviewer {
    * Follows a successful run of {@code entries}. Returns null if a finish needs the backend, or if
    * the preview is not worth its cost.
    */
-  @Nullable Preview buildPreview(
+  @Nullable PrecomputedWriteset buildPreview(
       ProfileCache.@Nullable Entry[] entries, OperationWriter writer, long snapshotVersion) {
     TransactionEffects effects = writer.getEffects();
     TransactionCapture capture = findCompleteCapture(effects);
@@ -78,7 +77,7 @@ final class FinishPreviewer {
   /** Returns the writeset so far, or null if it is empty or large, or needs the backend. */
   @Nullable Writeset findWriteset(OperationWriter writer, long snapshotVersion) {
     TransactionCapture capture = findCompleteCapture(writer.getEffects());
-    Preview preview =
+    PrecomputedWriteset preview =
         capture == null || capture.estimateBytes() > Outcome.Open.MAX_PREVIEW_BYTES
             ? null
             : buildWithoutQuery(capture, writer, snapshotVersion);
@@ -89,9 +88,9 @@ final class FinishPreviewer {
     return isDisabled || effects.needsExtraction() ? null : effects.getCapture();
   }
 
-  private @Nullable Preview buildWithoutQuery(
+  private @Nullable PrecomputedWriteset buildWithoutQuery(
       TransactionCapture capture, OperationWriter writer, long snapshotVersion) {
-    CompletableFuture<Preview> preview =
+    CompletableFuture<PrecomputedWriteset> preview =
         CompletableFuture.completedFuture(capture)
             .thenApply(TransactionCapture::collectReturnedRows)
             .thenCompose(
@@ -99,7 +98,7 @@ final class FinishPreviewer {
                     writer
                         .buildWriteset(
                             changes, snapshotVersion, CapturedChanges.VersionAssigner.NONE)
-                        .thenApply(writeset -> new Preview(changes, writeset)));
+                        .thenApply(writeset -> new PrecomputedWriteset(changes, writeset)));
     // The finish repeats a check that needs a query, and reports an error.
     isDisabled = !preview.isDone() || preview.isCompletedExceptionally();
     return isDisabled ? null : preview.join();

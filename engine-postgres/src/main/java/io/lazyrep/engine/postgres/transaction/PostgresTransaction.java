@@ -11,18 +11,17 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.execution.AnalysisContext;
-import io.lazyrep.engine.postgres.execution.ExecutionErrors;
-import io.lazyrep.engine.postgres.execution.ProfileCache;
-import io.lazyrep.engine.postgres.execution.TableLookup;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.home.EarlyLockReleases;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.LockConflicts;
+import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
@@ -32,7 +31,6 @@ import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.ParameterChanges;
 import io.lazyrep.engine.postgres.session.SessionVariables;
-import io.lazyrep.engine.postgres.session.SettingTracker;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -106,7 +104,7 @@ public final class PostgresTransaction
   private boolean hasCompletedRun;
 
   /** Whether the agent waits for a completion. */
-  private boolean owesCompletion;
+  private boolean isCompletionPending;
 
   /** The outcome of an abort between two runs. */
   private @Nullable Outcome pendingOutcome;
@@ -177,7 +175,7 @@ public final class PostgresTransaction
 
   public void run(
       List<Operation> runOperations, ProfileCache.@Nullable Entry[] runEntries, boolean finish) {
-    owesCompletion = true;
+    isCompletionPending = true;
     if (pendingOutcome != null) {
       reportAbort(pendingOutcome);
       return;
@@ -218,7 +216,7 @@ public final class PostgresTransaction
   private boolean awaitGate(Runnable continuation) {
     SnapshotGate gate = executor.getDatabase().getSnapshotGate();
     CompletableFuture<Void> opening =
-        start.isReadCommitted() ? gate.getEpochEnd() : gate.getOpening();
+        start.isReadCommitted() ? gate.getParallelBatchEnd() : gate.getOpening();
     if (opening != null) {
       state = State.ACQUIRING;
       continueAfter(opening, opened -> continuation.run());
@@ -303,7 +301,7 @@ public final class PostgresTransaction
     }
     if (snapshotGuard != null && start.isReadCommitted()) {
       snapshotVersion = executor.getAppliedVersion();
-      snapshotGuard.beginRunWithoutEpochs();
+      snapshotGuard.beginRunWithoutParallelBatches();
     } else if (snapshotGuard != null) {
       snapshotGuard.beginRun();
     }
@@ -722,7 +720,7 @@ public final class PostgresTransaction
   }
 
   private Outcome.@Nullable Finished buildPreview() {
-    FinishPreviewer.Preview preview =
+    FinishPreviewer.PrecomputedWriteset preview =
         start.mode() == TransactionStart.Mode.NORMAL && !start.isPinned() && !hasChangedParameters()
             ? previewer.buildPreview(entries, getWriter(), snapshotVersion)
             : null;
@@ -758,7 +756,7 @@ public final class PostgresTransaction
   }
 
   @Override
-  public void settle(long version) {
+  public void commitInPlace(long version) {
     listener = null;
     if (earlyRelease != null) {
       earlyRelease.recordCommit(version, executor.getAppliedVersion());
@@ -776,8 +774,8 @@ public final class PostgresTransaction
   }
 
   @Override
-  public void resolve(long version) {
-    owesCompletion = true;
+  public void commitLocalState(long version) {
+    isCompletionPending = true;
     if (pendingOutcome != null) {
       reportAbort(pendingOutcome);
     } else if (state == State.AWAITING_VERDICT) {
@@ -862,7 +860,7 @@ public final class PostgresTransaction
     } else {
       state = State.IDLE;
     }
-    owesCompletion = false;
+    isCompletionPending = false;
     if (listener != null) {
       listener.onComplete(
           output,
@@ -970,7 +968,7 @@ public final class PostgresTransaction
     pendingOutcome =
         losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error);
     end();
-    if (owesCompletion) {
+    if (isCompletionPending) {
       reportAbort(pendingOutcome);
     }
   }
@@ -1007,7 +1005,7 @@ public final class PostgresTransaction
   }
 
   private void reportAbort(Outcome outcome) {
-    owesCompletion = false;
+    isCompletionPending = false;
     if (listener != null) {
       listener.onComplete(ReplyCollector.NO_MESSAGES, Completion.of(outcome, snapshotVersion));
     }

@@ -2,10 +2,10 @@ package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
-import io.lazyrep.engine.postgres.execution.ProfileCache;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.sql.StatementKind;
@@ -39,9 +39,9 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
     UNUSED,
     /** The current run contains the check. */
     CHECKING,
-    /** The current run takes the snapshot while no epoch can start. */
+    /** The current run takes the snapshot while no parallel batch can start. */
     UNCHECKED,
-    WHOLE,
+    CONSISTENT,
     PARTIAL
   }
 
@@ -51,7 +51,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
   private State state = State.UNUSED;
   private int runCount;
   private boolean hasSentQuery;
-  private Cancellable epochExclusion = () -> {};
+  private Cancellable parallelBatchExclusion = () -> {};
   private Cancellable commitDelay = () -> {};
 
   /** The transaction's first request follows the apply of {@code appliedVersion}. */
@@ -70,11 +70,11 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
     }
   }
 
-  /** Takes the place of {@link #beginRun} at READ COMMITTED. No epoch may be running. */
-  void beginRunWithoutEpochs() {
-    state = State.WHOLE;
-    epochExclusion.cancel();
-    epochExclusion = gate.excludeEpochs();
+  /** Takes the place of {@link #beginRun} at READ COMMITTED. No parallel batch may be running. */
+  void beginRunWithoutParallelBatches() {
+    state = State.CONSISTENT;
+    parallelBatchExclusion.cancel();
+    parallelBatchExclusion = gate.excludeParallelBatches();
   }
 
   /** Must precede the requests for {@code entries[index]}. */
@@ -107,13 +107,13 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
    * Must precede the first statement that reads rows.
    *
    * @param areShortQueries whether the statements of the run take a snapshot and end soon, so that
-   *     they may exclude epochs instead of running the check
+   *     they may exclude parallel batches instead of running the check
    */
   public void protectStatements(boolean areShortQueries, ReplyHandler errorHandler) {
     Cancellable exclusion = gate.trySkipCheck(appliedVersion, areShortQueries);
     if (exclusion != null) {
       state = State.UNCHECKED;
-      epochExclusion = exclusion;
+      parallelBatchExclusion = exclusion;
     } else {
       state = State.CHECKING;
       gate.writeCheck(connection, appliedVersion, errorHandler, this);
@@ -134,7 +134,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
 
   @Override
   public void onWholeSnapshot() {
-    state = State.WHOLE;
+    state = State.CONSISTENT;
     commitDelay.cancel();
   }
 
@@ -146,7 +146,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
   /** Must follow the last reply of each run. An error may have preceded the snapshot. */
   void endRun(boolean hasError) {
     if (state == State.UNCHECKED || state == State.CHECKING) {
-      state = state == State.UNCHECKED && !hasError ? State.WHOLE : State.UNUSED;
+      state = state == State.UNCHECKED && !hasError ? State.CONSISTENT : State.UNUSED;
     }
     close();
   }
@@ -173,7 +173,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
 
   /** The caller must discard all replies that have not arrived. */
   public void close() {
-    epochExclusion.cancel();
+    parallelBatchExclusion.cancel();
     commitDelay.cancel();
   }
 }

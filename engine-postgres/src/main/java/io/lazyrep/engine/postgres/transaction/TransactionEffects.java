@@ -12,7 +12,6 @@ import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.BackendCode;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.SessionVariables;
-import io.lazyrep.engine.postgres.session.SettingTracker;
 import io.lazyrep.sql.ColumnAddition;
 import io.lazyrep.sql.StatementKind;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,8 @@
 -- The position rows of parallel apply, and the check that a snapshot contains only whole epochs.
 
--- Each lane of an epoch commits one row with its changes. Lane 0 has the weight 1 - lane_count and
--- the others have 1, so the weights of an epoch sum to 0 only for all of its rows or none.
+-- Each worker (column "lane") of a parallel batch commits one row with its changes.
+-- Worker 0 has the weight 1 - lane_count and
+-- the others have 1, so the weights of a parallel batch sum to 0 only for all of its rows or none.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_lanes (
     version      bigint NOT NULL,
     hash         bigint NOT NULL,
@@ -14,7 +15,7 @@ CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_lanes (
 ) WITH (vacuum_truncate = off);
 CREATE INDEX IF NOT EXISTS applied_lanes_index ON lazyrep_internal.applied_lanes (version);
 
--- Raises LZ001 if the transaction's snapshot was taken between the commits of an epoch. The
+-- Raises LZ001 if the transaction's snapshot was taken between the commits of a parallel batch. The
 -- snapshot is known to contain applied_version. Every name is qualified, which costs less than a
 -- SET clause for search_path. A custom plan looks cheaper, so each call would otherwise plan again.
 CREATE OR REPLACE FUNCTION lazyrep_internal.check_snapshot(applied_version bigint) RETURNS void
@@ -24,6 +25,6 @@ BEGIN
     IF (SELECT pg_catalog.sum(weight) FROM lazyrep_internal.applied_lanes
         WHERE version OPERATOR(pg_catalog.>) applied_version) OPERATOR(pg_catalog.<>) 0
     THEN
-        RAISE SQLSTATE 'LZ001' USING MESSAGE = 'the snapshot contains a part of an epoch';
+        RAISE SQLSTATE 'LZ001' USING MESSAGE = 'the snapshot contains a part of a parallel batch';
     END IF;
 END $$;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.server.PostmasterFile;
 import io.lazyrep.replica.engine.EngineCorruptionException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,9 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Applies every writeset in four lanes, whose position rows run a trigger of the test. */
+/** Applies every writeset in four workers, whose position rows run a trigger of the test. */
 class ParallelApplyTest {
-  private static final int LANE_COUNT = 4;
+  private static final int WORKER_COUNT = 4;
   private static final String UPDATE_ALL = "UPDATE counters SET value = value + 1";
   private static final String LIST_VALUES =
       "SELECT value, count(*) FROM counters GROUP BY value ORDER BY value";
@@ -41,7 +41,7 @@ class ParallelApplyTest {
             directory,
             Map.of(
                 PostgresSettings.MAX_APPLY_LANES.key(),
-                Integer.toString(LANE_COUNT),
+                Integer.toString(WORKER_COUNT),
                 PostgresSettings.WRITESETS_PER_LANE.key(),
                 "0"));
     superuser = replica.connectSuperuser();
@@ -54,7 +54,7 @@ class ParallelApplyTest {
 
   @BeforeEach
   void createTables() {
-    removeLaneTrigger();
+    removeWorkerTrigger();
     session = replica.openSession();
     session.query("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
     session.query(
@@ -64,18 +64,18 @@ class ParallelApplyTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"0", "1, 3", "1, 2, 3"})
-  void recoveryAppliesOnlyTheMissingLanes(String missingLanes) throws IOException {
+  void recoveryAppliesOnlyTheMissingWorkers(String missingWorkers) throws IOException {
     Writeset writeset =
         capture(
             UPDATE_ALL,
             "DELETE FROM counters WHERE id <= 20",
             "INSERT INTO counters SELECT id, 7 FROM generate_series(101, 140) id",
             "INSERT INTO locked VALUES (1)");
-    long baseVersion = interruptEpoch(writeset, missingLanes);
+    long baseVersion = interruptParallelBatch(writeset, missingWorkers);
     assertThat(replica.engine.getIncompleteBatchEnd())
         .isEqualTo(new LogPosition(baseVersion + 1, baseVersion + 1));
     assertThatThrownBy(() -> replica.await(replica.engine::openSnapshot))
-        .hasMessageContaining("a part of an epoch");
+        .hasMessageContaining("a part of a parallel batch");
 
     replica.commit(writeset, version -> {});
     assertThat(restartEngine()).isEqualTo(baseVersion + 1);
@@ -84,12 +84,12 @@ class ParallelApplyTest {
   }
 
   @Test
-  void recoveryRefusesOtherRowsThanThoseOfTheEpoch() throws IOException {
+  void recoveryRefusesOtherRowsThanThoseOfTheParallelBatch() throws IOException {
     Writeset writeset = capture(UPDATE_ALL);
     Writeset other = capture("UPDATE counters SET value = 5");
-    interruptEpoch(writeset, "2");
+    interruptParallelBatch(writeset, "2");
     assertThatThrownBy(() -> replica.commit(other, version -> {}))
-        .hasMessageContaining("does not repeat the interrupted epoch");
+        .hasMessageContaining("does not repeat the interrupted parallel batch");
     restartEngine();
     replica.commit(writeset, version -> {});
     assertThat(session.query(LIST_VALUES)).containsExactly("1|100");
@@ -113,27 +113,27 @@ class ParallelApplyTest {
   }
 
   @Test
-  void noEpochStartsDuringAStatementAtReadCommitted() {
+  void noParallelBatchStartsDuringAStatementAtReadCommitted() {
     Writeset writeset = capture(UPDATE_ALL);
     executeScript("BEGIN; LOCK TABLE public.locked");
     TestSession.Transaction reader = session.beginAtHome();
     reader.send(TestSession.toQueries("TABLE locked", LIST_VALUES), true);
     waitUntil(() -> queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1);
-    double laneSum = getLaneSum();
+    double workerSum = getWorkerSum();
 
     replica.commit(writeset, version -> {});
     executeScript("COMMIT");
 
-    assertThat(getLaneSum()).isEqualTo(laneSum + 1);
+    assertThat(getWorkerSum()).isEqualTo(workerSum + 1);
     assertThat(reader.awaitResult().getRows()).containsExactly("1|100");
   }
 
   @Test
-  void statementAtReadCommittedWaitsForTheRunningEpoch() {
+  void statementAtReadCommittedWaitsForTheRunningParallelBatch() {
     Writeset writeset = capture(UPDATE_ALL);
     TestSession.Transaction reader = session.beginAtHome();
     assertThat(reader.query(LIST_VALUES)).containsExactly("0|100");
-    addLaneTrigger("DEFERRED", "1", "PERFORM pg_sleep(0.3);");
+    addWorkerTrigger("DEFERRED", "1", "PERFORM pg_sleep(0.3);");
 
     CompletableFuture<Void> applied = replica.startBatch(writeset);
     waitUntil(() -> queryNumber("SELECT count(*) FROM public.counters WHERE value = 1") > 0);
@@ -153,9 +153,9 @@ class ParallelApplyTest {
   }
 
   @Test
-  void shortStatementsSkipTheCheckOnlyWithoutRecentEpochs() {
+  void shortStatementsSkipTheCheckOnlyWithoutRecentParallelBatches() {
     waitUntil(() -> !runsCheck("SELECT 1"));
-    // The check period starts anew with each epoch, but a slow machine can outlast it.
+    // The check period starts anew with each parallel batch, but a slow machine can outlast it.
     waitUntil(() -> session.query(UPDATE_ALL).isEmpty() && runsCheck("SELECT 1"));
   }
 
@@ -172,21 +172,22 @@ class ParallelApplyTest {
           id int PRIMARY KEY, value int | id | UPDATE moved SET id = id + 1000; UPDATE moved SET id = id - 999
           id int, value int | id % 2 | UPDATE moved SET id = value
           """)
-  void valuesMoveBetweenRowsWithoutAWaitBetweenLanes(String columns, String value, String changes) {
+  void valuesMoveBetweenRowsWithoutAWaitBetweenWorkers(
+      String columns, String value, String changes) {
     session.query("CREATE TABLE moved (" + columns + ")");
     session.query("INSERT INTO moved SELECT id, " + value + " FROM generate_series(1, 100) id");
     double rollbackCount = getCount("apply_epochs_rolled_back");
-    assertThat(applyAndCountLanes("moved", changes.split(";", -1))).isEqualTo(LANE_COUNT);
+    assertThat(applyAndCountWorkers("moved", changes.split(";", -1))).isEqualTo(WORKER_COUNT);
     assertThat(getCount("apply_epochs_rolled_back")).isEqualTo(rollbackCount);
   }
 
   @Test
-  void truncationsAndUserFunctionsTakeOneLane() {
-    assertThat(applyAndCountLanes("counters", "TRUNCATE locked", UPDATE_ALL)).isEqualTo(1);
+  void truncationsAndUserFunctionsTakeOneWorker() {
+    assertThat(applyAndCountWorkers("counters", "TRUNCATE locked", UPDATE_ALL)).isEqualTo(1);
     session.query(
         "CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'",
         "CREATE INDEX ON counters (twice(value))");
-    assertThat(applyAndCountLanes("counters", UPDATE_ALL)).isEqualTo(1);
+    assertThat(applyAndCountWorkers("counters", UPDATE_ALL)).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -199,13 +200,13 @@ class ParallelApplyTest {
   }
 
   @Test
-  void epochIsAppliedSeriallyAfterALaneHasFailed() {
-    addLaneTrigger("IMMEDIATE", "2", "RAISE 'lane failure';");
-    assertThat(applyAndCountLanes("counters", UPDATE_ALL)).isEqualTo(1);
+  void parallelBatchIsAppliedSeriallyAfterAWorkerHasFailed() {
+    addWorkerTrigger("IMMEDIATE", "2", "RAISE 'worker failure';");
+    assertThat(applyAndCountWorkers("counters", UPDATE_ALL)).isEqualTo(1);
   }
 
   @Test
-  void blockersOfEveryLaneAreAborted() {
+  void blockersOfEveryWorkerAreAborted() {
     Writeset writeset = capture(UPDATE_ALL);
     List<TestSession.Transaction> blockers =
         session.query("SELECT min(id) FROM counters GROUP BY xmin::text").stream()
@@ -220,25 +221,25 @@ class ParallelApplyTest {
     replica.commit(writeset, version -> {});
     assertThat(getCount("apply_epochs_rolled_back")).isEqualTo(rollbackCount);
     assertThat(blockers)
-        .hasSize(LANE_COUNT)
+        .hasSize(WORKER_COUNT)
         .allSatisfy(blocker -> assertThat(blocker.commit().getSqlState()).isEqualTo("40001"));
   }
 
-  /** Fails the commits of {@code missingLanes}, restarts the engine and returns its version. */
-  private long interruptEpoch(Writeset writeset, String missingLanes) throws IOException {
+  /** Fails the commits of {@code missingWorkers}, restarts the engine and returns its version. */
+  private long interruptParallelBatch(Writeset writeset, String missingWorkers) throws IOException {
     long baseVersion = queryNumber("SELECT max(version) FROM lazyrep_internal.applied_positions");
-    addLaneTrigger("DEFERRED", missingLanes, "RAISE 'lost commit';");
+    addWorkerTrigger("DEFERRED", missingWorkers, "RAISE 'lost commit';");
     assertThatThrownBy(() -> replica.commit(writeset, version -> {}))
         .hasMessageContaining("lost commit");
-    removeLaneTrigger();
+    removeWorkerTrigger();
     assertThat(restartEngine()).isEqualTo(baseVersion);
     return baseVersion;
   }
 
-  /** The reader passes the gate, and waits for a lock until all lanes but one have committed. */
+  /** The reader passes the gate, and waits for a lock until all workers but one have committed. */
   private TestSession.Result readBetweenCommits(TestSession.Transaction reader) {
     Writeset writeset = capture(UPDATE_ALL);
-    addLaneTrigger(
+    addWorkerTrigger(
         "DEFERRED",
         "1",
         """
@@ -265,15 +266,15 @@ class ParallelApplyTest {
   }
 
   /** Checks that {@code table} gets the rows that the transaction saw. */
-  private int applyAndCountLanes(String table, String... statements) {
+  private int applyAndCountWorkers(String table, String... statements) {
     String query = "SELECT t::text FROM " + table + " t ORDER BY 1";
     TestSession.Transaction transaction = session.begin();
     transaction.query(statements);
     List<String> expectedRows = transaction.query(query);
-    double laneSum = getLaneSum();
+    double workerSum = getWorkerSum();
     transaction.commit();
     assertThat(session.query(query)).isEqualTo(expectedRows);
-    return (int) (getLaneSum() - laneSum);
+    return (int) (getWorkerSum() - workerSum);
   }
 
   private boolean runsCheck(String query) {
@@ -288,7 +289,7 @@ class ParallelApplyTest {
     return transaction.finishWithoutCommit();
   }
 
-  private static void addLaneTrigger(String timing, String lanes, String body) {
+  private static void addWorkerTrigger(String timing, String workers, String body) {
     executeScript(
         """
         CREATE FUNCTION lazyrep_internal.on_lane() RETURNS trigger LANGUAGE plpgsql
@@ -297,10 +298,10 @@ class ParallelApplyTest {
         INITIALLY %s FOR EACH ROW WHEN (NEW.lane IN (%s)) EXECUTE FUNCTION lazyrep_internal.on_lane();
         ALTER TABLE lazyrep_internal.applied_lanes ENABLE REPLICA TRIGGER on_lane
         """
-            .formatted(body, timing, lanes));
+            .formatted(body, timing, workers));
   }
 
-  private static void removeLaneTrigger() {
+  private static void removeWorkerTrigger() {
     executeScript("DROP FUNCTION IF EXISTS lazyrep_internal.on_lane() CASCADE");
   }
 
@@ -324,7 +325,7 @@ class ParallelApplyTest {
     return replica.metrics.counter("lazyrep.postgres." + name).count();
   }
 
-  private static double getLaneSum() {
+  private static double getWorkerSum() {
     return replica.metrics.summary("lazyrep.postgres.apply_lanes").totalAmount();
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;

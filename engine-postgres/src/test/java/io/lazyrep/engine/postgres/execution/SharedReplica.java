@@ -2,7 +2,7 @@ package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.engine.postgres.PostgresSettings;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;

@@ -143,11 +143,11 @@ final class TestSession {
               finished.writeset(),
               version -> {
                 if (finished.awaitsVerdict()) {
-                  call(target -> target.resolve(version));
+                  call(target -> target.commitLocalState(version));
                 }
               });
         } else if (finished.awaitsVerdict()) {
-          call(target -> target.resolve(0));
+          call(target -> target.commitLocalState(0));
         }
         if (finished.awaitsVerdict()) {
           Result resolved = takeResult();

@@ -3,9 +3,9 @@ package io.lazyrep.engine.postgres.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.engine.postgres.PostgresInstallation;
-import io.lazyrep.engine.postgres.PostgresSettings;
 import io.lazyrep.engine.postgres.TestPostgres;
+import io.lazyrep.engine.postgres.config.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
