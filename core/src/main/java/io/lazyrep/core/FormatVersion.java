@@ -5,10 +5,10 @@ import java.nio.file.Path;
 
 /** The version of what nodes store. Data directories, checkpoints and backups carry it. */
 public final class FormatVersion {
-  /** Versions 2 to 4 only add kinds of stored records, so they read the earlier ones unchanged. */
-  public static final int CURRENT = 4;
+  /** Versions 2 to 5 only add kinds of stored records, so they read the earlier ones unchanged. */
+  public static final int CURRENT = 5;
 
-  public static final VersionRange RANGE = new VersionRange(1, CURRENT, 4);
+  public static final VersionRange RANGE = new VersionRange(1, CURRENT, 5);
 
   private FormatVersion() {}
 

@@ -42,8 +42,8 @@ class MessageSchemaTest {
   }
 
   @Test
-  void storedRecordsOfFormat3AreUnchanged() throws IOException {
-    assertThat(listMissingLines(Path.of("src/test/resources/formats/stored-records-3.txt")))
+  void storedRecordsOfFormat4AreUnchanged() throws IOException {
+    assertThat(listMissingLines(Path.of("src/test/resources/formats/stored-records-4.txt")))
         .as("stored types that have changed. Add a new type instead")
         .isEmpty();
   }

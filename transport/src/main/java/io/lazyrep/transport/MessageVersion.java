@@ -7,7 +7,7 @@ import io.lazyrep.core.VersionRange;
  * still reads. {@code MessageSchemaTest} enforces that, and docs/upgrades.md has the rules.
  */
 public final class MessageVersion {
-  public static final VersionRange RANGE = new VersionRange(4, 4, 4);
+  public static final VersionRange RANGE = new VersionRange(5, 5, 5);
 
   private MessageVersion() {}
 }

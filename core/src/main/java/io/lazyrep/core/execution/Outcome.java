@@ -48,6 +48,22 @@ public sealed interface Outcome {
    */
   record Aborted(SqlError error) implements Outcome {}
 
+  /** The reply to a RollBack under the lease, if the attempt has had its locks until then. */
+  record RolledBack() implements Outcome {}
+
+  /** The request cannot run under the lease as it was planned. It has produced no output. */
+  record LeaseRefused(Reason reason) implements Outcome {
+    /** What the dispatcher must correct. */
+    public enum Reason {
+      /** The replica does not hold the request's epoch. The attempt has ended. */
+      NOT_HOME,
+      /** The schema has changed since the analysis. Nothing has run, and the attempt continues. */
+      OUTDATED_ANALYSIS,
+      /** It has used a table outside its footprint. The attempt has ended. */
+      FOOTPRINT_MISS
+    }
+  }
+
   /** The temporary tables or held cursors of a pinned session are gone. The session must end. */
   record SessionLost(String reason) implements Outcome {}
 

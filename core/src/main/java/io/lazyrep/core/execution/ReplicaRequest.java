@@ -1,7 +1,10 @@
 package io.lazyrep.core.execution;
 
+import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.core.runtime.Protocol;
+import io.lazyrep.core.writeset.TransactionId;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,8 @@ public sealed interface ReplicaRequest {
    * @param requiredVersion delays a later Run until the replica has applied it, for a statement at
    *     READ COMMITTED or after a fence; otherwise 0
    * @param finish whether to end the transaction after the operations and return its writeset
+   * @param home present in every Run under the lease. An attempt at snapshot isolation may have it
+   *     only from a later Run on.
    */
   record Run(
       long attemptId,
@@ -37,8 +42,20 @@ public sealed interface ReplicaRequest {
       long requiredVersion,
       List<Operation> operations,
       boolean finish,
-      LockUse lockUse)
-      implements ReplicaRequest {}
+      LockUse lockUse,
+      @Nullable HomeRequest home)
+      implements ReplicaRequest {
+    /** Creates a Run outside the lease. */
+    public Run(
+        long attemptId,
+        @Nullable TransactionStart start,
+        long requiredVersion,
+        List<Operation> operations,
+        boolean finish,
+        LockUse lockUse) {
+      this(attemptId, start, requiredVersion, operations, finish, lockUse, null);
+    }
+  }
 
   /**
    * How a {@link Run} takes part in the handover of row and table locks.
@@ -90,6 +107,22 @@ public sealed interface ReplicaRequest {
    * other verdict is an Abort. Until either arrives the attempt keeps its locks. No reply.
    */
   record Settle(long attemptId, long version) implements ReplicaRequest {}
+
+  /**
+   * Makes the home submit the writeset of a finished attempt under the lease. The reply is Decided,
+   * or a Done if it has not been submitted. A later Abort only suppresses the reply.
+   */
+  record Submit(long attemptId, TransactionId transactionId, List<LockName> advisoryLocks)
+      implements ReplicaRequest {}
+
+  /**
+   * Asks the replica to be the home of the epoch after {@code previousEpoch}. The reply is
+   * HomeNamed, or Unavailable.
+   */
+  record AcquireHome(long requestId, long previousEpoch) implements ReplicaRequest {}
+
+  /** The sender has no open writer of the tables of a DrainRequested on another replica. */
+  record Drained(long drainId) implements ReplicaRequest {}
 
   /** The dispatcher has consumed {@code byteCount} bytes of Output messages. */
   record Acknowledge(long attemptId, int byteCount) implements ReplicaRequest {}

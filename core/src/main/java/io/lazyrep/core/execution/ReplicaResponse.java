@@ -1,5 +1,8 @@
 package io.lazyrep.core.execution;
 
+import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.TableSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +81,18 @@ public sealed interface ReplicaResponse {
    *     its backend can apply its lock_timeout
    */
   record Queued(long attemptId, boolean awaitsLock) implements ReplicaResponse {}
+
+  /**
+   * The reply to Submit. A commit is visible at home by now. If the attempt awaited its verdict and
+   * has committed, a Done follows, as after a Resolve.
+   */
+  record Decided(long attemptId, Verdict verdict) implements ReplicaResponse {}
+
+  /** The reply to AcquireHome. Another replica may have become the home of {@code lease}. */
+  record HomeNamed(long requestId, Lease lease) implements ReplicaResponse {}
+
+  /** The home will lease {@code tables} after a Drained from each link, or after a timeout. */
+  record DrainRequested(long drainId, TableSet tables) implements ReplicaResponse {}
 
   /** The running statement waits for a LockResult. */
   record LockCalled(long attemptId, LockCall call) implements ReplicaResponse {}

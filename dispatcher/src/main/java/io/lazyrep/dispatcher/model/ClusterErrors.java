@@ -51,6 +51,8 @@ public final class ClusterErrors {
           createConflict(
               "the loss of an advisory lock",
               "The certifier revoked the lock while this dispatcher was unreachable.");
+      case LEASED -> createConflict("concurrent locks on the home replica" + table, null);
+      case EPOCH_ENDED -> createConflict("a change of the home replica", null);
       case RESOLVED ->
           createConflict("a call of lazyrep.transaction_status before the commit", null);
       case TOO_LARGE ->

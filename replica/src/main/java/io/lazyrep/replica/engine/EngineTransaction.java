@@ -1,6 +1,7 @@
 package io.lazyrep.replica.engine;
 
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.lease.TableSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,28 @@ public interface EngineTransaction {
 
   /** Tells a transaction that awaits its verdict that it committed. One onComplete follows. */
   void commitLocalState(long version);
+
+  /**
+   * Precedes its first run under the lease. It then keeps its locks after it has returned a
+   * writeset, until that is committed in place or {@link #abort} is called.
+   */
+  default void enterLease(HomeContext context) {}
+
+  /** Returns the tables of its finished writeset whose conflicts native locks have decided. */
+  default TableSet listLockedTables() {
+    return TableSet.NONE;
+  }
+
+  /**
+   * Returns a future that succeeds if the transaction has held its locks at some instant after this
+   * call, has committed in place, or has closed its tables. No run is in progress.
+   */
+  default CompletableFuture<Void> confirmLocks() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** The agent is submitting the finished writeset, which can now appear in the stream. */
+  default void prepareCommit() {}
 
   /** See {@code ReplicaRequest.KeepLocks}. */
   default void keepLocks() {}

@@ -45,7 +45,8 @@ final class ScopeAssembler {
         answer.schemaVersion(),
         answer.tableVersions(),
         scopes,
-        answer.homing());
+        answer.homing(),
+        answer.lease());
   }
 
   private static ScopeChanges joinChanges(ScopeChanges earlier, ScopeChanges later) {

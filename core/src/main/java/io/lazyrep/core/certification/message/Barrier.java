@@ -1,5 +1,6 @@
 package io.lazyrep.core.certification.message;
 
+import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.writeset.Definitions;
 import java.util.Map;
@@ -16,14 +17,15 @@ public record Barrier(
     long schemaVersion,
     Map<String, Long> tableVersions,
     ScopeChanges scopes,
-    Homing homing) {
+    Homing homing,
+    Lease lease) {
   /** Creates a barrier without a home replica. */
   public Barrier(
       long committedVersion,
       long schemaVersion,
       Map<String, Long> tableVersions,
       ScopeChanges scopes) {
-    this(committedVersion, schemaVersion, tableVersions, scopes, Homing.NONE);
+    this(committedVersion, schemaVersion, tableVersions, scopes, Homing.NONE, Lease.NONE);
   }
 
   /** Creates a barrier that tells nothing about scopes. */
@@ -36,7 +38,11 @@ public record Barrier(
   }
 
   public Barrier withHoming(Homing newHoming) {
-    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newHoming);
+    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newHoming, lease);
+  }
+
+  public Barrier withLease(Lease newLease) {
+    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, homing, newLease);
   }
 
   /** Includes a confined change if it is newer than the request's {@code knownVersion}. */

@@ -5,6 +5,8 @@ import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.codec.Tag;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.large.LockCoverage;
+import io.lazyrep.core.lease.HomeOrigin;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.List;
@@ -19,7 +21,7 @@ public sealed interface Command {
   @Tag(0xaf4b)
   record Certify(
       TransactionId id, Writeset writeset, SessionId session, List<LockName> requiredLocks)
-      implements Command {}
+      implements Command, WritesetCommand {}
 
   /** Aborts {@code id} with {@code cause}, unless it has a verdict already. */
   @Tag(0x5d74)
@@ -39,7 +41,8 @@ public sealed interface Command {
 
   /** A part of an encoded {@link Certify} that is too large for one log entry. */
   @Tag(0x4a36)
-  record Fragment(TransactionId id, int offset, int totalBytes, byte[] bytes) implements Command {}
+  record Fragment(TransactionId id, int offset, int totalBytes, byte[] bytes)
+      implements Command, WritesetCommand {}
 
   /** Discards the locks and the incomplete uploads of a silent client. Only leaders issue it. */
   @Tag(0x2c28)
@@ -201,7 +204,7 @@ public sealed interface Command {
    */
   @Tag(0x1a01)
   record AddPart(long largeId, int index, Writeset writeset, Map<String, LockCoverage> coarseTables)
-      implements Command {}
+      implements Command, WritesetCommand {}
 
   /** Aborts a large transaction, unless it has committed. */
   @Tag(0x1a02)
@@ -214,4 +217,25 @@ public sealed interface Command {
   /** Returns {@link CommandResult.ApplyReports}, or an abort if the transaction has ended. */
   @Tag(0x1a04)
   record ReadApplyReports(long largeId) implements Command {}
+
+  /**
+   * Starts the next epoch with {@code replicaId} as the home, if the current one is {@code
+   * previousEpoch}. The tables stay leased. Returns the {@link CommandResult.LeaseState}.
+   */
+  @Tag(0x1e01)
+  record NameHome(String replicaId, long previousEpoch) implements Command {}
+
+  /**
+   * Replaces the leased tables, and returns the {@link CommandResult.LeaseState}. It omits a new
+   * table that an open large transaction of another replica has accessed.
+   *
+   * @param number rises with each such command of {@code epoch}. A lower one has no effect.
+   */
+  @Tag(0x1e02)
+  record SetLease(long epoch, long number, TableSet tables, TableSet briefTables)
+      implements Command {}
+
+  /** As {@code command}, for a transaction that has run under the lease. */
+  @Tag(0x1e03)
+  record AtHome(HomeOrigin origin, WritesetCommand command) implements Command {}
 }

@@ -1,6 +1,7 @@
 package io.lazyrep.core.certification.message;
 
 import io.lazyrep.core.large.ApplyReport;
+import io.lazyrep.core.lease.Lease;
 import java.util.List;
 import java.util.Map;
 
@@ -58,4 +59,11 @@ public sealed interface CommandResult {
   /** The latest report of each replica, by node id. */
   record ApplyReports(long committedVersion, Map<String, ApplyReport> reports)
       implements CommandResult {}
+
+  /**
+   * No other replica writes the tables of {@code lease} after {@code committedVersion}.
+   *
+   * @param isOwner whether the command's sender has started the epoch of {@code lease}
+   */
+  record LeaseState(Lease lease, long committedVersion, boolean isOwner) implements CommandResult {}
 }

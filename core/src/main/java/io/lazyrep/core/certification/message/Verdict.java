@@ -36,6 +36,10 @@ public sealed interface Verdict {
     /** The certifier refuses updates, for example because its disk is almost full. */
     REFUSED,
     /** The writeset exceeds what the heap of some certifier can hold. */
-    TOO_LARGE
+    TOO_LARGE,
+    /** It has not run at home, and accesses a leased table or changes the schema. */
+    LEASED,
+    /** It has run at home in an epoch that has ended. */
+    EPOCH_ENDED
   }
 }

@@ -1,0 +1,23 @@
+package io.lazyrep.core.lease;
+
+/**
+ * The footprint of a request that runs under the {@link Lease} of {@code epoch}.
+ *
+ * @param leasedTables what the home must hold before the request, and until its transaction ends
+ * @param accessedTables every table that it can read, write or lock
+ * @param isMultiSnapshot whether it can take a snapshot after a lock wait, as a routine, a trigger
+ *     or a second statement at READ COMMITTED does
+ * @param isBrief whether writers wait for the end of its lease, because a table is busy
+ * @param analysisVersion the version up to which the footprint is known to be valid, or {@link
+ *     #ANY_VERSION}
+ */
+public record HomeRequest(
+    long epoch,
+    TableSet leasedTables,
+    TableSet accessedTables,
+    boolean isMultiSnapshot,
+    boolean isBrief,
+    long analysisVersion) {
+  /** The {@code analysisVersion} of a footprint that no schema change can outdate. */
+  public static final long ANY_VERSION = Long.MAX_VALUE;
+}
