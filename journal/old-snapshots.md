@@ -1,5 +1,8 @@
 # Old snapshots
 
+The reservation stays. The prediction of long transactions was removed, because it was never measured alone, and each
+event loop had to learn each report by itself. Commit bdae3d3d has it (`DurationHistory`, `LongTransactionRouting`).
+
 An open snapshot stops PostgreSQL from pruning row versions. In a prototype of parallel apply, one
 transaction that stayed open for 20 s at 40,000 updates per second raised the lag p99 from 15 ms to
 1.9 s, and the read p99 from 3 to 262 ms. Routing saw only the lag, and only for a statement that

@@ -1,5 +1,9 @@
 # Routing by key
 
+Removed, because no measurement showed a gain. Commit bdae3d3d has it (`KeyRouting`).
+The same commit has `TableCreation`, which let `CREATE TABLE` start before the previous schema change was applied. That was
+removed with it, because it was never measured alone.
+
 With data larger than memory, routing by expected wait makes every replica cache the same pages.
 With 5.4 GB of data and 1.8 GB of cache, a fifth of 60,000 transactions per second failed.
 

@@ -30,7 +30,6 @@ public final class VersionVector {
   private long schemaVersion;
 
   private long lastSchemaChangeVersion;
-  private long previousSchemaChangeVersion;
 
   /** The version of the last confined change of each name. */
   private final Long2LongOpenHashMap definitionVersions = new Long2LongOpenHashMap();
@@ -48,10 +47,7 @@ public final class VersionVector {
     mergeScopes(barrier.scopes());
     recentChanges.addBarrier(committedVersion, barrier);
     committedVersion = barrier.committedVersion();
-    if (barrier.findLastSchemaChange() > lastSchemaChangeVersion) {
-      previousSchemaChangeVersion = lastSchemaChangeVersion;
-      lastSchemaChangeVersion = barrier.findLastSchemaChange();
-    }
+    lastSchemaChangeVersion = Math.max(lastSchemaChangeVersion, barrier.findLastSchemaChange());
     if (barrier.schemaVersion() > schemaVersion) {
       definitionVersions.clear();
       schemaVersion = barrier.schemaVersion();
@@ -109,10 +105,7 @@ public final class VersionVector {
     return lastSchemaChangeVersion;
   }
 
-  /** The value of {@link #getSchemaVersion} before its last rise. */
-  public long getPreviousSchemaVersion() {
-    return previousSchemaChangeVersion;
-  }
+
 
   /** The version of the last schema change that was not confined. */
   public long getGlobalSchemaVersion() {

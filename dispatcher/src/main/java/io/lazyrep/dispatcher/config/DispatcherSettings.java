@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.config;
 
 import io.lazyrep.core.config.Setting;
-import io.lazyrep.dispatcher.routing.KeyRouting;
 import java.time.Duration;
 import java.util.List;
 
@@ -72,19 +71,13 @@ public final class DispatcherSettings {
           2_000,
           "How long an idle transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing, and how long such a statement waits before it aborts the transactions that block it.");
 
-  public static final Setting<KeyRouting.Mode> KEY_ROUTING =
-      new Setting<>(
-          "dispatcher.key_routing",
-          KeyRouting.Mode.AUTO,
-          KeyRouting.Mode::parse,
-          "Whether a statement goes to the replica that owns its key, so that the replicas cache different pages: off, on, or auto for while they read from disk.");
 
   public static final Setting<Integer> OLD_SNAPSHOT_VERSIONS =
       Setting.ofInt(
           "dispatcher.old_snapshot_versions",
           20_000,
           0,
-          "The number of commits after which an open transaction reserves its replica for long transactions. 0 reserves none.");
+          "The number of commits after which an open transaction reserves its replica, so that other traffic avoids it. 0 reserves none.");
 
   public static final Setting<Boolean> CONTENTION_CONTROL =
       Setting.ofBoolean(
@@ -104,7 +97,7 @@ public final class DispatcherSettings {
           RESULT_CACHE_MB,
           CONTENTION_CONTROL,
           EVENT_LOOPS,
-          KEY_ROUTING,
+          
           OLD_SNAPSHOT_VERSIONS,
           MAX_CONNECTIONS,
           MAX_UNAUTHENTICATED_CONNECTIONS,

@@ -16,7 +16,6 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.RowLocking;
 import io.lazyrep.dispatcher.statement.ScopeFilter;
-import io.lazyrep.dispatcher.statement.TableCreation;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
@@ -176,13 +175,7 @@ public final class Freshness {
       }
       Analysis analysis = findAnalysis(statement);
       if (analysis == null || analysis.tables() == null) {
-        if (!isBlindInsertionAllowed || !TableCreation.isStandalone(statement)) {
-          return barrierVersion;
-        }
-        // It overlaps the apply of one schema change, so a series of them builds no backlog.
-        hasSkippedChecks = true;
-        required = Math.max(required, versions.getPreviousSchemaVersion());
-        break;
+        return barrierVersion;
       }
       if (versions.getSchemaVersion() > required) {
         required = Math.max(required, getDefinitionVersion(statement));
@@ -278,8 +271,7 @@ public final class Freshness {
 
   /**
    * Whether the failure of a whole transaction may be due to its old snapshot. An insertion does
-   * not wait for checks whose values are unknown, nor a new table for the last schema change,
-   * because certification confirms its success.
+   * not wait for checks whose values are unknown, because certification confirms its success.
    */
   public boolean isFailureDoubtful(String sqlState) {
     return hasSkippedChecks

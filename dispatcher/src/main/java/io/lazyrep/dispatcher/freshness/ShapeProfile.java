@@ -2,7 +2,6 @@ package io.lazyrep.dispatcher.freshness;
 
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.dispatcher.barrier.VersionVector;
-import io.lazyrep.dispatcher.routing.DurationHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,6 @@ public final class ShapeProfile {
   /** The schema version of a profile without an analysis. */
   private static final long NO_VERSION = -1;
 
-  private final DurationHistory transactionDurations = new DurationHistory();
   private final SpeculationBudget wholeTransactionBudget = new SpeculationBudget();
   private final SpeculationBudget interactiveBudget = new SpeculationBudget();
   private Analysis analysis = Analysis.UNKNOWN;
@@ -76,10 +74,7 @@ public final class ShapeProfile {
         usualLatencyNanos == 0 ? latencyNanos : (latencyNanos - usualLatencyNanos) / 8;
   }
 
-  /** The durations of the transactions that start with this shape. */
-  public DurationHistory getTransactionDurations() {
-    return transactionDurations;
-  }
+
 
   public HomeProfile getHomeProfile() {
     if (homeProfile == null) {

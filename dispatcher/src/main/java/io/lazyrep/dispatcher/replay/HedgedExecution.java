@@ -12,7 +12,6 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
-import io.lazyrep.dispatcher.routing.ReplicaPool;
 import io.lazyrep.dispatcher.routing.ResendPolicy;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
@@ -54,8 +53,6 @@ public final class HedgedExecution implements Attempt.Listener {
   private final long minimumVersion;
   private final Attempt.Listener listener;
   private final @Nullable ShapeProfile profile;
-  private final @Nullable ShapeProfile firstProfile;
-  private final boolean isLong;
   private long requiredVersion = Long.MAX_VALUE;
   private @Nullable Attempt newer;
   private @Nullable Attempt older;
@@ -86,9 +83,7 @@ public final class HedgedExecution implements Attempt.Listener {
         batch.getStatements().size() == 1
             ? freshness.findProfile(batch.getStatements().get(0))
             : null;
-    ParsedStatement first = profile == null ? batch.findFirstAnalyzed() : null;
-    firstProfile = first == null ? profile : freshness.findProfile(first);
-    isLong = cluster.replicas().isLong(predictDurationNanos());
+    
   }
 
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
@@ -136,9 +131,7 @@ public final class HedgedExecution implements Attempt.Listener {
       return;
     }
     endLongHedge(current, nowNanos);
-    if (isLong && replica.canStartLong(nowNanos)) {
-      return;
-    }
+    
     boolean isBehind =
         current.isHeldBack()
             && replica.getLastMessageNanos() - current.getSentNanos() > REPORT_MARGIN_NANOS;
@@ -268,18 +261,9 @@ public final class HedgedExecution implements Attempt.Listener {
         && !attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0);
   }
 
-  private long predictDurationNanos() {
-    return Math.max(
-        session.getTransactionDurations().getExpectedNanos(),
-        firstProfile == null ? 0 : firstProfile.getTransactionDurations().getExpectedNanos());
-  }
 
-  private void recordDuration(long durationNanos) {
-    session.getTransactionDurations().addSample(durationNanos);
-    if (firstProfile != null) {
-      firstProfile.getTransactionDurations().addSample(durationNanos);
-    }
-  }
+
+
 
   /** Keeps one of two attempts that are both slow, because then the statement is the cause. */
   private void endLongHedge(Attempt current, long nowNanos) {
@@ -334,34 +318,14 @@ public final class HedgedExecution implements Attempt.Listener {
     if (fixed == null) {
       String forcedId = session.getSetting(TrackedSetting.REPLICA);
       if (forcedId.isEmpty()) {
-        ReplicaPool replicas = cluster.replicas();
-        ReplicaConnection reserved =
-            isLong ? replicas.chooseForLong(requiredVersion, excluded) : null;
-        return reserved != null
-            ? reserved
-            : replicas.choose(
-                requiredVersion,
-                excluded,
-                isShort(),
-                !finish,
-                excluded == null ? findOwner() : null);
+        return cluster.replicas().choose(requiredVersion, excluded, isShort(), !finish);
       }
       fixed = cluster.replicas().find(forcedId);
     }
     return fixed != null && fixed != excluded && fixed.isServing() ? fixed : null;
   }
 
-  /** Returns the replica that should cache the rows of the statement, if there is one. */
-  private @Nullable ReplicaConnection findOwner() {
-    ParsedStatement statement = cluster.replicas().routesByKey() ? batch.findOnlyExecution() : null;
-    Analysis analysis = statement == null ? null : freshness.findAnalysis(statement);
-    if (statement == null || analysis == null) {
-      return null;
-    }
-    OptionalLong key =
-        statement.scopeFilter().findRoutingKey(analysis.scopeKeys(), batch.getArguments());
-    return key.isPresent() ? cluster.replicas().findOwner(key.getAsLong()) : null;
-  }
+
 
   /** Whether the network accounts for much of the statement's usual latency. */
   private boolean isShort() {
@@ -407,10 +371,7 @@ public final class HedgedExecution implements Attempt.Listener {
       return;
     }
     isDecided = true;
-    if (batch.needsSnapshot()) {
-      long startNanos = winner.getSentNanos();
-      winner.setEndListener(endNanos -> recordDuration(Math.max(0, endNanos - startNanos)));
-    }
+    
     if (older != null) {
       if (winner == newer) {
         older.getReplica().addPenalty(cluster.getNanoTime() - older.getSentNanos());

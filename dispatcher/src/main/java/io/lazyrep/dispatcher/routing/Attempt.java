@@ -44,7 +44,6 @@ public final class Attempt {
   private @Nullable OfferedResponse offer;
   private @Nullable Completion preview;
   private long previewNanos;
-  private @Nullable LongConsumer endListener;
   private long sentNanos;
   private long startVersion;
   private long requiredVersion;
@@ -305,13 +304,7 @@ public final class Attempt {
     return taken == null ? () -> {} : taken;
   }
 
-  /** Reports the approximate time of its end, inside this call if it has already ended. */
-  public void setEndListener(LongConsumer newEndListener) {
-    endListener = newEndListener;
-    if (hasEnded) {
-      newEndListener.accept(replica.getLastMessageNanos());
-    }
-  }
+
 
   void deliverOffer(OfferedResponse offered) {
     offer = offered;
@@ -402,9 +395,7 @@ public final class Attempt {
     if (!hasEnded) {
       hasEnded = true;
       replica.removeAttempt(id);
-      if (endListener != null) {
-        endListener.accept(replica.getLastMessageNanos());
-      }
+      
     }
   }
 }

@@ -45,10 +45,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
-  private static final long MAX_LONG_WAIT_NANOS = 1_000_000_000;
 
-  /** Keeps a loop whose transactions all became slow from sending them to one replica. */
-  private static final int MAX_LONG_IN_FLIGHT_COUNT = 32;
 
   private final String id;
   private final long historyId;
@@ -65,7 +62,6 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean isFull;
   private boolean isUnused;
   private boolean isReserved;
-  private boolean isDiskBound;
   private boolean hasOpenImage;
   private boolean hasLeaderContact;
   private long oldestSnapshotVersion = Long.MAX_VALUE;
@@ -156,7 +152,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return isUnused;
   }
 
-  /** Whether it is kept for long transactions. See {@link LongTransactionRouting}. */
+  /** Whether routing avoids it for an old snapshot. See {@link ReplicaReservations}. */
   boolean isReserved() {
     return isReserved;
   }
@@ -177,18 +173,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return hasLeaderContact;
   }
 
-  boolean isDiskBound() {
-    return isDiskBound;
-  }
 
-  /** Whether a long transaction would start after a wait that is small beside its duration. */
-  public boolean canStartLong(long nowNanos) {
-    return isServing
-        && hasLeaderContact
-        && !isFull
-        && inFlightCount <= MAX_LONG_IN_FLIGHT_COUNT
-        && getOverdueNanos(nowNanos) + lagNanos <= MAX_LONG_WAIT_NANOS;
-  }
+
+
 
   /** How long the next message has been overdue, or 0. */
   public long getOverdueNanos(long nowNanos) {
@@ -388,7 +375,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       lastApplyNanos = lastMessageNanos;
     }
     isFull = heartbeat.isFull();
-    isDiskBound = heartbeat.isDiskBound();
+    
     hasOpenImage = heartbeat.hasOpenImage();
     hasLeaderContact = heartbeat.hasLeaderContact();
     oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();

@@ -31,7 +31,7 @@ public final class ReplicaPool {
   public static final Duration LINK_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration POLICY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RESERVATION_INTERVAL = Duration.ofMillis(100);
   private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
   private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
@@ -44,16 +44,13 @@ public final class ReplicaPool {
   /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
   private static final long SHARED_PACKET_NANOS = 3_000_000;
 
-  /** The expected wait that the cached pages of a key's owner are worth. */
-  private static final long OWNER_NANOS = 5_000_000;
 
-  /** A reserved replica gets short transactions only if the others would make them wait longer. */
+  /** A reserved replica gets transactions only if the others would make them wait longer. */
   private static final long RESERVED_BIAS_NANOS = 50_000_000;
 
   private final Reactor reactor;
-  private final LongTransactionRouting longTransactions;
-  private final KeyRouting keyRouting;
-  private final Cancellable policyTimer;
+  private final ReplicaReservations reservations;
+  private final Cancellable reservationTimer;
   private final long historyId;
   private final Cancellable maintenanceTimer;
   private final CommitHistory history;
@@ -69,21 +66,21 @@ public final class ReplicaPool {
 
   /** Uses only replicas whose versions belong to the history {@code historyId}. */
   public ReplicaPool(Reactor reactor, long historyId, CommitHistory history, ClusterConfig config) {
-    longTransactions =
-        new LongTransactionRouting(
+    reservations =
+        new ReplicaReservations(
             config.get(DispatcherSettings.OLD_SNAPSHOT_VERSIONS), reactor.getNanoTime());
-    keyRouting = new KeyRouting(config.get(DispatcherSettings.KEY_ROUTING));
+    
     this.reactor = reactor;
     this.historyId = historyId;
     this.history = history;
     maintenanceTimer = reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
-    policyTimer = reactor.scheduleRepeating(POLICY_INTERVAL, this::updatePolicies);
+    reservationTimer = reactor.scheduleRepeating(RESERVATION_INTERVAL, this::updateReservations);
   }
 
   /** Closes all links. No session may use the pool any more. */
   public void close() {
     maintenanceTimer.cancel();
-    policyTimer.cancel();
+    reservationTimer.cancel();
     connections.values().forEach(Cancellable::cancel);
     connections.keySet().forEach(ReplicaConnection::disconnect);
   }
@@ -106,7 +103,7 @@ public final class ReplicaPool {
                   return member == null ? connect(id) : member;
                 })
             .toArray(ReplicaConnection[]::new);
-    updatePolicies();
+    updateReservations();
   }
 
   /** May be called from any thread. */
@@ -134,21 +131,19 @@ public final class ReplicaPool {
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return choose(requiredVersion, excluded, false, false, null);
+    return choose(requiredVersion, excluded, false, false);
   }
 
   /**
    * Between hosts, a statement that {@code isShort} costs less than its packets and wake-ups, so it
-   * prefers a replica to which a request is about to be flushed. The {@code owner} of its key takes
-   * precedence over that and over packing. A transaction that {@code isInteractive} shares no
+   * prefers a replica to which a request is about to be flushed.  A transaction that {@code isInteractive} shares no
    * engine round trip with others, so it is spread over the warm replicas of a host.
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion,
       @Nullable ReplicaConnection excluded,
       boolean isShort,
-      boolean isInteractive,
-      @Nullable ReplicaConnection owner) {
+      boolean isInteractive) {
     long nowNanos = reactor.getNanoTime();
     ReplicaConnection best = null;
     long bestWaitNanos = Long.MAX_VALUE;
@@ -162,14 +157,14 @@ public final class ReplicaPool {
             isInteractive && routingBiasNanos[rank] < WARM_BIAS_NANOS ? 0 : routingBiasNanos[rank];
         long waitNanos =
             member.estimateWaitNanos(requiredVersion, nowNanos)
-                + (member == owner ? -OWNER_NANOS : biasNanos)
+                + biasNanos
                 + (member.isReserved() ? RESERVED_BIAS_NANOS : 0);
         if (member.isFallingBehind(requiredVersion)) {
           // Its measured lag rises only with the next heartbeats, so it loses its preference now.
           waitNanos += PACKING_NANOS;
         }
         if (isShort
-            && owner == null
+            
             && hasOneReplicaPerHost
             && member.hasUnflushedRequest(nowNanos)) {
           waitNanos -= SHARED_PACKET_NANOS;
@@ -183,44 +178,29 @@ public final class ReplicaPool {
     return best;
   }
 
-  /** Whether a transaction of {@code durationNanos} belongs on a reserved replica. */
+  /** Whether a snapshot that is held for {@code durationNanos} would reserve its replica. */
   public boolean isLong(long durationNanos) {
-    return longTransactions.isLong(durationNanos);
+    return reservations.isLong(durationNanos);
   }
 
-  /** Returns null if a long transaction must be routed like any other. */
-  public @Nullable ReplicaConnection chooseForLong(
-      long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return longTransactions.chooseReplica(requiredVersion, excluded, reactor.getNanoTime());
-  }
 
-  public boolean routesByKey() {
-    return keyRouting.isActive();
-  }
 
-  /** Returns the replica that caches the pages of the routing key {@code key}, unless it is hot. */
-  public @Nullable ReplicaConnection findOwner(long key) {
-    return keyRouting.recordRequest(key)
-        ? null
-        : chooseByHash(key, reactor.getNanoTime(), Long.MAX_VALUE);
-  }
+
+
+
 
   /**
    * Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. The
-   * first replicas of each host are preferred, as in {@link #choose}, because the others are cold.
+   * first replicas of each host are preferred, as in {@link #choose}, because the others are cold. Reserved replicas rank last too.
    */
   public @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
-    return chooseByHash(key, nowNanos, WARM_BIAS_NANOS);
-  }
-
-  /** Reserved replicas, and those with a bias of {@code maxBiasNanos} or more, rank last. */
-  private @Nullable ReplicaConnection chooseByHash(long key, long nowNanos, long maxBiasNanos) {
+    
     ReplicaConnection best = null;
     long bestScore = Long.MIN_VALUE;
     for (int index = 0; index < members.length; index++) {
       long hash = Hashing.combine(key, members[index].getId().hashCode());
       long score =
-          (routingBiasNanos[index] == 0 || routingBiasNanos[index] < maxBiasNanos)
+          routingBiasNanos[index] < WARM_BIAS_NANOS
                   && !members[index].isReserved()
               ? hash & Long.MAX_VALUE
               : hash | Long.MIN_VALUE;
@@ -288,9 +268,9 @@ public final class ReplicaPool {
     return connection;
   }
 
-  private void updatePolicies() {
-    longTransactions.update(members, reactor.getNanoTime());
-    keyRouting.update(members);
+  private void updateReservations() {
+    reservations.update(members, reactor.getNanoTime());
+    
   }
 
   private void maintainLinks() {

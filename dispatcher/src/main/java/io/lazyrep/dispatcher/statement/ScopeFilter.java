@@ -31,8 +31,6 @@ public final class ScopeFilter {
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern PARAMETER = Pattern.compile("\\$[1-9][0-9]{0,3}");
 
-  /** About as many consecutive integer keys share an index page. */
-  private static final int ROUTING_RANGE_BITS = 8;
 
   /** What a column is compared with. */
   private sealed interface Operand {}
@@ -163,38 +161,9 @@ public final class ScopeFilter {
     return null;
   }
 
-  /**
-   * Returns a hash that is equal for statements whose rows probably share pages: that of the first
-   * column of a key. It ignores the table, so a parent and its children can have the same hash.
-   */
-  public OptionalLong findRoutingKey(List<ScopeKey> keys, byte @Nullable [] arguments) {
-    // Every prefix of a key is also a key, and the longest keys are first.
-    for (ScopeKey key : keys) {
-      ScopeKey.Column column = key.columns().get(0);
-      Operand operand = operands.get(column.name());
-      if (operand != null) {
-        BoundValues values = arguments == null ? BoundValues.NONE : BoundValues.parse(arguments);
-        OptionalLong hash = hashOperand(0, column.type(), operand, values);
-        return hash.isPresent() && key.columns().size() == 1 && column.type() == ScopeType.INTEGER
-            ? OptionalLong.of(
-                Hashing.combine(0, readInteger(operand, values) >> ROUTING_RANGE_BITS))
-            : hash;
-      }
-    }
-    return OptionalLong.empty();
-  }
 
-  /** {@link #hashOperand} must have accepted {@code operand} as an integer. */
-  private static long readInteger(Operand operand, BoundValues values) {
-    if (operand instanceof Literal literal) {
-      return new BigInteger(literal.text()).longValue();
-    }
-    int index = ((Parameter) operand).index();
-    return values.binaryFlags()[index]
-        ? new BigInteger(values.bytes(), values.offsets()[index], values.lengths()[index])
-            .longValue()
-        : new BigInteger(values.getText(index)).longValue();
-  }
+
+
 
   private static OptionalLong hashOperand(
       long seed, ScopeType type, @Nullable Operand operand, BoundValues values) {

@@ -16,7 +16,6 @@ import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.ReportedParameters;
 import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.routing.Attempt;
-import io.lazyrep.dispatcher.routing.DurationHistory;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.CommandParser;
 import io.lazyrep.dispatcher.statement.Identifiers;
@@ -46,7 +45,6 @@ public final class SessionContext {
   private final SessionGuard guard;
   private final UnreportedCommits commits;
   private final ReportedParameters parameters = new ReportedParameters();
-  private final DurationHistory transactionDurations = new DurationHistory();
   private final Map<TrackedSetting, String> startupSettings;
   private SessionState state;
   private SessionState stateWithoutVariables;
@@ -110,9 +108,7 @@ public final class SessionContext {
     return parameters;
   }
 
-  public DurationHistory getTransactionDurations() {
-    return transactionDurations;
-  }
+
 
   public LocalState getLocalState() {
     return localState;

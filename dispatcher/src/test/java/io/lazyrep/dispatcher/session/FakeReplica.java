@@ -42,7 +42,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
 
   boolean isFull;
   long idleDelayNanos;
-  boolean isDiskBound;
+  
   boolean hasOpenImage;
   String verifier = SimulatedCluster.VERIFIER;
 
@@ -166,7 +166,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   .filter(version -> version >= 0)
                   .min()
                   .orElse(Long.MAX_VALUE),
-              isDiskBound,
+              false,
               hasOpenImage,
               true,
               false));

@@ -66,35 +66,11 @@ class OldSnapshotTest {
     assertThat(findUsedReplicas()).hasSize(3);
   }
 
-  @Test
-  void sendsAStatementThatBeganALongTransactionToTheReservedReplica() {
-    runLongTransaction(cluster.connect(), "SELECT report");
-    beginOn("replica-2");
-    commitForMillis(1000);
-    for (int count = 0; count < 6; count++) {
-      TestClient client = cluster.connect();
-      client.query("BEGIN; SELECT report");
-      assertThat(cluster.getLastReplica(client)).isSameAs(getReplica(1));
-    }
-  }
 
-  @Test
-  void sendsASessionWithLongTransactionsToOneReplica() {
-    TestClient client = cluster.connect();
-    runLongTransaction(client, "SELECT report");
-    for (int index = 0; index < 4; index++) {
-      assertThat(runLongTransaction(client, "SELECT report_" + index)).isSameAs(getReplica(2));
-    }
-  }
 
-  @Test
-  void spreadsLongTransactionsWhileNothingCommits() {
-    runLongTransaction(cluster.connect(), "SELECT seats");
-    cluster.runForMillis(2500);
-    List<TestClient> clients = Stream.generate(cluster::connect).limit(6).toList();
-    clients.forEach(client -> client.query("BEGIN; SELECT seats"));
-    assertThat(clients.stream().map(cluster::getLastReplica).distinct()).hasSize(3);
-  }
+
+
+
 
   @Test
   void keepsOneAttemptOfAUsuallyShortStatementThatRunsLong() {
@@ -124,13 +100,7 @@ class OldSnapshotTest {
     return client;
   }
 
-  private FakeReplica runLongTransaction(TestClient client, String statement) {
-    client.query("BEGIN; " + statement);
-    commitForMillis(2500);
-    client.query("COMMIT");
-    commitForMillis(200);
-    return cluster.getLastReplica(client);
-  }
+
 
   /** Commits {@link #OLD_AGE_VERSIONS} in each 500 ms. */
   private void commitForMillis(int millis) {

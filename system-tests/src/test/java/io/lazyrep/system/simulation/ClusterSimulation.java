@@ -84,7 +84,7 @@ final class ClusterSimulation {
             replicas,
             seed % 2 == 0
                 ? Map.of()
-                : Map.of("dispatcher.key_routing", "on", "dispatcher.old_snapshot_versions", "3"));
+                : Map.of( "dispatcher.old_snapshot_versions", "3"));
     nodeIds =
         Stream.of(certifiers.nodeIds, REPLICA_IDS, DISPATCHER_IDS).flatMap(List::stream).toList();
     REPLICA_IDS.forEach(this::startNode);

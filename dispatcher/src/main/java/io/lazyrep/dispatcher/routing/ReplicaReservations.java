@@ -8,15 +8,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confines old snapshots to a few replicas. An old snapshot stops the pruning of row versions,
- * which slows both apply and reads, so its replica is <em>reserved</em>: it gets the transactions
- * that are expected to be long, and others only if the remaining replicas are saturated. In a large
+ * Keeps traffic away from old snapshots. An old snapshot stops the pruning of row versions,
+ * which slows both apply and reads, so its replica is <em>reserved</em>: it gets transactions only if the remaining replicas are saturated. In a large
  * cluster, so is a replica that a backup or a rebuild reads.
  *
  * <p>Ages are counted in versions, because a snapshot does no harm while nothing is updated. See
  * journal/old-snapshots.md.
  */
-final class LongTransactionRouting {
+final class ReplicaReservations {
   /** A shorter transaction is never long, so that a busy cluster does not classify all as such. */
   private static final long MIN_LONG_NANOS = 1_000_000_000;
 
@@ -26,19 +25,16 @@ final class LongTransactionRouting {
   /** A copy can take hours, for which a smaller cluster would lose too much capacity. */
   private static final int MIN_REPLICAS_TO_SPARE_SOURCE = 8;
 
-  /** The expected wait that it is worth not to reserve a further replica. */
-  private static final long UNRESERVED_BIAS_NANOS = 3_000_000;
 
   private static final long RATE_INTERVAL_NANOS = 1_000_000_000;
 
   private final long oldAgeVersions;
-  private List<ReplicaConnection> targets = List.of();
   private long rateSampleNanos;
   private long rateSampleVersion;
   private double versionsPerNano;
 
   /** An {@code oldAgeVersions} of 0 disables the policy. */
-  LongTransactionRouting(long oldAgeVersions, long nowNanos) {
+  ReplicaReservations(long oldAgeVersions, long nowNanos) {
     this.oldAgeVersions = oldAgeVersions;
     rateSampleNanos = nowNanos;
   }
@@ -64,10 +60,7 @@ final class LongTransactionRouting {
     for (ReplicaConnection member : members) {
       member.setReserved(reserved.contains(member));
     }
-    // Packing uses the last replicas of a host least.
-    Collections.reverse(serving);
-    serving.sort(Comparator.comparing(member -> !member.isReserved()));
-    targets = List.copyOf(serving.subList(0, limit));
+    
     updateCommitRate(serving, nowNanos);
   }
 
@@ -78,22 +71,7 @@ final class LongTransactionRouting {
         && durationNanos * versionsPerNano >= oldAgeVersions;
   }
 
-  /** Returns null if none of the replicas for long transactions can take one. */
-  @Nullable ReplicaConnection chooseReplica(
-      long requiredVersion, @Nullable ReplicaConnection excluded, long nowNanos) {
-    ReplicaConnection best = null;
-    long bestWaitNanos = Long.MAX_VALUE;
-    for (ReplicaConnection target : targets) {
-      long waitNanos =
-          target.estimateWaitNanos(requiredVersion, nowNanos)
-              + (target.isReserved() ? 0 : UNRESERVED_BIAS_NANOS);
-      if (target != excluded && target.canStartLong(nowNanos) && waitNanos < bestWaitNanos) {
-        best = target;
-        bestWaitNanos = waitNanos;
-      }
-    }
-    return best;
-  }
+
 
   /** A reservation outlasts its snapshot until the replica has applied its backlog. */
   private boolean needsReservation(ReplicaConnection member, long nowNanos) {
