@@ -8,8 +8,8 @@ import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.dispatcher.barrier.BarrierFeed;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
-import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.ResultCache;
+import io.lazyrep.dispatcher.group.StatementGrouper;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.session.ActivityService;
 import io.lazyrep.dispatcher.session.SessionRegistry;
@@ -41,7 +41,7 @@ final class DispatcherLoop {
     private final @Nullable SharedBarrierFeeds barrierFeeds;
     private @Nullable ResultCache results;
     private long resultsHistoryId;
-    private final Map<Long, AtomicReference<@Nullable ContentionControl>> groupOwnersByHistory =
+    private final Map<Long, AtomicReference<@Nullable StatementGrouper>> groupOwnersByHistory =
         new ConcurrentHashMap<>();
 
     SharedState(
@@ -130,7 +130,7 @@ final class DispatcherLoop {
             new SecureRandom().nextLong());
     SqlServer server = new SqlServer(initialConfig, cluster, shared.registry, shared.statusSource);
     server
-        .getContention()
+        .getGroups()
         .shareGroups(
             shared.groupOwnersByHistory.computeIfAbsent(historyId, id -> new AtomicReference<>()));
     ActivityService activity = new ActivityService(reactor, server, shared.node);

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -55,6 +56,11 @@ class ModuleDependenciesTest {
               : layer.mayOnlyAccessLayers(module.getValue().toArray(String[]::new));
     }
     architecture.ensureAllClassesAreContainedInArchitecture().check(PRODUCT);
+  }
+
+  @Test
+  void dispatcherPackagesAreFreeOfCycles() {
+    slices().matching("io.lazyrep.dispatcher.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

@@ -105,8 +105,6 @@ public final class VersionVector {
     return lastSchemaChangeVersion;
   }
 
-
-
   /** The version of the last schema change that was not confined. */
   public long getGlobalSchemaVersion() {
     return schemaVersion;

@@ -71,7 +71,6 @@ public final class DispatcherSettings {
           2_000,
           "How long an idle transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing, and how long such a statement waits before it aborts the transactions that block it.");
 
-
   public static final Setting<Integer> OLD_SNAPSHOT_VERSIONS =
       Setting.ofInt(
           "dispatcher.old_snapshot_versions",
@@ -97,7 +96,6 @@ public final class DispatcherSettings {
           RESULT_CACHE_MB,
           CONTENTION_CONTROL,
           EVENT_LOOPS,
-          
           OLD_SNAPSHOT_VERSIONS,
           MAX_CONNECTIONS,
           MAX_UNAUTHENTICATED_CONNECTIONS,

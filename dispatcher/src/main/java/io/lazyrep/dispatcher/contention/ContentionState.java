@@ -2,9 +2,9 @@ package io.lazyrep.dispatcher.contention;
 
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.dispatcher.group.StatementGroup;
 import io.lazyrep.dispatcher.model.Batch;
-import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.dispatcher.model.ResultEffects;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ public final class ContentionState {
   @Nullable Batch firstBatch;
 
   /** Present if its shape has lost a conflict. */
-  public @Nullable Contention history;
+  @Nullable Contention history;
 
   boolean isContended;
 
@@ -27,15 +27,45 @@ public final class ContentionState {
   @Nullable Permit permit;
 
   /** Present while it waits for a group or runs in one. */
-  public @Nullable GroupMembership queue;
+  @Nullable GroupMembership queue;
 
   /** The schema version at which its statement was found fit for a group. */
-  public long analyzedSchemaVersion;
+  long analyzedSchemaVersion;
 
-  public TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
+  TransactionStart.Mode mode = TransactionStart.Mode.NORMAL;
 
   public TransactionStart.Mode getMode() {
     return mode;
+  }
+
+  /** Makes it the transaction of a group. */
+  public void markGroup() {
+    mode = TransactionStart.Mode.GROUP;
+  }
+
+  /** Whether the history of its shape lets it join a group. */
+  public boolean mayJoinGroup(long nowNanos) {
+    return isContended()
+        && history != null
+        && history.isContended(nowNanos)
+        && history.isGroupable(nowNanos);
+  }
+
+  /** See {@link Contention#suspendGrouping}. {@link #mayJoinGroup} must have held. */
+  public void suspendGrouping(long nowNanos) {
+    Objects.requireNonNull(history).suspendGrouping(nowNanos);
+  }
+
+  public void enterQueue(GroupMembership membership) {
+    queue = membership;
+  }
+
+  public long getAnalyzedSchemaVersion() {
+    return analyzedSchemaVersion;
+  }
+
+  public void setAnalyzedSchemaVersion(long version) {
+    analyzedSchemaVersion = version;
   }
 
   /** Whether it holds a permit or waits for one. */
@@ -77,22 +107,23 @@ public final class ContentionState {
   public boolean isUngroupable(Completion result, long replicaSchemaVersion) {
     return mode == TransactionStart.Mode.GROUP
         && (replicaSchemaVersion > analyzedSchemaVersion
-            || StatementGroup.hasSessionEffects(result));
+            || ResultEffects.hasSessionEffects(result));
   }
 
-  /** Passes a CancelRequest to the group queue of {@code owner}. Returns false if it has none. */
-  public boolean cancelInQueue(Transaction owner) {
+  /** Passes a CancelRequest to its group queue. Returns false if it has none. */
+  public boolean cancelInQueue() {
     if (queue == null) {
       return false;
     }
-    queue.cancel(owner);
+    queue.cancel();
     return true;
   }
 
-  /** Removes {@code owner}, whose client has gone, from its group queue if it has one. */
-  public void abandonQueue(Transaction owner) {
+  /** Removes the transaction, whose client has gone, from its group queue if it has one. */
+  public void abandonQueue() {
     if (queue != null) {
-      queue.remove(owner);
+      queue.remove();
+      queue = null;
     }
   }
 

@@ -1,14 +1,12 @@
 package io.lazyrep.dispatcher.contention;
 
-import io.lazyrep.dispatcher.transaction.Transaction;
-
 /**
- * The queue in which a statement waits for its group, as the statement's own event loop sees it.
+ * The entry of one statement in the queue of its group, as the statement's own event loop sees it.
  */
 public interface GroupMembership {
-  /** Handles a CancelRequest of a member. One whose group has been submitted still commits. */
-  void cancel(Transaction member);
+  /** Handles a CancelRequest of the member. One whose group has been submitted still commits. */
+  void cancel();
 
-  /** Drops a member whose client has gone. One that is already running may commit. */
-  void remove(Transaction member);
+  /** Drops the member, whose client has gone. One that is already running may commit. */
+  void remove();
 }

@@ -3,9 +3,10 @@ package io.lazyrep.dispatcher.contention;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.dispatcher.model.LoopContext;
 import io.lazyrep.dispatcher.model.Watchdog;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
-import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.routing.ReplicaPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Permit implements Watchdog.Watched, Cancellable {
   private static final long MAX_WAIT_NANOS = 2_000_000_000L;
 
-  private final ClusterAccess cluster;
+  private final LoopContext loop;
+  private final ReplicaPool replicas;
   private final long key;
 
   private final long deadlineNanos;
@@ -26,18 +28,20 @@ public final class Permit implements Watchdog.Watched, Cancellable {
   private long requestId;
   private long version;
 
-  private Permit(ClusterAccess cluster, long key, Runnable callback) {
-    this.cluster = cluster;
+  private Permit(LoopContext loop, ReplicaPool replicas, long key, Runnable callback) {
+    this.loop = loop;
+    this.replicas = replicas;
     this.key = key;
     this.callback = callback;
-    deadlineNanos = cluster.getNanoTime() + MAX_WAIT_NANOS;
+    deadlineNanos = loop.getNanoTime() + MAX_WAIT_NANOS;
   }
 
   /** Runs {@code callback} after this call, once no other permit of {@code key} is held. */
-  public static Permit acquire(ClusterAccess cluster, long key, Runnable callback) {
-    Permit permit = new Permit(cluster, key, callback);
-    permit.sendRequest(cluster.getNanoTime());
-    cluster.watchdog().add(permit);
+  public static Permit acquire(
+      LoopContext loop, ReplicaPool replicas, long key, Runnable callback) {
+    Permit permit = new Permit(loop, replicas, key, callback);
+    permit.sendRequest(loop.getNanoTime());
+    loop.watchdog().add(permit);
     return permit;
   }
 
@@ -83,11 +87,11 @@ public final class Permit implements Watchdog.Watched, Cancellable {
   /** Drops the callback, but keeps the permit until {@link #cancel}. */
   public void stopWaiting() {
     callback = null;
-    cluster.watchdog().remove(this);
+    loop.watchdog().remove(this);
   }
 
   private void sendRequest(long nowNanos) {
-    replica = cluster.replicas().chooseByHash(key, nowNanos);
+    replica = replicas.chooseByHash(key, nowNanos);
     if (replica != null) {
       request =
           replica.lookUp(

@@ -39,7 +39,7 @@ public final class DetachedRun implements Attempt.Listener, Watchdog.Watched, Ca
 
   /** The output of {@code operation} is dropped, and no writeset is certified. */
   public void start(SessionContext session, long requiredVersion, Operation operation) {
-    cluster.watchdog().add(this);
+    cluster.loop().watchdog().add(this);
     TransactionStart start =
         new TransactionStart(
             cluster.ids().createSessionId(0),
@@ -79,7 +79,7 @@ public final class DetachedRun implements Attempt.Listener, Watchdog.Watched, Ca
   @Override
   public void cancel() {
     hasEnded = true;
-    cluster.watchdog().remove(this);
+    cluster.loop().watchdog().remove(this);
     attempt.abort();
   }
 

@@ -11,6 +11,7 @@ import io.lazyrep.dispatcher.model.LockMode;
 import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.model.TransactionHistory;
 import io.lazyrep.dispatcher.model.WaitLimit;
+import io.lazyrep.dispatcher.replay.Repeatability;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.LockLimits;
@@ -34,13 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class LockCallHandler implements Cancellable {
   /** The execution whose statement made the call. */
   interface Caller {
-    boolean canRetry();
-
-    /** Whether {@link #restart} can give the batch a newer snapshot. */
-    boolean canRenewSnapshot();
-
-    /** A session-level call cannot be undone. */
-    void forbidRetry();
 
     /** Aborts the attempt until {@link #restart} or {@link #fail}. */
     void suspend();
@@ -55,6 +49,7 @@ final class LockCallHandler implements Cancellable {
   private final SessionLocks locks;
   private final Transaction transaction;
   private final Batch batch;
+  private final Repeatability repeatability;
   private final Caller caller;
   private final Set<LockMode> reservedSessionLocks = new HashSet<>();
 
@@ -72,11 +67,13 @@ final class LockCallHandler implements Cancellable {
       SessionContext session,
       Transaction transaction,
       Batch batch,
+      Repeatability repeatability,
       Caller caller) {
     this.cluster = cluster;
     this.session = session;
     this.transaction = transaction;
     this.batch = batch;
+    this.repeatability = repeatability;
     this.caller = caller;
     locks = session.getLocks();
   }
@@ -92,13 +89,13 @@ final class LockCallHandler implements Cancellable {
     }
     if (call instanceof LockCall.Claim claim) {
       if (claim.isIrreversible()) {
-        caller.forbidRetry();
+        repeatability.recordIrreversibleCall();
         transaction.history.discard();
       }
       attempt.answerLockCall(true);
       return;
     }
-    caller.forbidRetry();
+    repeatability.recordIrreversibleCall();
     if (call instanceof LockCall.Release release) {
       pending =
           locks.releaseOnce(
@@ -171,7 +168,7 @@ final class LockCallHandler implements Cancellable {
     // The backend reads statement_timeout once, when the statement starts. If a function of an
     // earlier statement can have changed it, only the backend knows when its timer expires.
     boolean isLimitKnown =
-        (caller.canRetry() && batch.onlySetsBeforeLastExecution())
+        (repeatability.canRetry() && batch.onlySetsBeforeLastExecution())
             || LockLimits.parseNanos(tracked.statement())
                 == LockLimits.parseNanos(call.timeouts().statement());
     WaitLimit limit =
@@ -182,7 +179,7 @@ final class LockCallHandler implements Cancellable {
                 isLimitKnown
                     ? LockLimits.findStatementLimit(session, attempt.getSentNanos())
                     : null));
-    if (!caller.canRetry() || !isLimitKnown) {
+    if (!repeatability.canRetry() || !isLimitKnown) {
       pending =
           acquire(
               attempt,
@@ -208,7 +205,7 @@ final class LockCallHandler implements Cancellable {
               if (!call.transactionLevel()) {
                 reservedSessionLocks.add(lock);
               }
-              transaction.lockHolderVersion = Math.max(transaction.lockHolderVersion, version);
+              transaction.raiseLockHolderVersion(version);
               caller.restart();
             },
             error -> {
@@ -226,7 +223,7 @@ final class LockCallHandler implements Cancellable {
   private void reportLockTimeout(Attempt attempt, LockCall.Acquire call) {
     expiredLock = null;
     locks.stopFenceTimer();
-    caller.forbidRetry();
+    repeatability.recordIrreversibleCall();
     answerCall(attempt, call, false);
   }
 
@@ -255,18 +252,18 @@ final class LockCallHandler implements Cancellable {
   /** A batch that only calls lock functions leaves a newer snapshot to the next query. */
   private void onGranted(
       Attempt attempt, LockCall.Acquire call, long holderVersion, boolean wasHeld) {
-    transaction.lockHolderVersion = Math.max(transaction.lockHolderVersion, holderVersion);
+    transaction.raiseLockHolderVersion(holderVersion);
     long snapshotVersion = Math.max(attempt.getStartVersion(), transaction.getSnapshotVersion());
     if (holderVersion <= snapshotVersion || onlyCallsLocks() || attempt.isReadCommitted()) {
       if (!call.transactionLevel()) {
-        caller.forbidRetry();
+        repeatability.recordIrreversibleCall();
       }
       if (attempt.isReadCommitted() && !wasHeld && mayHaveQueries()) {
         grantAfterBarrier(attempt);
       } else {
         attempt.grantLock(attempt.isReadCommitted() ? holderVersion : 0);
       }
-    } else if (undoSessionLocks() && caller.canRenewSnapshot()) {
+    } else if (undoSessionLocks() && repeatability.canRenewSnapshot()) {
       caller.suspend();
       caller.restart();
     } else {
@@ -319,7 +316,7 @@ final class LockCallHandler implements Cancellable {
   }
 
   private void cancelStatement(Attempt attempt, SqlError error) {
-    caller.forbidRetry();
+    repeatability.recordIrreversibleCall();
     attempt.cancelWith(error);
   }
 }

@@ -9,14 +9,13 @@ import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
-import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.RetryFences;
-import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.LockMode;
 import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.model.WaitLimit;
+import io.lazyrep.dispatcher.replay.BatchWaits;
 import io.lazyrep.dispatcher.replay.TransactionReplay;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * What a batch waits for before it is sent: admission, its fences and, if it can get a new
  * snapshot, the barrier. One wait is pending at a time.
  */
-public final class Preconditions {
+final class Preconditions implements BatchWaits {
   private static final int APPLY_TIME_FACTOR = 4;
   private static final Duration ANALYSIS_POLL_INTERVAL = Duration.ofMillis(1);
 
@@ -131,7 +130,7 @@ public final class Preconditions {
         && !finish
         && !transaction.isReadCommitted(session)
         && !transaction.isReadOnly(session)) {
-      for (RetryFences retryFences : listRetryFences(batch)) {
+      for (RetryFences retryFences : session.listRetryFences(batch)) {
         addFences(retryFences.takeTables(batch.hashShapes(), cluster.getNanoTime()));
       }
     }
@@ -149,8 +148,8 @@ public final class Preconditions {
 
   /** Runs {@code next} once the transaction is admitted as an update, which it needs only once. */
   void awaitAdmission(Runnable next) {
-    boolean isAdmitted = transaction.isAdmitted || cluster.admission().tryAdmit();
-    transaction.isAdmitted = true;
+    boolean isAdmitted = transaction.isAdmitted() || cluster.admission().tryAdmit();
+    transaction.markAdmitted();
     if (isAdmitted) {
       next.run();
     } else {
@@ -210,7 +209,7 @@ public final class Preconditions {
     }
   }
 
-  /** Continues after a lost conflict. The earlier barrier suffices unless fences were added. */
+  @Override
   public void resumeAfterLoss() {
     renewStartDeadline();
     raiseMinimumVersion(transaction.contention.getPermitVersion());
@@ -224,7 +223,7 @@ public final class Preconditions {
   /** Claims the tables of the transaction, and then awaits a barrier that reports its home. */
   void awaitClaim() {
     machine.transitionTo(Phase.AWAITING_HOME);
-    Attempt attempt = transaction.attempt;
+    Attempt attempt = transaction.findAttempt();
     setTimedWait(
         cluster
             .homes()
@@ -290,11 +289,12 @@ public final class Preconditions {
     proceed(readyCallback);
   }
 
-  /** The last version that accessed each table whose fence this batch has taken. */
+  @Override
   public Map<String, Long> getFencedVersions() {
     return fencedVersions;
   }
 
+  @Override
   public void awaitAfter(Duration delay) {
     if (delay.isZero()) {
       await();
@@ -316,37 +316,28 @@ public final class Preconditions {
     hasDeferredFences = false;
   }
 
-  /** Makes later waits fence {@code tables}, which are named {@code schema.name}. */
+  @Override
   public void addFences(List<String> tables) {
     fences = new HashSet<>(fences);
     fences.addAll(tables);
   }
 
-  /** A client retries in the same session, or with the same {@code firstBatch} in another. */
-  public List<RetryFences> listRetryFences(Batch firstBatch) {
-    ShapeProfile profile =
-        firstBatch.getStatements().isEmpty()
-            ? null
-            : new Freshness(cluster, session, false).findProfile(firstBatch.getStatements().get(0));
-    return profile == null
-        ? List.of(session.getRetryFences())
-        : List.of(session.getRetryFences(), profile.getRetryFences());
-  }
-
-  /** The version that a replica must have applied, whatever the tables of the batch. */
+  @Override
   public long getMinimumVersion() {
     return minimumVersion;
   }
 
+  @Override
   public void raiseMinimumVersion(long version) {
     minimumVersion = Math.max(minimumVersion, version);
   }
 
-  /** Whether a replica should have started the batch by now. */
+  @Override
   public boolean isLate(long nowNanos) {
     return nowNanos - startDeadlineNanos >= 0;
   }
 
+  @Override
   public void renewStartDeadline() {
     startDeadlineNanos =
         cluster.getNanoTime()
@@ -354,7 +345,7 @@ public final class Preconditions {
             + APPLY_TIME_FACTOR * session.getLastUpdateNanos();
   }
 
-  /** Applies the session's timeouts to a wait on the replica that no backend sees. */
+  @Override
   public void limitQueueWait(Attempt attempt, boolean awaitsLock) {
     long nowNanos = cluster.getNanoTime();
     TimeoutSettings timeouts = session.getTimeoutSettings();
@@ -436,7 +427,7 @@ public final class Preconditions {
   }
 
   private @Nullable Attempt findResponsiveAttempt() {
-    Attempt open = transaction.attempt;
+    Attempt open = transaction.findAttempt();
     return open == null
             || open.hasEnded()
             || open.getReplica().getOverdueNanos(cluster.getNanoTime())

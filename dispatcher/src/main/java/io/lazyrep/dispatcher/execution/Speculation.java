@@ -87,9 +87,9 @@ final class Speculation implements Attempt.Listener {
         || !batch.getFences().tables().isEmpty()) {
       return null;
     }
-    Freshness freshness = new Freshness(cluster, session, finish);
-    ShapeProfile profile = freshness.findProfile(statement);
-    Analysis analysis = freshness.findAnalysis(statement);
+    Freshness freshness = session.createFreshness(finish);
+    ShapeProfile profile = session.getAnalyses().findProfile(statement);
+    Analysis analysis = session.getAnalyses().findAnalysis(statement);
     if (profile == null || analysis == null || !analysis.isDiscardable()) {
       return null;
     }

@@ -5,7 +5,6 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Analysis;
-import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.barrier.RecentChanges;
 import io.lazyrep.dispatcher.barrier.RowSet;
@@ -16,9 +15,6 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.RowLocking;
 import io.lazyrep.dispatcher.statement.ScopeFilter;
-import io.lazyrep.dispatcher.statement.TrackedSetting;
-import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
@@ -26,7 +22,6 @@ import io.lazyrep.sql.Token;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +40,7 @@ public final class Freshness {
     MOVE
   }
 
-  private final ClusterAccess cluster;
-  private final SessionContext session;
+  private final SessionAnalyses analyses;
   private final VersionVector versions;
 
   /** A snapshot at this version is fresh for all tables. */
@@ -79,17 +73,22 @@ public final class Freshness {
    * Create it once the transaction's barrier has returned.
    *
    * @param isWholeTransaction whether the first batch also ends the transaction
+   * @param declaration the value of {@code lazyrep.tables}
    */
-  public Freshness(ClusterAccess cluster, SessionContext session, boolean isWholeTransaction) {
-    this.cluster = cluster;
-    this.session = session;
+  public Freshness(
+      VersionVector versions,
+      SessionAnalyses analyses,
+      boolean isWholeTransaction,
+      String declaration) {
+    this.versions = versions;
+    this.analyses = analyses;
     this.isWholeTransaction = isWholeTransaction;
-    versions = cluster.versions();
+
     barrierVersion = versions.getCommittedVersion();
     barrierSchemaVersion = versions.getSchemaVersion();
     startVersion = barrierVersion;
-    String declaration = isWholeTransaction ? "" : session.getSetting(TrackedSetting.TABLES);
-    declaredTables = declaration.isEmpty() ? null : parseTables(declaration);
+
+    declaredTables = isWholeTransaction || declaration.isEmpty() ? null : parseTables(declaration);
     if (declaredTables != null) {
       missedChanges = versions.getRecentChanges().copyAfter(0);
     }
@@ -128,7 +127,8 @@ public final class Freshness {
       return;
     }
     ParsedStatement first = batch.findFirstAnalyzed();
-    ShapeProfile shape = first != null && declaredTables == null ? findProfile(first) : null;
+    ShapeProfile shape =
+        first != null && declaredTables == null ? analyses.findProfile(first) : null;
     if (shape == null) {
       return;
     }
@@ -173,7 +173,7 @@ public final class Freshness {
         // only referenced, and whose version it has not raised.
         return barrierVersion;
       }
-      Analysis analysis = findAnalysis(statement);
+      Analysis analysis = analyses.findAnalysis(statement);
       if (analysis == null || analysis.tables() == null) {
         return barrierVersion;
       }
@@ -200,7 +200,7 @@ public final class Freshness {
     if (statement.touchesNoTable() || InjectedFault.SKIP_DEFINITION_VERSIONS.isEnabled()) {
       return versions.getGlobalSchemaVersion();
     }
-    ShapeProfile shape = findProfile(statement);
+    ShapeProfile shape = analyses.findProfile(statement);
     return shape == null || shape.getAnalysis(versions) == null
         ? versions.getSchemaVersion()
         : shape.getDefinitionVersion();
@@ -300,7 +300,7 @@ public final class Freshness {
     // The analyses are those of the newest schema.
     boolean needsMove = hasDefinitionAfter(batch, Math.min(snapshotVersion, barrierSchemaVersion));
     for (ParsedStatement statement : batch.getStatements()) {
-      Analysis analysis = findAnalysis(statement);
+      Analysis analysis = analyses.findAnalysis(statement);
       if (analysis == null) {
         if (profile != null) {
           profile.recordMissingAnalysis();
@@ -395,7 +395,7 @@ public final class Freshness {
     if (statement == null || statement.rowLocking() == RowLocking.SKIPS) {
       return 0;
     }
-    Analysis analysis = batch.findOnlyExecution() == null ? null : findAnalysis(statement);
+    Analysis analysis = batch.findOnlyExecution() == null ? null : analyses.findAnalysis(statement);
     ScopeFilter.Scope scope =
         analysis == null
             ? null
@@ -415,7 +415,7 @@ public final class Freshness {
           || !statement.takesSnapshot()) {
         continue;
       }
-      Analysis analysis = findAnalysis(statement);
+      Analysis analysis = analyses.findAnalysis(statement);
       if (analysis == null
           || (analysis.tables() != null
               && listDependencies(batch, statement, analysis).stream()
@@ -428,22 +428,9 @@ public final class Freshness {
     return false;
   }
 
-  /**
-   * Whether the analyses name every table of {@code batch}, which then changes no name's meaning.
-   */
-  public boolean hasKnownTables(Batch batch) {
-    for (ParsedStatement statement : batch.getStatements()) {
-      Analysis analysis = findAnalysis(statement);
-      if (analysis == null || analysis.tables() == null) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private boolean isRepeatable(Batch batch) {
     for (ParsedStatement statement : batch.getStatements()) {
-      Analysis analysis = findAnalysis(statement);
+      Analysis analysis = analyses.findAnalysis(statement);
       if (analysis == null || !isRepeatable(statement, analysis)) {
         return false;
       }
@@ -456,43 +443,5 @@ public final class Freshness {
     return statement.touchesNoTable()
         ? statement.kind() == StatementKind.SET || statement.kind() == StatementKind.NOTIFY
         : analysis.isRepeatable() && !statement.usesObjectIds();
-  }
-
-  /** Returns every table that the analyses of {@code batch} name. */
-  public List<String> findKnownTables(Batch batch) {
-    return batch.getStatements().stream()
-        .map(this::findAnalysis)
-        .flatMap(
-            analysis ->
-                analysis == null || analysis.tables() == null
-                    ? Stream.empty()
-                    : analysis.tables().stream())
-        .toList();
-  }
-
-  /** Returns null for a statement that is never analyzed. */
-  public @Nullable ShapeProfile findProfile(ParsedStatement statement) {
-    String context = session.getResolutionContext();
-    return statement.shape() == null || context == null
-        ? null
-        : cluster
-            .analyses()
-            .getProfile(statement.shape(), statement.statement().parameterTypes(), context);
-  }
-
-  /** Returns the analysis of a {@code LockProbe}, or null while it is being fetched. */
-  public @Nullable Analysis findProbeAnalysis(Statement probe) {
-    return cluster.analyses().findProbeAnalysis(session.getState(), probe);
-  }
-
-  /** Returns null while the analysis is being fetched. */
-  public @Nullable Analysis findAnalysis(ParsedStatement statement) {
-    if (statement.touchesNoTable()) {
-      return new Analysis(List.of(), false);
-    }
-    ShapeProfile profile = findProfile(statement);
-    return profile == null
-        ? Analysis.UNKNOWN
-        : cluster.analyses().findAnalysis(profile, session.getState(), statement.statement());
   }
 }

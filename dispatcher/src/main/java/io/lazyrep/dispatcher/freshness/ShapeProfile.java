@@ -74,8 +74,6 @@ public final class ShapeProfile {
         usualLatencyNanos == 0 ? latencyNanos : (latencyNanos - usualLatencyNanos) / 8;
   }
 
-
-
   public HomeProfile getHomeProfile() {
     if (homeProfile == null) {
       homeProfile = new HomeProfile();

@@ -18,16 +18,16 @@ public final class StatementFreshness {
 
   /** Must precede each batch at any isolation level, because a later one can change the level. */
   public void addBatch(
-      Freshness freshness, Batch batch, long schemaVersion, boolean isReadCommitted) {
+      SessionAnalyses analyses, Batch batch, long schemaVersion, boolean isReadCommitted) {
     firstSchemaVersion = Math.min(firstSchemaVersion, schemaVersion);
     // An earlier statement can have run under another definition than its analysis had.
     hasUnknownTables |= schemaVersion > firstSchemaVersion;
     isLastBatchPlainRead = !batch.resumesPortal();
     for (ParsedStatement statement : batch.getStatements()) {
       mayHaveChangedResolution =
-          mayHaveChangedResolution || mayChangeResolution(freshness, statement);
+          mayHaveChangedResolution || mayChangeResolution(analyses, statement);
       if (!statement.touchesNoTable()) {
-        Analysis analysis = isReadCommitted ? freshness.findAnalysis(statement) : null;
+        Analysis analysis = isReadCommitted ? analyses.findAnalysis(statement) : null;
         hasUnknownTables |= analysis == null || analysis.tables() == null;
         isLastBatchPlainRead &= analysis != null && analysis.isPlainRead();
       }
@@ -41,11 +41,11 @@ public final class StatementFreshness {
   }
 
   /** False only if {@code statement} keeps the search path, the role and all definitions. */
-  public static boolean mayChangeResolution(Freshness freshness, ParsedStatement statement) {
+  public static boolean mayChangeResolution(SessionAnalyses analyses, ParsedStatement statement) {
     if (statement.kind() != StatementKind.SET && !statement.takesSnapshot()) {
       return false;
     }
-    Analysis analysis = freshness.findAnalysis(statement);
+    Analysis analysis = analyses.findAnalysis(statement);
     return analysis == null || analysis.tables() == null;
   }
 

@@ -2,15 +2,14 @@ package io.lazyrep.dispatcher.group;
 
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.runtime.Scheduler;
-import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.contention.GroupMembership;
 import io.lazyrep.dispatcher.model.ResultListener;
 import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.QueuedBatch;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -19,13 +18,13 @@ import java.util.function.Consumer;
  */
 public final class ForwardedMember implements GroupMembership {
   private final Scheduler origin;
-  private final ContentionControl owner;
+  private final StatementGrouper owner;
   private final QueuedBatch member;
 
   /** Confined to the owner. */
   private final Transaction proxy = new Transaction();
 
-  public ForwardedMember(Scheduler origin, ContentionControl owner, QueuedBatch member) {
+  public ForwardedMember(Scheduler origin, StatementGrouper owner, QueuedBatch member) {
     this.origin = origin;
     this.owner = owner;
     this.member = member;
@@ -34,8 +33,9 @@ public final class ForwardedMember implements GroupMembership {
   /** {@code enqueue} gets the proxy, on the owner's loop. */
   public void start(Consumer<QueuedBatch> enqueue) {
     SessionState state = member.session().getState();
-    proxy.contention.analyzedSchemaVersion = member.transaction().contention.analyzedSchemaVersion;
-    member.transaction().contention.queue = this;
+    proxy.contention.setAnalyzedSchemaVersion(
+        member.transaction().contention.getAnalyzedSchemaVersion());
+    member.transaction().contention.enterQueue(this);
     ClusterAccess cluster = owner.getCluster();
     cluster
         .scheduler()
@@ -58,14 +58,14 @@ public final class ForwardedMember implements GroupMembership {
   }
 
   @Override
-  public void cancel(Transaction transaction) {
-    owner.getCluster().scheduler().execute(() -> proxy.contention.cancelInQueue(proxy));
+  public void cancel() {
+    owner.getCluster().scheduler().execute(() -> proxy.contention.cancelInQueue());
   }
 
   @Override
-  public void remove(Transaction transaction) {
-    transaction.contention.leaveQueue();
-    owner.getCluster().scheduler().execute(() -> proxy.contention.abandonQueue(proxy));
+  public void remove() {
+
+    owner.getCluster().scheduler().execute(() -> proxy.contention.abandonQueue());
   }
 
   private void failMember(RuntimeException cause) {
@@ -73,8 +73,7 @@ public final class ForwardedMember implements GroupMembership {
   }
 
   private void runAlone() {
-    Objects.requireNonNull(member.transaction().contention.history)
-        .suspendGrouping(origin.getNanoTime());
+    member.transaction().contention.suspendGrouping(origin.getNanoTime());
     member.runAlone().run();
   }
 

@@ -1,12 +1,8 @@
 package io.lazyrep.dispatcher.group;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;
-import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.execution.BatchExecution;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
@@ -15,6 +11,8 @@ import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.model.WaitLimit;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.GroupQueue;
+import io.lazyrep.dispatcher.transaction.QueuedBatch;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
@@ -73,22 +71,21 @@ public final class StatementGroup implements ResultListener {
   private Cancellable timer = () -> {};
 
   /** The analysis of the statement must be current, and must name its tables. */
-  StatementGroup(
-      ClusterAccess cluster, ContentionControl control, QueuedBatch first, Listener listener) {
+  StatementGroup(ClusterAccess cluster, GroupQueue groups, QueuedBatch first, Listener listener) {
     this.cluster = cluster;
     this.listener = listener;
     session =
         new SessionContext(
             cluster,
-            control,
+            groups,
             first.session().getState(),
             Map.of(),
             0,
             new SessionGuard(this::failMembers));
-    transaction.contention.mode = TransactionStart.Mode.GROUP;
-    transaction.isAdmitted = true;
-    transaction.contention.analyzedSchemaVersion =
-        first.transaction().contention.analyzedSchemaVersion;
+    transaction.contention.markGroup();
+    transaction.markAdmitted();
+    transaction.contention.setAnalyzedSchemaVersion(
+        first.transaction().contention.getAnalyzedSchemaVersion());
     add(first);
   }
 
@@ -112,24 +109,6 @@ public final class StatementGroup implements ResultListener {
                 && rest.subList(1, rest.size() - 1).stream()
                     .allMatch(new Operation.DescribePortal("")::equals);
     return isOneExecution && batch.isUpdate() && !batch.isFull();
-  }
-
-  /** Whether a group's result has effects that belong to one session. */
-  public static boolean hasSessionEffects(Completion completion) {
-    return completion.variables() != null
-        || !completion.reportedParameters().isEmpty()
-        || (completion.outcome() instanceof Outcome.Finished finished
-            && (finished.settings() != null
-                || finished.isPinned()
-                || (finished.writeset() != null
-                    && !finished.writeset().notifications().isEmpty())));
-  }
-
-  /** Whether a result writes or changes its session, as a schema change can make a read do. */
-  public static boolean hasEffects(Completion completion) {
-    return hasSessionEffects(completion)
-        || (completion.outcome() instanceof Outcome.Finished finished
-            && finished.writeset() != null);
   }
 
   static void reportCancellation(QueuedBatch member) {
@@ -211,7 +190,7 @@ public final class StatementGroup implements ResultListener {
           "resultCount=" + (results.size() - 1) + ", memberCount=" + members.size());
     }
     cluster.metrics().recordGroup(members.size());
-    listener.onCommitted(members.size(), transaction.runNanos);
+    listener.onCommitted(members.size(), transaction.getRunNanos());
     for (int index = 0; index < members.size(); index++) {
       QueuedBatch member = members.get(index);
       endMember(

@@ -1,10 +1,11 @@
 package io.lazyrep.dispatcher.group;
 
 import io.lazyrep.dispatcher.contention.Contention;
-import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.contention.GroupMembership;
 import io.lazyrep.dispatcher.contention.Permit;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.GroupQueue;
+import io.lazyrep.dispatcher.transaction.QueuedBatch;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * StatementGroup} after another, each under the only permit of a semaphore, so that the groups of
  * all dispatchers alternate and do not conflict.
  */
-public final class StatementQueue implements StatementGroup.Listener, GroupMembership {
+public final class StatementQueue implements StatementGroup.Listener {
   private static final int INITIAL_SIZE_LIMIT = 64;
   private static final int MAX_SIZE_LIMIT = 256;
 
@@ -29,7 +30,7 @@ public final class StatementQueue implements StatementGroup.Listener, GroupMembe
   private static final int MAX_CONSECUTIVE_ERRORS = 8;
 
   private final ClusterAccess cluster;
-  private final ContentionControl control;
+  private final GroupQueue groups;
   private final Contention contention;
   private final long semaphoreKey;
   private final Runnable idleListener;
@@ -42,27 +43,40 @@ public final class StatementQueue implements StatementGroup.Listener, GroupMembe
   /** {@code idleListener} runs when the queue has no work left. It is not used afterwards. */
   public StatementQueue(
       ClusterAccess cluster,
-      ContentionControl control,
+      GroupQueue groups,
       Contention contention,
       long semaphoreKey,
       Runnable idleListener) {
     this.cluster = cluster;
-    this.control = control;
+    this.groups = groups;
     this.contention = contention;
     this.semaphoreKey = semaphoreKey;
     this.idleListener = idleListener;
   }
 
   public void add(QueuedBatch member) {
-    member.transaction().contention.queue = this;
+    member
+        .transaction()
+        .contention
+        .enterQueue(
+            new GroupMembership() {
+              @Override
+              public void cancel() {
+                cancelMember(member.transaction());
+              }
+
+              @Override
+              public void remove() {
+                waiters.removeIf(waiter -> waiter.transaction() == member.transaction());
+              }
+            });
     waiters.add(member);
     if (permit == null) {
       requestPermit();
     }
   }
 
-  @Override
-  public void cancel(Transaction transaction) {
+  private void cancelMember(Transaction transaction) {
     QueuedBatch waiter =
         waiters.stream()
             .filter(member -> member.transaction() == transaction)
@@ -76,18 +90,12 @@ public final class StatementQueue implements StatementGroup.Listener, GroupMembe
     }
   }
 
-  @Override
-  public void remove(Transaction transaction) {
-    waiters.removeIf(member -> member.transaction() == transaction);
-    transaction.contention.queue = null;
-  }
-
   private void requestPermit() {
     if (waiters.isEmpty()) {
       permit = null;
       idleListener.run();
     } else {
-      permit = Permit.acquire(cluster, semaphoreKey, this::startGroup);
+      permit = Permit.acquire(cluster.loop(), cluster.replicas(), semaphoreKey, this::startGroup);
     }
   }
 
@@ -96,7 +104,7 @@ public final class StatementQueue implements StatementGroup.Listener, GroupMembe
       releasePermit();
       return;
     }
-    group = new StatementGroup(cluster, control, waiters.remove(), this);
+    group = new StatementGroup(cluster, groups, waiters.remove(), this);
     while (!waiters.isEmpty() && group.getSize() < sizeLimit && !group.isFull()) {
       group.add(waiters.remove());
     }

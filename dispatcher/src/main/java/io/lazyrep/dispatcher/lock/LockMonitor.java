@@ -1,10 +1,11 @@
 package io.lazyrep.dispatcher.lock;
 
+import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.HeldLock;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.model.LockMode;
-import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.model.LoopContext;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -22,7 +23,8 @@ public final class LockMonitor {
   /** How soon an idle session learns of a loss. Safety does not depend on it. */
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
-  private final ClusterAccess cluster;
+  private final LoopContext loop;
+  private final CertifierClient certifier;
   private final SessionId session;
   private final Executor guard;
   private final Set<LockMode> grants = new LinkedHashSet<>(0);
@@ -32,9 +34,10 @@ public final class LockMonitor {
 
   private boolean isLost;
 
-  LockMonitor(ClusterAccess cluster, SessionId session, Executor guard) {
+  LockMonitor(LoopContext loop, CertifierClient certifier, SessionId session, Executor guard) {
     this.guard = guard;
-    this.cluster = cluster;
+    this.loop = loop;
+    this.certifier = certifier;
     this.session = session;
   }
 
@@ -59,7 +62,7 @@ public final class LockMonitor {
     Check check = new Check(callback);
     check.timer =
         scheduleGuarded(
-            Duration.ofNanos(cluster.timeouts().startNanos()),
+            Duration.ofNanos(loop.timeouts().startNanos()),
             () -> check.fail("no quorum of certifiers confirmed its advisory locks in time"));
     check.send();
     return check;
@@ -84,7 +87,7 @@ public final class LockMonitor {
   }
 
   Cancellable scheduleGuarded(Duration delay, Runnable action) {
-    return cluster.scheduler().schedule(delay, () -> runGuarded(action));
+    return loop.scheduler().schedule(delay, () -> runGuarded(action));
   }
 
   /** An exception counts as a loss, because answers may wait for the check that it has ended. */
@@ -146,23 +149,21 @@ public final class LockMonitor {
       LockMode oldest = grants.iterator().next();
       long initialReleaseCount = releaseCount;
       request =
-          cluster
-              .certifier()
-              .checkLock(
-                  new HeldLock(session, oldest.name(), oldest.shared()),
-                  isHeld ->
-                      runGuarded(
-                          () -> {
-                            if (isHeld || grants.isEmpty()) {
-                              complete();
-                            } else if (releaseCount != initialReleaseCount) {
-                              // The session's own release may have overtaken the request.
-                              send();
-                            } else {
-                              reportRevocation();
-                              complete();
-                            }
-                          }));
+          certifier.checkLock(
+              new HeldLock(session, oldest.name(), oldest.shared()),
+              isHeld ->
+                  runGuarded(
+                      () -> {
+                        if (isHeld || grants.isEmpty()) {
+                          complete();
+                        } else if (releaseCount != initialReleaseCount) {
+                          // The session's own release may have overtaken the request.
+                          send();
+                        } else {
+                          reportRevocation();
+                          complete();
+                        }
+                      }));
     }
 
     void fail(String reason) {

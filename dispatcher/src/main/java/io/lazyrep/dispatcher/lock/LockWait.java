@@ -6,8 +6,8 @@ import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.LockMode;
+import io.lazyrep.dispatcher.model.LoopContext;
 import io.lazyrep.dispatcher.model.WaitLimit;
-import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -27,7 +27,8 @@ final class LockWait implements Cancellable {
           "The session waits for a cluster-wide lock whose holder waits for a lock of this session.",
           "Retry the transaction.");
 
-  private final ClusterAccess cluster;
+  private final LoopContext loop;
+  private final CertifierClient certifier;
   private final SessionId session;
   private final LockMonitor monitor;
   private final LockMode lock;
@@ -42,14 +43,16 @@ final class LockWait implements Cancellable {
   private boolean hasEnded;
 
   LockWait(
-      ClusterAccess cluster,
+      LoopContext loop,
+      CertifierClient certifier,
       SessionId session,
       LockMonitor monitor,
       LockMode lock,
       @Nullable WaitLimit limit,
       LongConsumer grantCallback,
       Consumer<SqlError> errorCallback) {
-    this.cluster = cluster;
+    this.loop = loop;
+    this.certifier = certifier;
     this.session = session;
     this.monitor = monitor;
     this.lock = lock;
@@ -66,21 +69,16 @@ final class LockWait implements Cancellable {
   void sendRequest() {
     timer =
         monitor.scheduleGuarded(
-            Duration.ofNanos(cluster.timeouts().startNanos()), () -> fail(ClusterErrors.NO_QUORUM));
-    cluster
-        .certifier()
-        .tryLock(
-            session,
-            lock.name(),
-            lock.shared(),
-            version -> monitor.runGuarded(() -> onReply(version)));
+            Duration.ofNanos(loop.timeouts().startNanos()), () -> fail(ClusterErrors.NO_QUORUM));
+    certifier.tryLock(
+        session, lock.name(), lock.shared(), version -> monitor.runGuarded(() -> onReply(version)));
   }
 
   @Override
   public void cancel() {
     if (!hasEnded) {
       // This ends the wait, or undoes a late grant. A session's lock calls take effect in order.
-      cluster.certifier().unlock(session, lock.name(), lock.shared(), () -> {});
+      certifier.unlock(session, lock.name(), lock.shared(), () -> {});
     }
     hasEnded = true;
     timer.cancel();
@@ -98,9 +96,7 @@ final class LockWait implements Cancellable {
       // The random share makes one member of a cycle give up before the others.
       cycleLimit =
           new WaitLimit(
-              cluster.getNanoTime()
-                  + MIN_CYCLE_NANOS
-                  + cluster.random().nextLong(2 * MIN_CYCLE_NANOS),
+              loop.getNanoTime() + MIN_CYCLE_NANOS + loop.random().nextLong(2 * MIN_CYCLE_NANOS),
               DEADLOCK);
     }
     WaitLimit earliest = WaitLimit.findEarlier(limit, cycleLimit);
@@ -111,12 +107,12 @@ final class LockWait implements Cancellable {
                 hasEnded = true;
                 grantCallback.accept(version);
               });
-    } else if (earliest != null && earliest.hasExpired(cluster.getNanoTime())) {
+    } else if (earliest != null && earliest.hasExpired(loop.getNanoTime())) {
       fail(earliest.error());
     } else {
       timer =
           monitor.scheduleGuarded(
-              cluster.computeBackoff(++refusalCount, MAX_POLL_INTERVAL), this::sendRequest);
+              loop.computeBackoff(++refusalCount, MAX_POLL_INTERVAL), this::sendRequest);
     }
   }
 

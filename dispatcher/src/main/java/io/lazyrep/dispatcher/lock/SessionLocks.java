@@ -2,12 +2,13 @@ package io.lazyrep.dispatcher.lock;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.activity.SessionActivity;
+import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.model.LockMode;
+import io.lazyrep.dispatcher.model.LoopContext;
 import io.lazyrep.dispatcher.model.WaitLimit;
-import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,7 +40,8 @@ public final class SessionLocks {
   /** A client is not kept waiting for releases while the certifiers are unavailable. */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
 
-  private final ClusterAccess cluster;
+  private final LoopContext loop;
+  private final CertifierClient certifier;
   private final SessionId session;
   private final Executor guard;
   private final Map<LockMode, Integer> sessionCounts = new HashMap<>();
@@ -53,11 +55,13 @@ public final class SessionLocks {
   private boolean isConfirmedByCommit;
 
   /** {@code guard} runs the callbacks. */
-  public SessionLocks(ClusterAccess cluster, SessionId session, Executor guard) {
+  public SessionLocks(
+      LoopContext loop, CertifierClient certifier, SessionId session, Executor guard) {
     this.guard = guard;
-    this.cluster = cluster;
+    this.loop = loop;
+    this.certifier = certifier;
     this.session = session;
-    monitor = new LockMonitor(cluster, session, guard);
+    monitor = new LockMonitor(loop, certifier, session, guard);
   }
 
   public LockMonitor getMonitor() {
@@ -99,6 +103,10 @@ public final class SessionLocks {
   public boolean hasFences() {
     return !fences.isEmpty()
         && fences.stream().anyMatch(fence -> fence.name() instanceof LockName.QualifiedFence);
+  }
+
+  public boolean hasAnyLock() {
+    return hasSessionLocks() || hasTransactionLocks();
   }
 
   public boolean hasTransactionLocks() {
@@ -252,7 +260,7 @@ public final class SessionLocks {
 
   /** Releases the fences unless the session runs another statement soon. */
   public void startFenceTimer() {
-    startFenceTimer(cluster.timeouts().fenceIdle());
+    startFenceTimer(loop.timeouts().fenceIdle());
   }
 
   /** Releases the fences after {@code timeout}, unless {@link #stopFenceTimer} comes first. */
@@ -260,7 +268,7 @@ public final class SessionLocks {
     stopFenceTimer();
     if (!fences.isEmpty()) {
       fenceTimer =
-          cluster.scheduler().schedule(timeout, () -> guard.execute(() -> releaseFences(() -> {})));
+          loop.scheduler().schedule(timeout, () -> guard.execute(() -> releaseFences(() -> {})));
     }
   }
 
@@ -286,7 +294,8 @@ public final class SessionLocks {
     } else {
       LockWait wait =
           new LockWait(
-              cluster,
+              loop,
+              certifier,
               session,
               monitor,
               lock,
@@ -324,16 +333,14 @@ public final class SessionLocks {
             guard.execute(callback);
           }
         };
-    cluster.scheduler().schedule(RELEASE_TIMEOUT, complete);
+    loop.scheduler().schedule(RELEASE_TIMEOUT, complete);
     for (int index = 0; index < free.size(); index++) {
       // The calls take effect in order, so the last reply covers all of them.
-      cluster
-          .certifier()
-          .unlock(
-              session,
-              free.get(index).name(),
-              free.get(index).shared(),
-              index == free.size() - 1 ? complete : () -> {});
+      certifier.unlock(
+          session,
+          free.get(index).name(),
+          free.get(index).shared(),
+          index == free.size() - 1 ? complete : () -> {});
     }
   }
 

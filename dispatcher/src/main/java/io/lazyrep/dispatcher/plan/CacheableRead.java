@@ -56,7 +56,7 @@ public final class CacheableRead {
         || !session.getSetting(TrackedSetting.REPLICA).isEmpty()) {
       return null;
     }
-    Analysis analysis = freshness.findAnalysis(statement);
+    Analysis analysis = session.getAnalyses().findAnalysis(statement);
     return analysis != null && analysis.isDeterministic()
         ? new CacheableRead(
             cluster,

@@ -2,7 +2,6 @@ package io.lazyrep.dispatcher.plan;
 
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Operation;
-import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -35,7 +34,7 @@ public final class ReadCommitted {
         || !completesPortals(batch)) {
       return false;
     }
-    Analysis analysis = new Freshness(cluster, session, true).findAnalysis(statement);
+    Analysis analysis = session.getAnalyses().findAnalysis(statement);
     return analysis != null && analysis.isDeterministic();
   }
 
@@ -49,7 +48,7 @@ public final class ReadCommitted {
     if (statement == null || statement.locksRows() || session.hasUnrepeatableState()) {
       return false;
     }
-    Analysis analysis = new Freshness(cluster, session, true).findAnalysis(statement);
+    Analysis analysis = session.getAnalyses().findAnalysis(statement);
     return analysis != null && (analysis.isDeterministic() || analysis.isGroupable());
   }
 

@@ -7,8 +7,6 @@ import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.contention.ContentionControl;
-import io.lazyrep.dispatcher.execution.Preconditions;
-import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.RetryFences;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
@@ -20,7 +18,6 @@ import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +26,6 @@ import org.jspecify.annotations.Nullable;
  * Each {@code tryAfter} method returns false if the client must get the error instead.
  */
 public final class ConflictRecovery {
-  /** The execution of the batch. */
-  public interface Caller {
-    /** Whether nothing that the batch has done prevents a retry or a replay. */
-    boolean canRunAgain();
-
-    /** Aborts the attempt until the preconditions report readiness again. */
-    void suspend();
-  }
 
   private static final int ROW_CONFLICTS_BEFORE_HOME = 4;
 
@@ -45,9 +34,13 @@ public final class ConflictRecovery {
   private final Transaction transaction;
   private final Batch batch;
   private final boolean finish;
-  private final Preconditions preconditions;
+  private final BatchWaits waits;
   private final RetryPolicy retryPolicy;
-  private final Caller caller;
+  private final Repeatability repeatability;
+
+  /** Aborts the attempt until the preconditions report readiness again. */
+  private final Runnable suspendCallback;
+
   private final List<String> retriedTables = new ArrayList<>();
   private int rowConflictCount;
 
@@ -62,17 +55,19 @@ public final class ConflictRecovery {
       Transaction transaction,
       Batch batch,
       boolean finish,
-      Preconditions preconditions,
+      BatchWaits waits,
       RetryPolicy retryPolicy,
-      Caller caller) {
+      Repeatability repeatability,
+      Runnable suspendCallback) {
     this.cluster = cluster;
     this.session = session;
     this.transaction = transaction;
     this.batch = batch;
     this.finish = finish;
-    this.preconditions = preconditions;
+    this.waits = waits;
     this.retryPolicy = retryPolicy;
-    this.caller = caller;
+    this.repeatability = repeatability;
+    this.suspendCallback = suspendCallback;
   }
 
   /** The error for the last conflict. */
@@ -90,7 +85,7 @@ public final class ConflictRecovery {
     boolean isDeadlock = !RetryPolicy.isRowConflict(failure);
     transaction.meter.setFailedOperation(batch, failure.operationIndex());
     table = transaction.meter.takeConflictTable(failure.errorResponse(), cluster.versions());
-    rowKey = isDeadlock ? 0 : getFreshness().hashTargetRow(batch);
+    rowKey = isDeadlock ? 0 : transaction.getFreshness().hashTargetRow(batch);
     error = ClusterErrors.createRowConflict(table);
     if (hasTable()) {
       recordRowConflict();
@@ -151,21 +146,21 @@ public final class ConflictRecovery {
             .map(TableAccess::table)
             .toList();
     Batch firstBatch = transaction.history.listBatches().stream().findFirst().orElse(batch);
-    for (RetryFences retryFences : preconditions.listRetryFences(firstBatch)) {
+    for (RetryFences retryFences : session.listRetryFences(firstBatch)) {
       retryFences.recordFailure(tables, firstBatch.hashShapes(), cluster.getNanoTime());
     }
   }
 
   /** Whether the conflict can concern a detached read, which a replay would not repeat. */
   private boolean hasLockAfterDetachedRead(@Nullable Writeset writeset) {
-    return transaction.detachedReadVersions.containsKey(table) && hasExclusiveAccess(writeset);
+    return transaction.getDetachedReadVersions().containsKey(table) && hasExclusiveAccess(writeset);
   }
 
   /** Whether it has lost to a {@code LOCK TABLE} that a detached read has not waited for. */
   private boolean isDetachedReadLock(@Nullable Writeset writeset) {
     String readTable = ReadLocks.findTable(table);
     return readTable != null
-        && transaction.detachedReadVersions.containsKey(readTable)
+        && transaction.getDetachedReadVersions().containsKey(readTable)
         && !hasExclusiveAccess(writeset);
   }
 
@@ -184,7 +179,7 @@ public final class ConflictRecovery {
 
   /** Prepares for the client's own retry, and for the metric of the error. */
   public void recordFailure() {
-    session.getContention().recordFailure(session, transaction, rowKey);
+    cluster.contention().recordFailure(session.getLastFailure(), transaction.contention, rowKey);
     transaction.meter.setReportedTable(table);
     retriedTables.clear();
   }
@@ -198,11 +193,11 @@ public final class ConflictRecovery {
 
   private void recordRowConflict() {
     rowConflictCount++;
-    session.getContention().recordConflict(transaction);
+    cluster.contention().recordConflict(transaction.contention);
   }
 
   private boolean tryRecovery(boolean isAllowed, @Nullable Writeset lostWriteset) {
-    Duration delay = isAllowed && caller.canRunAgain() ? retryPolicy.recordLoss() : null;
+    Duration delay = isAllowed && repeatability.canRunAgain() ? retryPolicy.recordLoss() : null;
     if (delay == null) {
       recordFailure();
       return false;
@@ -211,32 +206,34 @@ public final class ConflictRecovery {
     cluster.metrics().recordRetry();
     transaction.leaveOptimisticLevel(session);
     if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
-      preconditions.addFences(listWrittenTables(lostWriteset));
+      waits.addFences(listWrittenTables(lostWriteset));
       if (ReadLocks.findTable(table) != null) {
-        preconditions.addFences(List.of(table));
+        waits.addFences(List.of(table));
       }
     }
-    preconditions.renewStartDeadline();
-    transaction.needsReplay = transaction.hasStarted();
-    caller.suspend();
-    ContentionControl control = session.getContention();
-    control.classify(transaction, batch);
+    waits.renewStartDeadline();
+    if (transaction.hasStarted()) {
+      transaction.requestReplay();
+    }
+    suspendCallback.run();
+    ContentionControl control = cluster.contention();
+    control.classify(transaction.contention, batch);
     boolean isGroupable = isGroupable();
     if (rowConflictCount >= ROW_CONFLICTS_BEFORE_HOME && !isGroupable) {
-      control.markContended(transaction);
+      control.markContended(transaction.contention);
     }
     if (!isGroupable
         && needsPermit()
         && control.awaitRow(
-            session,
-            transaction,
+            transaction.contention,
+            session.getLocks().hasAnyLock(),
             rowKey,
-            session.getGuard().wrapCallback(preconditions::resumeAfterLoss))) {
+            session.getGuard().wrapCallback(waits::resumeAfterLoss))) {
       return true;
     } else if (transaction.contention.hasPermit() && rowKey != 0) {
-      preconditions.resumeAfterLoss();
+      waits.resumeAfterLoss();
     } else {
-      preconditions.awaitAfter(delay);
+      waits.awaitAfter(delay);
     }
     return true;
   }
@@ -268,23 +265,21 @@ public final class ConflictRecovery {
   private boolean hasScanned(@Nullable List<String> tables) {
     return !transaction.runsAtReadCommitted()
         && transaction.history.listBatches().stream()
-            .anyMatch(earlier -> getFreshness().mayScan(earlier, tables));
+            .anyMatch(earlier -> transaction.getFreshness().mayScan(earlier, tables));
   }
 
   private @Nullable List<String> findBatchTables() {
-    return getFreshness().hasKnownTables(batch) ? getFreshness().findKnownTables(batch) : null;
+    return session.getAnalyses().hasKnownTables(batch)
+        ? session.getAnalyses().findKnownTables(batch)
+        : null;
   }
 
   private List<String> listWrittenTables(@Nullable Writeset writeset) {
     return writeset == null
-        ? getFreshness().findKnownTables(batch)
+        ? session.getAnalyses().findKnownTables(batch)
         : writeset.tables().stream()
             .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
             .map(TableAccess::table)
             .toList();
-  }
-
-  private Freshness getFreshness() {
-    return Objects.requireNonNull(transaction.freshness);
   }
 }

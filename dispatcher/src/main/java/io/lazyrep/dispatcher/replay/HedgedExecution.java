@@ -1,6 +1,5 @@
 package io.lazyrep.dispatcher.replay;
 
-import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
@@ -19,7 +18,6 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +79,8 @@ public final class HedgedExecution implements Attempt.Listener {
     this.listener = listener;
     profile =
         batch.getStatements().size() == 1
-            ? freshness.findProfile(batch.getStatements().get(0))
+            ? session.getAnalyses().findProfile(batch.getStatements().get(0))
             : null;
-    
   }
 
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
@@ -131,7 +128,7 @@ public final class HedgedExecution implements Attempt.Listener {
       return;
     }
     endLongHedge(current, nowNanos);
-    
+
     boolean isBehind =
         current.isHeldBack()
             && replica.getLastMessageNanos() - current.getSentNanos() > REPORT_MARGIN_NANOS;
@@ -145,7 +142,7 @@ public final class HedgedExecution implements Attempt.Listener {
       }
     }
     long ageNanos = nowNanos - current.getSentNanos();
-    ResendPolicy policy = cluster.resendPolicy();
+    ResendPolicy policy = cluster.replicas().getResendPolicy();
     // Receiving a large batch can itself silence a replica, and so can every one that follows.
     if (ageNanos
         < (policy.getDelayNanos(0) + batch.getByteCount() * NANOS_PER_BYTE)
@@ -246,7 +243,7 @@ public final class HedgedExecution implements Attempt.Listener {
       }
     } else if (!isDecided) {
       long latencyNanos = attempt.getReplica().getLastMessageNanos() - attempt.getSentNanos();
-      cluster.resendPolicy().recordLatency(latencyNanos);
+      cluster.replicas().getResendPolicy().recordLatency(latencyNanos);
       if (profile != null) {
         profile.recordLatency(latencyNanos);
       }
@@ -260,10 +257,6 @@ public final class HedgedExecution implements Attempt.Listener {
         && !attempt.isHeldBack()
         && !attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0);
   }
-
-
-
-
 
   /** Keeps one of two attempts that are both slow, because then the statement is the cause. */
   private void endLongHedge(Attempt current, long nowNanos) {
@@ -298,7 +291,7 @@ public final class HedgedExecution implements Attempt.Listener {
         || candidate.getAppliedVersion() < requiredVersion) {
       return;
     }
-    if (needsNoPermit || cluster.resendPolicy().tryAcquirePermit()) {
+    if (needsNoPermit || cluster.replicas().getResendPolicy().tryAcquirePermit()) {
       cluster.metrics().recordResend();
       resendCount++;
       discard(older);
@@ -325,8 +318,6 @@ public final class HedgedExecution implements Attempt.Listener {
     return fixed != null && fixed != excluded && fixed.isServing() ? fixed : null;
   }
 
-
-
   /** Whether the network accounts for much of the statement's usual latency. */
   private boolean isShort() {
     long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
@@ -338,7 +329,7 @@ public final class HedgedExecution implements Attempt.Listener {
     if (replica == null) {
       return;
     }
-    TransactionStart first = transaction.hasStarted() ? transaction.firstStart : null;
+    TransactionStart first = transaction.hasStarted() ? transaction.findFirstStart() : null;
     TransactionStart start =
         new TransactionStart(
             session.getId(),
@@ -350,12 +341,12 @@ public final class HedgedExecution implements Attempt.Listener {
             transaction.contention.getMode(),
             transaction.runsAtReadCommitted(),
             transaction.home.isAtHome(),
-            Map.copyOf(transaction.detachedReadVersions),
+            Map.copyOf(transaction.getDetachedReadVersions()),
             !session.getLocks().getAdvisoryLocks().isEmpty());
-    if (!finish && transaction.firstStart == null) {
+    if (!finish && transaction.findFirstStart() == null) {
       cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
     }
-    transaction.firstStart = start;
+    transaction.setFirstStart(start);
     newer = replica.createAttempt(session.getGuard());
     newer.run(
         start,
@@ -371,7 +362,7 @@ public final class HedgedExecution implements Attempt.Listener {
       return;
     }
     isDecided = true;
-    
+
     if (older != null) {
       if (winner == newer) {
         older.getReplica().addPenalty(cluster.getNanoTime() - older.getSentNanos());

@@ -66,7 +66,7 @@ public final class RetryPolicy {
         && cluster.getNanoTime() - startNanos > cluster.timeouts().startNanos()) {
       return null;
     }
-    return lossCount == 1 ? Duration.ZERO : cluster.computeBackoff(lossCount, MAX_BACKOFF);
+    return lossCount == 1 ? Duration.ZERO : cluster.loop().computeBackoff(lossCount, MAX_BACKOFF);
   }
 
   /** Returns the error of the session's lock_timeout or statement_timeout, if one has expired. */
@@ -77,7 +77,7 @@ public final class RetryPolicy {
 
   /** Returns the delay before a retry after another session's fence or an unavailable replica. */
   public Duration recordWait() {
-    return cluster.computeBackoff(++waitCount, MAX_FENCED_BACKOFF);
+    return cluster.loop().computeBackoff(++waitCount, MAX_FENCED_BACKOFF);
   }
 
   /**

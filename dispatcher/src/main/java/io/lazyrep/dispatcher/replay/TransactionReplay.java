@@ -5,7 +5,6 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.ReadLocks;
-import io.lazyrep.dispatcher.execution.Preconditions;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
@@ -20,7 +19,6 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,7 @@ public final class TransactionReplay implements Attempt.Listener {
   private final SessionContext session;
   private final Transaction transaction;
   private final TransactionHistory history;
-  private final Preconditions preconditions;
+  private final BatchWaits waits;
   private final Runnable readyCallback;
   private final Consumer<SqlError> abortCallback;
   private Freshness freshness;
@@ -57,45 +55,36 @@ public final class TransactionReplay implements Attempt.Listener {
       ClusterAccess cluster,
       SessionContext session,
       Transaction transaction,
-      Preconditions preconditions,
+      BatchWaits waits,
       Runnable readyCallback,
       Consumer<SqlError> abortCallback) {
     this.cluster = cluster;
     this.session = session;
     this.transaction = transaction;
-    this.preconditions = preconditions;
+    this.waits = waits;
     this.readyCallback = readyCallback;
     this.abortCallback = abortCallback;
     history = transaction.history;
-    freshness = new Freshness(cluster, session, false);
+    freshness = session.createFreshness(false);
   }
 
   /** Whether {@code batch} of an open transaction needs a barrier, and then {@link #start}. */
   public static boolean isApplicable(Transaction transaction, Batch batch) {
-    if (transaction.runsAtReadCommitted() || transaction.needsReplay) {
+    if (transaction.runsAtReadCommitted() || transaction.awaitsReplay()) {
       // The next statement takes a new snapshot anyway.
-      return transaction.needsReplay;
+      return transaction.awaitsReplay();
     }
     return (transaction.history.isBeforeSnapshot() && !batch.isEmpty())
         || !batch.getFences().tables().isEmpty()
         || missesLockHolder(transaction, batch);
   }
 
-  /** Whether a replay can repeat the transaction. A pinned session's cursors do not roll back. */
-  public static boolean canReplay(SessionContext session, Transaction transaction) {
-    ReplicaConnection pinned = session.getPinnedReplica();
-    return transaction.abortError == null
-        && (pinned == null
-            ? transaction.history.isRepeatable()
-            : pinned.isServing() && transaction.history.isBeforeSnapshot());
-  }
-
   /** The commit of an update counts as a query, because it runs the deferred triggers. */
   private static boolean missesLockHolder(Transaction transaction, Batch batch) {
-    return transaction.lockHolderVersion > transaction.getSnapshotVersion()
+    return transaction.getLockHolderVersion() > transaction.getSnapshotVersion()
         && (batch.takesSnapshot()
             || transaction.hasLostAttempt()
-            || (batch.isEmpty() && transaction.isAdmitted));
+            || (batch.isEmpty() && transaction.isAdmitted()));
   }
 
   /** Replays the history if {@code batch} needs that. A callback can run inside this call. */
@@ -103,7 +92,7 @@ public final class TransactionReplay implements Attempt.Listener {
     long snapshotVersion = transaction.getSnapshotVersion();
     Set<String> earlierTables = history.listFencedTables();
     boolean hasChangedTable = false;
-    for (Map.Entry<String, Long> fence : preconditions.getFencedVersions().entrySet()) {
+    for (Map.Entry<String, Long> fence : waits.getFencedVersions().entrySet()) {
       // A reader that has committed before the first query is visible after the renewal.
       boolean isRenewable =
           history.isBeforeSnapshot() && ReadLocks.findTable(fence.getKey()) != null;
@@ -119,12 +108,12 @@ public final class TransactionReplay implements Attempt.Listener {
     boolean isUseful =
         (hasChangedTable && !history.hasVolatileResult())
             || (history.isBeforeSnapshot() && isOutdatedFor(batch));
-    if ((isRequired || isUseful) && canReplay(session, transaction)) {
+    if ((isRequired || isUseful) && Repeatability.canReplay(session, transaction)) {
       // DDL can also succeed on the old snapshot, so that is kept until the replay has matched.
       if (isRequired || history.isBeforeSnapshot() || !history.hasOnlyQueries()) {
-        Objects.requireNonNull(transaction.attempt).abort();
+        transaction.getAttempt().abort();
       }
-      preconditions.raiseMinimumVersion(transaction.lockHolderVersion);
+      waits.raiseMinimumVersion(transaction.getLockHolderVersion());
       startReplay();
     } else if (isRequired) {
       abortCallback.accept(ClusterErrors.STALE_LOCK_HOLDER);
@@ -135,17 +124,17 @@ public final class TransactionReplay implements Attempt.Listener {
 
   /** Replays the history at the version of the transaction's own barrier, or later. */
   public void startMove() {
-    if (!canReplay(session, transaction)) {
+    if (!Repeatability.canReplay(session, transaction)) {
       abortCallback.accept(ClusterErrors.STALE_UNDECLARED_TABLE);
       return;
     }
     cluster.metrics().recordMove();
     isMove = true;
-    freshness = Objects.requireNonNull(transaction.freshness);
+    freshness = transaction.getFreshness();
     freshness.requireBarrier();
     // Its row locks would block the replay.
-    Objects.requireNonNull(transaction.attempt).abort();
-    preconditions.renewStartDeadline();
+    transaction.getAttempt().abort();
+    waits.renewStartDeadline();
     startReplay();
   }
 
@@ -159,9 +148,9 @@ public final class TransactionReplay implements Attempt.Listener {
     cluster.metrics().recordMove();
     mismatchError = error;
     conflictCallback = onConflict;
-    Objects.requireNonNull(transaction.attempt).abort();
-    preconditions.raiseMinimumVersion(transaction.lockHolderVersion);
-    preconditions.renewStartDeadline();
+    transaction.getAttempt().abort();
+    waits.raiseMinimumVersion(transaction.getLockHolderVersion());
+    waits.renewStartDeadline();
     startReplay();
   }
 
@@ -185,9 +174,9 @@ public final class TransactionReplay implements Attempt.Listener {
             freshness,
             history.createReplay(),
             false,
-            preconditions.getMinimumVersion(),
+            waits.getMinimumVersion(),
             this);
-    ReplicaConnection previous = Objects.requireNonNull(transaction.attempt).getReplica();
+    ReplicaConnection previous = transaction.getAttempt().getReplica();
     if ((isMove || conflictCallback != null)
         && avoidedReplica == null
         && previous.isServing()
@@ -200,7 +189,7 @@ public final class TransactionReplay implements Attempt.Listener {
   }
 
   public void check(long nowNanos) {
-    boolean isLate = preconditions.isLate(nowNanos);
+    boolean isLate = waits.isLate(nowNanos);
     if (hedgedExecution != null) {
       hedgedExecution.check(nowNanos);
       if (isLate && !hedgedExecution.isProgressing(nowNanos)) {
@@ -235,7 +224,7 @@ public final class TransactionReplay implements Attempt.Listener {
 
   @Override
   public void onQueued(Attempt source, boolean awaitsLock) {
-    preconditions.limitQueueWait(source, awaitsLock);
+    waits.limitQueueWait(source, awaitsLock);
   }
 
   @Override
@@ -260,7 +249,7 @@ public final class TransactionReplay implements Attempt.Listener {
       // The next check tries again.
       hedgedExecution = null;
       avoidedReplica = source.getReplica();
-      if (preconditions.isLate(cluster.getNanoTime())) {
+      if (waits.isLate(cluster.getNanoTime())) {
         abortCallback.accept(aborted.error());
       }
     } else if (completion.outcome() instanceof Outcome.Open open
@@ -268,14 +257,12 @@ public final class TransactionReplay implements Attempt.Listener {
         && history.matchesOutput(output.writeBytes(messages))
         && freshness.checkResult(source, history.createReplay(), completion.snapshotVersion())) {
       hedgedExecution = null;
-      Objects.requireNonNull(transaction.attempt).abort();
-      transaction.attempt = source;
-      transaction.needsReplay = false;
+      transaction.completeReplay(source, freshness);
       if (conflictCallback != null) {
         transaction.contention.recordMove(false);
       }
-      transaction.freshness = freshness;
-      transaction.hasEffects = open.hasEffects();
+
+      transaction.setHasEffects(open.hasEffects());
       session.applyCompletion(source.getReplica(), completion);
       proceed();
     } else {
@@ -300,7 +287,7 @@ public final class TransactionReplay implements Attempt.Listener {
   }
 
   private void proceed() {
-    preconditions.renewStartDeadline();
+    waits.renewStartDeadline();
     readyCallback.run();
   }
 }

@@ -11,7 +11,6 @@ import io.lazyrep.core.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a transaction on one replica. */
@@ -304,8 +303,6 @@ public final class Attempt {
     return taken == null ? () -> {} : taken;
   }
 
-
-
   void deliverOffer(OfferedResponse offered) {
     offer = offered;
     offered.reserveMemory(
@@ -395,7 +392,6 @@ public final class Attempt {
     if (!hasEnded) {
       hasEnded = true;
       replica.removeAttempt(id);
-      
     }
   }
 }

@@ -46,7 +46,6 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
 
-
   private final String id;
   private final long historyId;
   private final Scheduler scheduler;
@@ -172,10 +171,6 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   boolean hasLeaderContact() {
     return hasLeaderContact;
   }
-
-
-
-
 
   /** How long the next message has been overdue, or 0. */
   public long getOverdueNanos(long nowNanos) {
@@ -375,7 +370,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       lastApplyNanos = lastMessageNanos;
     }
     isFull = heartbeat.isFull();
-    
+
     hasOpenImage = heartbeat.hasOpenImage();
     hasLeaderContact = heartbeat.hasLeaderContact();
     oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();

@@ -44,11 +44,11 @@ public final class ReplicaPool {
   /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
   private static final long SHARED_PACKET_NANOS = 3_000_000;
 
-
   /** A reserved replica gets transactions only if the others would make them wait longer. */
   private static final long RESERVED_BIAS_NANOS = 50_000_000;
 
   private final Reactor reactor;
+  private final ResendPolicy resendPolicy = new ResendPolicy();
   private final ReplicaReservations reservations;
   private final Cancellable reservationTimer;
   private final long historyId;
@@ -69,7 +69,7 @@ public final class ReplicaPool {
     reservations =
         new ReplicaReservations(
             config.get(DispatcherSettings.OLD_SNAPSHOT_VERSIONS), reactor.getNanoTime());
-    
+
     this.reactor = reactor;
     this.historyId = historyId;
     this.history = history;
@@ -111,6 +111,10 @@ public final class ReplicaPool {
     return hasServingReplica;
   }
 
+  public ResendPolicy getResendPolicy() {
+    return resendPolicy;
+  }
+
   public List<ReplicaConnection> listServing() {
     return Arrays.stream(members).filter(ReplicaConnection::isServing).toList();
   }
@@ -136,8 +140,9 @@ public final class ReplicaPool {
 
   /**
    * Between hosts, a statement that {@code isShort} costs less than its packets and wake-ups, so it
-   * prefers a replica to which a request is about to be flushed.  A transaction that {@code isInteractive} shares no
-   * engine round trip with others, so it is spread over the warm replicas of a host.
+   * prefers a replica to which a request is about to be flushed. A transaction that {@code
+   * isInteractive} shares no engine round trip with others, so it is spread over the warm replicas
+   * of a host.
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion,
@@ -163,10 +168,7 @@ public final class ReplicaPool {
           // Its measured lag rises only with the next heartbeats, so it loses its preference now.
           waitNanos += PACKING_NANOS;
         }
-        if (isShort
-            
-            && hasOneReplicaPerHost
-            && member.hasUnflushedRequest(nowNanos)) {
+        if (isShort && hasOneReplicaPerHost && member.hasUnflushedRequest(nowNanos)) {
           waitNanos -= SHARED_PACKET_NANOS;
         }
         if (waitNanos < bestWaitNanos) {
@@ -183,25 +185,19 @@ public final class ReplicaPool {
     return reservations.isLong(durationNanos);
   }
 
-
-
-
-
-
-
   /**
    * Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. The
-   * first replicas of each host are preferred, as in {@link #choose}, because the others are cold. Reserved replicas rank last too.
+   * first replicas of each host are preferred, as in {@link #choose}, because the others are cold.
+   * Reserved replicas rank last too.
    */
   public @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
-    
+
     ReplicaConnection best = null;
     long bestScore = Long.MIN_VALUE;
     for (int index = 0; index < members.length; index++) {
       long hash = Hashing.combine(key, members[index].getId().hashCode());
       long score =
-          routingBiasNanos[index] < WARM_BIAS_NANOS
-                  && !members[index].isReserved()
+          routingBiasNanos[index] < WARM_BIAS_NANOS && !members[index].isReserved()
               ? hash & Long.MAX_VALUE
               : hash | Long.MIN_VALUE;
       if (score >= bestScore && members[index].isHealthy(nowNanos)) {
@@ -270,7 +266,6 @@ public final class ReplicaPool {
 
   private void updateReservations() {
     reservations.update(members, reactor.getNanoTime());
-    
   }
 
   private void maintainLinks() {

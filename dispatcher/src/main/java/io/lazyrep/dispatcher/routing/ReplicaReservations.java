@@ -2,15 +2,14 @@ package io.lazyrep.dispatcher.routing;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps traffic away from old snapshots. An old snapshot stops the pruning of row versions,
- * which slows both apply and reads, so its replica is <em>reserved</em>: it gets transactions only if the remaining replicas are saturated. In a large
- * cluster, so is a replica that a backup or a rebuild reads.
+ * Keeps traffic away from old snapshots. An old snapshot stops the pruning of row versions, which
+ * slows both apply and reads, so its replica is <em>reserved</em>: it gets transactions only if the
+ * remaining replicas are saturated. In a large cluster, so is a replica that a backup or a rebuild
+ * reads.
  *
  * <p>Ages are counted in versions, because a snapshot does no harm while nothing is updated. See
  * journal/old-snapshots.md.
@@ -24,7 +23,6 @@ final class ReplicaReservations {
 
   /** A copy can take hours, for which a smaller cluster would lose too much capacity. */
   private static final int MIN_REPLICAS_TO_SPARE_SOURCE = 8;
-
 
   private static final long RATE_INTERVAL_NANOS = 1_000_000_000;
 
@@ -60,7 +58,7 @@ final class ReplicaReservations {
     for (ReplicaConnection member : members) {
       member.setReserved(reserved.contains(member));
     }
-    
+
     updateCommitRate(serving, nowNanos);
   }
 
@@ -70,8 +68,6 @@ final class ReplicaReservations {
         && oldAgeVersions > 0
         && durationNanos * versionsPerNano >= oldAgeVersions;
   }
-
-
 
   /** A reservation outlasts its snapshot until the replica has applied its backlog. */
   private boolean needsReservation(ReplicaConnection member, long nowNanos) {

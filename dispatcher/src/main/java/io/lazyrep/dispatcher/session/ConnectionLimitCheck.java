@@ -17,7 +17,7 @@ final class ConnectionLimitCheck {
   static Cancellable checkLimit(
       SqlServer server, ClientConnection connection, String user, Runnable continuation) {
     return Handshake.fetchCredentials(
-        server.cluster,
+        server,
         connection,
         WireFormat.decodeUtf8(user),
         credentials -> {

@@ -119,7 +119,7 @@ final class Handshake implements Cancellable {
   private void fetchVerifier(String user) {
     pending.add(
         fetchCredentials(
-            server.cluster,
+            server,
             connection,
             user,
             stored -> {
@@ -135,10 +135,11 @@ final class Handshake implements Cancellable {
 
   /** Closes {@code connection} if no answer arrives in time. */
   static Cancellable fetchCredentials(
-      ClusterAccess cluster,
+      SqlServer server,
       ClientConnection connection,
       String user,
       Consumer<Optional<Credentials>> callback) {
+    ClusterAccess cluster = server.cluster;
     Cancellable timer =
         cluster
             .scheduler()
@@ -155,14 +156,12 @@ final class Handshake implements Cancellable {
                           "no quorum of certifiers or no fresh replica answered in time"));
                 });
     Cancellable lookup =
-        cluster
-            .verifiers()
-            .fetchVerifier(
-                user,
-                stored -> {
-                  timer.cancel();
-                  callback.accept(stored);
-                });
+        server.verifiers.fetchVerifier(
+            user,
+            stored -> {
+              timer.cancel();
+              callback.accept(stored);
+            });
     return () -> {
       timer.cancel();
       lookup.cancel();

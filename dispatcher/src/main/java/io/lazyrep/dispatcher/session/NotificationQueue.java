@@ -31,6 +31,7 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   private final ClusterAccess cluster;
+  private final NotificationHub hub;
   private final SessionContext context;
   private final ClientConnection connection;
   private final Deque<Entry> queue = new ArrayDeque<>(1);
@@ -38,8 +39,13 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private long queuedBytes;
 
-  NotificationQueue(ClusterAccess cluster, SessionContext context, ClientConnection connection) {
+  NotificationQueue(
+      ClusterAccess cluster,
+      NotificationHub hub,
+      SessionContext context,
+      ClientConnection connection) {
     this.cluster = cluster;
+    this.hub = hub;
     this.context = context;
     this.connection = connection;
   }
@@ -53,7 +59,7 @@ final class NotificationQueue implements NotificationHub.Subscriber {
           "a session can listen on at most " + MAX_CHANNELS + " channels");
     }
     subscriptions.add(channel);
-    cluster.notifications().subscribe(channel, this, cluster.versions().getCommittedVersion());
+    hub.subscribe(channel, this, cluster.versions().getCommittedVersion());
     changeChannels(channels -> channels.withChannel(channel));
   }
 
@@ -74,7 +80,7 @@ final class NotificationQueue implements NotificationHub.Subscriber {
     for (String channel : List.copyOf(subscriptions)) {
       if (!channels.contains(channel)) {
         subscriptions.remove(channel);
-        cluster.notifications().unsubscribe(channel, this);
+        hub.unsubscribe(channel, this);
       }
     }
   }

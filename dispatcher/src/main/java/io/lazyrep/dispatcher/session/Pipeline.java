@@ -316,7 +316,7 @@ final class Pipeline implements ResultListener {
     } else if (state instanceof ChangingIndex changing) {
       changing.coordinator().interrupt(ClusterErrors.CANCELED);
     } else if (state == Simple.COPYING) {
-      Objects.requireNonNull(transaction.attempt).cancel();
+      transaction.getAttempt().cancel();
     }
   }
 

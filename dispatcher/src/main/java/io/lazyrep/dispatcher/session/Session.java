@@ -92,7 +92,7 @@ final class Session implements Pipeline.Owner {
     context =
         new SessionContext(
             cluster,
-            server.contention,
+            server.groups,
             state,
             parameters.dispatcherSettings(),
             cancelKey.processId(),
@@ -100,7 +100,7 @@ final class Session implements Pipeline.Owner {
     startupSettings = parameters.dispatcherSettings();
     pipeline = new Pipeline(cluster, context, output, this);
     monitor = new SessionMonitor(cluster.scheduler(), context, pipeline, connection);
-    notifications = new NotificationQueue(cluster, context, connection);
+    notifications = new NotificationQueue(cluster, server.notifications, context, connection);
     runner =
         new StatementRunner(
             cluster, context, pipeline, statements, portals, notifications, server.statusSource);

@@ -145,7 +145,7 @@ final class SessionMonitor {
   SessionActivity describe(
       String dispatcherId, long clockOffsetMicros, int queryLimit, @Nullable Backend backend) {
     Transaction transaction = pipeline.getTransaction();
-    Attempt attempt = transaction.attempt;
+    Attempt attempt = transaction.findAttempt();
     List<SessionActivity.Lock> locks = context.getLocks().listLocks();
     String replicaId =
         attempt != null && !attempt.hasEnded()

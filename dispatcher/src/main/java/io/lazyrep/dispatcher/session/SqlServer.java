@@ -5,7 +5,7 @@ import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
-import io.lazyrep.dispatcher.contention.ContentionControl;
+import io.lazyrep.dispatcher.group.StatementGrouper;
 import io.lazyrep.dispatcher.statement.StatementCache;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
@@ -29,7 +29,9 @@ public final class SqlServer {
   final ClusterAccess cluster;
   final SessionRegistry registry;
   final StatusView.Source statusSource;
-  final ContentionControl contention;
+  final StatementGrouper groups;
+  final VerifierCache verifiers;
+  final NotificationHub notifications;
   final StatementCache statements = new StatementCache();
   final int maxMessageBytes;
   final Duration authenticationTimeout;
@@ -60,15 +62,17 @@ public final class SqlServer {
     this.config = config;
     this.cluster = cluster;
     this.registry = registry;
-    contention = new ContentionControl(cluster, config.get(DispatcherSettings.CONTENTION_CONTROL));
+    groups = new StatementGrouper(cluster);
+    verifiers = new VerifierCache(cluster.replicas(), cluster.versions(), cluster.barriers());
+    notifications = new NotificationHub(cluster.certifier());
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
     authenticationTimeout = config.get(DispatcherSettings.AUTHENTICATION_TIMEOUT);
     maxUnauthenticated = config.get(DispatcherSettings.MAX_UNAUTHENTICATED_CONNECTIONS);
     idleTimer = cluster.scheduler().scheduleRepeating(IDLE_CHECK_INTERVAL, this::checkIdleTimeouts);
   }
 
-  public ContentionControl getContention() {
-    return contention;
+  public StatementGrouper getGroups() {
+    return groups;
   }
 
   /**

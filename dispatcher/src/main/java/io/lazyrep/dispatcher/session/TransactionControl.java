@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.lock.SessionLocks;
+import io.lazyrep.dispatcher.replay.Repeatability;
 import io.lazyrep.dispatcher.statement.BlockRule;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.CommandParser;
@@ -178,8 +179,11 @@ final class TransactionControl {
           pipeline.reply(StatementRunner.encodeTag(tag));
         };
     if (transaction.hasStarted()) {
-      if (!isReadOnly) {
-        transaction.restartAsReadWrite(context);
+      if (!isReadOnly
+          && transaction.canBecomeReadWrite()
+          && Repeatability.canReplay(context, transaction)) {
+        // The engine would refuse the change, because each attempt starts with a snapshot.
+        transaction.restartAsReadWrite();
       }
       setAtEngine(CommandParser.ACCESS_MODE, isReadOnly ? "on" : "off", next);
     } else if (!isReadOnly && transaction.hasQueried() && transaction.isReadOnly(context)) {

@@ -1,6 +1,5 @@
 package io.lazyrep.dispatcher.statement;
 
-import io.lazyrep.core.Hashing;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.ScopeType;
@@ -30,7 +29,6 @@ public final class ScopeFilter {
   private static final Pattern UUID_TEXT =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern PARAMETER = Pattern.compile("\\$[1-9][0-9]{0,3}");
-
 
   /** What a column is compared with. */
   private sealed interface Operand {}
@@ -160,10 +158,6 @@ public final class ScopeFilter {
     }
     return null;
   }
-
-
-
-
 
   private static OptionalLong hashOperand(
       long seed, ScopeType type, @Nullable Operand operand, BoundValues values) {

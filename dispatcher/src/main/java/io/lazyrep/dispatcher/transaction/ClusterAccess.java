@@ -14,36 +14,28 @@ import io.lazyrep.dispatcher.barrier.TransactionIds;
 import io.lazyrep.dispatcher.barrier.VersionVector;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.dispatcher.config.Timeouts;
+import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.AnalysisCache;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
+import io.lazyrep.dispatcher.model.LoopContext;
 import io.lazyrep.dispatcher.model.Watchdog;
 import io.lazyrep.dispatcher.routing.AdmissionControl;
 import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
-import io.lazyrep.dispatcher.routing.ResendPolicy;
-import io.lazyrep.dispatcher.session.NotificationHub;
-import io.lazyrep.dispatcher.session.VerifierCache;
-import java.time.Duration;
 import java.util.Random;
 
 /** Everything through which the sessions of one event loop reach the rest of the cluster. */
 public record ClusterAccess(
-    Scheduler scheduler,
-    Random random,
-    Timeouts timeouts,
-    DispatcherMetrics metrics,
+    LoopContext loop,
     CertifierClient certifier,
     VersionVector versions,
     BarrierBatcher barriers,
     ReplicaPool replicas,
     HomeTracker homes,
     AnalysisCache analyses,
-    VerifierCache verifiers,
     AdmissionControl admission,
-    ResendPolicy resendPolicy,
-    Watchdog watchdog,
-    NotificationHub notifications,
+    ContentionControl contention,
     TransactionIds ids,
     ResultCache results) {
 
@@ -64,12 +56,12 @@ public record ClusterAccess(
     CommitHistory history = new CommitHistory();
     BarrierBatcher barriers = new BarrierBatcher(reactor, barrierFeed, versions, history);
     ReplicaPool replicas = new ReplicaPool(reactor, certifier.getHistoryId(), history, config);
+    LoopContext loop =
+        new LoopContext(
+            reactor, new Random(issuer), Timeouts.of(config), metrics, new Watchdog(reactor));
     ClusterAccess access =
         new ClusterAccess(
-            reactor,
-            new Random(issuer),
-            Timeouts.of(config),
-            metrics,
+            loop,
             certifier,
             versions,
             barriers,
@@ -80,9 +72,8 @@ public record ClusterAccess(
                 barriers,
                 replicas,
                 config.engine() == EngineKind.POSTGRES,
-                Timeouts.of(config).replicaNanos()),
+                loop.timeouts().replicaNanos()),
             new AnalysisCache(reactor, replicas, versions),
-            new VerifierCache(replicas, versions, barriers),
             new AdmissionControl(
                 reactor,
                 replicas,
@@ -90,9 +81,8 @@ public record ClusterAccess(
                 barriers,
                 config.get(DispatcherSettings.TARGET_LAG),
                 config.nodes().stream().map(NodeConfig::host).distinct().count() > 1),
-            new ResendPolicy(),
-            new Watchdog(reactor),
-            new NotificationHub(certifier),
+            new ContentionControl(
+                loop, replicas, config.get(DispatcherSettings.CONTENTION_CONTROL)),
             new TransactionIds(issuer, versions, config.listSecrets()),
             results);
     access.updateReplicas(config);
@@ -104,12 +94,18 @@ public record ClusterAccess(
   }
 
   public long getNanoTime() {
-    return scheduler.getNanoTime();
+    return loop.getNanoTime();
   }
 
-  /** A random delay whose bound doubles with {@code failureCount}, up to {@code maxDelay}. */
-  public Duration computeBackoff(int failureCount, Duration maxDelay) {
-    long boundNanos = Math.min(maxDelay.toNanos(), 500_000L << Math.min(failureCount, 20));
-    return Duration.ofNanos(boundNanos / 2 + random.nextLong(boundNanos / 2));
+  public Scheduler scheduler() {
+    return loop.scheduler();
+  }
+
+  public Timeouts timeouts() {
+    return loop.timeouts();
+  }
+
+  public DispatcherMetrics metrics() {
+    return loop.metrics();
   }
 }

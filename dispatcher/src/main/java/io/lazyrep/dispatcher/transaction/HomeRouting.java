@@ -3,8 +3,8 @@ package io.lazyrep.dispatcher.transaction;
 import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Statement;
-import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.HomeProfile;
+import io.lazyrep.dispatcher.freshness.SessionAnalyses;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.freshness.StatementFreshness;
 import io.lazyrep.dispatcher.model.Batch;
@@ -132,7 +132,7 @@ public final class HomeRouting {
       boolean canAwaitProbe) {
     locksRows = batch.locksRows();
     if (cluster.homes().isEnabled()) {
-      boolean isAnalyzed = findIndirectLocks(cluster, session, batch);
+      boolean isAnalyzed = findIndirectLocks(session, batch);
       if (!transaction.isReadOnly(session)
           && session.getSetting(TrackedSetting.REPLICA).isEmpty()
           // The analysis could wait for the transaction's own table locks.
@@ -155,14 +155,14 @@ public final class HomeRouting {
     if (locksTablesAtHome(cluster, session, transaction, batch)) {
       addClaim(homes, ALL_TABLES);
     }
-    Freshness freshness = new Freshness(cluster, session, true);
-    int resolvedCount = countResolvedStatements(freshness, transaction, batch);
+    SessionAnalyses analyses = session.getAnalyses();
+    int resolvedCount = countResolvedStatements(analyses, transaction, batch);
     for (int index = 0; index < batch.getStatementCount(); index++) {
       ParsedStatement statement = batch.getStatements().get(index);
       if (!mayWriteRows(statement)) {
         continue;
       }
-      Analysis analysis = freshness.findAnalysis(statement);
+      Analysis analysis = analyses.findAnalysis(statement);
       if (analysis == null && canAwaitAnalysis) {
         return Requirement.ANALYSIS;
       } else if (analysis != null && analysis.isPlainRead()) {
@@ -194,7 +194,7 @@ public final class HomeRouting {
       // After this batch it has state that a move could not keep, such as its start time.
       addClaim(homes, List.of());
     } else if (!finish && effectProfile == null) {
-      predict(homes, session, freshness, batch, transaction.history.isBeforeSnapshot());
+      predict(homes, session, analyses, batch, transaction.history.isBeforeSnapshot());
     }
     if (needsHome && !batch.isEmpty() && !homes.isClaimed(getClaimedTables())) {
       return Requirement.CLAIM;
@@ -285,12 +285,12 @@ public final class HomeRouting {
    * Sets {@link #locksRows} if a statement locks through a view, a function or a trigger. Returns
    * false if one has no analysis yet.
    */
-  private boolean findIndirectLocks(ClusterAccess cluster, SessionContext session, Batch batch) {
-    Freshness freshness = new Freshness(cluster, session, true);
+  private boolean findIndirectLocks(SessionContext session, Batch batch) {
+    SessionAnalyses analyses = session.getAnalyses();
     boolean isAnalyzed = true;
     for (ParsedStatement statement : batch.getStatements()) {
       if (mayWriteRows(statement)) {
-        Analysis analysis = freshness.findAnalysis(statement);
+        Analysis analysis = analyses.findAnalysis(statement);
         isAnalyzed &= analysis != null;
         locksRows |= analysis != null && analysis.locksRows();
       }
@@ -307,9 +307,9 @@ public final class HomeRouting {
     if (!session.canChangeReplica()) {
       return true;
     }
-    Freshness freshness = new Freshness(cluster, session, true);
+    SessionAnalyses analyses = session.getAnalyses();
     List<ParsedStatement> statements = batch.getStatements();
-    int resolvedCount = countResolvedStatements(freshness, transaction, batch);
+    int resolvedCount = countResolvedStatements(analyses, transaction, batch);
     boolean isKnown = true;
     for (int index = 0; index < statements.size(); index++) {
       ParsedStatement statement = statements.get(index);
@@ -324,7 +324,7 @@ public final class HomeRouting {
       Analysis analysis =
           RowLocking.scanText(preparedText) != RowLocking.NONE
               ? Analysis.UNKNOWN_LOCKING
-              : freshness.findProbeAnalysis(
+              : analyses.findProbeAnalysis(
                   probes.computeIfAbsent(
                       statement, key -> LockProbe.createProbe(key, preparedText)));
       isKnown &= analysis != null;
@@ -341,13 +341,13 @@ public final class HomeRouting {
    * present state. An analysis without tables proves nothing, because it may have failed.
    */
   private static int countResolvedStatements(
-      Freshness freshness, Transaction transaction, Batch batch) {
+      SessionAnalyses analyses, Transaction transaction, Batch batch) {
     if (transaction.statementFreshness.mayHaveChangedResolution()) {
       return 0;
     }
     int resolvedCount = 0;
     for (ParsedStatement statement : batch.getStatements()) {
-      if (StatementFreshness.mayChangeResolution(freshness, statement)) {
+      if (StatementFreshness.mayChangeResolution(analyses, statement)) {
         break;
       }
       resolvedCount++;
@@ -377,14 +377,14 @@ public final class HomeRouting {
   private void predict(
       HomeTracker homes,
       SessionContext session,
-      Freshness freshness,
+      SessionAnalyses analyses,
       Batch batch,
       boolean isFirst) {
     ReplicaConnection home = homes.findHome();
     boolean mayNeedHome =
         isFirst && (session.takeHomePreference() || (home != null && home.isAlmostIdle()));
     for (ParsedStatement statement : batch.getStatements()) {
-      ShapeProfile shape = freshness.findProfile(statement);
+      ShapeProfile shape = analyses.findProfile(statement);
       if (shape == null) {
         continue;
       }
@@ -392,7 +392,7 @@ public final class HomeRouting {
         firstProfile = shape.getHomeProfile();
         mayNeedHome |= firstProfile.startsAtHome();
       }
-      Analysis analysis = freshness.findAnalysis(statement);
+      Analysis analysis = analyses.findAnalysis(statement);
       if (analysis == null || !analysis.isDeterministic()) {
         effectProfile = shape.getHomeProfile();
         mayNeedHome |=

@@ -11,7 +11,10 @@ import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.RetryFences;
+import io.lazyrep.dispatcher.freshness.SessionAnalyses;
+import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.lock.SessionLocks;
+import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.ReportedParameters;
 import io.lazyrep.dispatcher.model.SessionGuard;
@@ -29,7 +32,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a client session that outlives its transactions. */
-public final class SessionContext {
+public final class SessionContext implements SessionAnalyses.NameContext {
   private static final long DETACHED_READ_SUSPENSION_NANOS = 60_000_000_000L;
 
   /** The settings that can change which tables a statement touches. */
@@ -39,7 +42,8 @@ public final class SessionContext {
   private static final int STATE_COPY_COUNT = 3;
 
   private final ClusterAccess cluster;
-  private final ContentionControl contention;
+  private final GroupQueue groups;
+  private final SessionAnalyses analyses;
   private final SessionId id;
   private final SessionLocks locks;
   private final SessionGuard guard;
@@ -63,13 +67,12 @@ public final class SessionContext {
   private long stateBytes;
   private OptionalLong transactionTimerStartNanos = OptionalLong.empty();
 
-  /** Its last transaction, if that got 40001 because of a row. */
-  public ContentionControl.@Nullable Failure lastFailure;
+  private final ContentionControl.LastFailure lastFailure = new ContentionControl.LastFailure();
 
   /** {@code startupSettings} are the defaults of the settings that the engine does not know. */
   public SessionContext(
       ClusterAccess cluster,
-      ContentionControl contention,
+      GroupQueue groups,
       SessionState state,
       Map<TrackedSetting, String> startupSettings,
       int processId,
@@ -77,9 +80,10 @@ public final class SessionContext {
     this.guard = guard;
     commits = new UnreportedCommits(cluster.ids());
     this.cluster = cluster;
-    this.contention = contention;
+    this.groups = groups;
+    analyses = new SessionAnalyses(cluster.analyses(), this);
     id = cluster.ids().createSessionId(processId);
-    locks = new SessionLocks(cluster, id, guard);
+    locks = new SessionLocks(cluster.loop(), cluster.certifier(), id, guard);
     this.state = state;
     this.startupSettings = startupSettings;
     stateWithoutVariables = removeVariables(state);
@@ -107,8 +111,6 @@ public final class SessionContext {
   public ReportedParameters getParameters() {
     return parameters;
   }
-
-
 
   public LocalState getLocalState() {
     return localState;
@@ -249,18 +251,33 @@ public final class SessionContext {
     }
   }
 
-  public ContentionControl getContention() {
-    return contention;
+  public GroupQueue getGroups() {
+    return groups;
+  }
+
+  public SessionAnalyses getAnalyses() {
+    return analyses;
+  }
+
+  /** Call it once a barrier has returned. See {@link Freshness#Freshness}. */
+  public Freshness createFreshness(boolean isWholeTransaction) {
+    return new Freshness(
+        cluster.versions(), analyses, isWholeTransaction, getSetting(TrackedSetting.TABLES));
   }
 
   public void setLastReplicaId(String replicaId) {
     lastReplicaId = replicaId;
   }
 
+  public ContentionControl.LastFailure getLastFailure() {
+    return lastFailure;
+  }
+
   public SessionId getId() {
     return id;
   }
 
+  @Override
   public SessionState getState() {
     return state;
   }
@@ -271,6 +288,7 @@ public final class SessionContext {
   }
 
   /** Returns null while temporary objects can change what a name means. */
+  @Override
   public @Nullable String getResolutionContext() {
     return pinnedReplica == null ? resolutionContext : null;
   }
@@ -310,8 +328,13 @@ public final class SessionContext {
         || nowNanos - detachedReadLossNanos.getAsLong() > DETACHED_READ_SUSPENSION_NANOS;
   }
 
-  public RetryFences getRetryFences() {
-    return retryFences;
+  /** A client retries in the same session, or with the same {@code firstBatch} in another. */
+  public List<RetryFences> listRetryFences(Batch firstBatch) {
+    ShapeProfile profile =
+        firstBatch.getStatements().isEmpty()
+            ? null
+            : analyses.findProfile(firstBatch.getStatements().get(0));
+    return profile == null ? List.of(retryFences) : List.of(retryFences, profile.getRetryFences());
   }
 
   /** Whether the engine has READ COMMITTED. */

@@ -12,7 +12,6 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.TransactionHistory;
-import io.lazyrep.dispatcher.replay.TransactionReplay;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.FenceReferences;
 import io.lazyrep.dispatcher.statement.Identifiers;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +37,34 @@ public final class Transaction {
       int batchCount,
       boolean isReadOnly) {}
 
+  /** Where it stands with the replicas. */
+  private enum State {
+    /** No replica has run one of its batches. */
+    NOT_STARTED,
+    /** It continues in its attempt. */
+    STARTED,
+    /** Its next batch must first replay the earlier ones in a new attempt. */
+    AWAITING_REPLAY,
+    /** It has ended for good, with {@link Transaction#abortError}. */
+    ABORTED;
+
+    boolean canFollow(State previous) {
+      return switch (this) {
+        case NOT_STARTED -> false;
+        case STARTED -> previous != ABORTED;
+        case AWAITING_REPLAY -> previous == STARTED || previous == AWAITING_REPLAY;
+        case ABORTED -> true;
+      };
+    }
+  }
+
   /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
   private static final long IDLE_WRITER_NANOS = 150_000_000;
 
   private static final int SAVEPOINT_OVERHEAD_BYTES = 256;
 
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private State state = State.NOT_STARTED;
   private long savepointBytes;
   private boolean isExplicit;
   private @Nullable ReadAddresses readAddresses;
@@ -56,48 +78,45 @@ public final class Transaction {
   private @Nullable TransactionId revealedId;
 
   /** The attempt whose results the client has seen. */
-  public @Nullable Attempt attempt;
+  private @Nullable Attempt attempt;
 
   /** Present once {@link #attempt} is. */
-  public @Nullable Freshness freshness;
+  private @Nullable Freshness freshness;
 
   /** The argument of {@link #abort}. */
-  public @Nullable SqlError abortError;
+  private @Nullable SqlError abortError;
 
   public final TransactionHistory history = new TransactionHistory();
   public final FenceReferences fenceReferences = new FenceReferences();
 
   /** The context of its first attempt, which a replay needs too. */
-  public @Nullable TransactionStart firstStart;
+  private @Nullable TransactionStart firstStart;
 
   /** The last commit of a previous holder of its advisory locks, which its queries must see. */
-  public long lockHolderVersion;
+  private long lockHolderVersion;
 
   /** The level of its next attempt. See {@link ReadCommitted} for why it can be stronger. */
-  public boolean runsAtReadCommitted;
+  private boolean runsAtReadCommitted;
 
   public final StatementFreshness statementFreshness = new StatementFreshness();
 
   /** See {@link TransactionStart#readVersions}. Its detached reads share this map. */
-  public Map<String, Long> detachedReadVersions = new HashMap<>(0);
+  private Map<String, Long> detachedReadVersions = new HashMap<>(0);
 
-  /** Whether it has lost a conflict or must move home, and its attempt has ended. */
-  public boolean needsReplay;
-
-  public boolean hasEffects;
+  private boolean hasEffects;
 
   /** Whether it has run a locking clause or LOCK TABLE, on an engine with READ COMMITTED. */
-  public boolean hasExplicitLock;
+  private boolean hasExplicitLock;
 
   /** When its last batch ended, if it has written rows. */
   private OptionalLong writerIdleSinceNanos = OptionalLong.empty();
 
   private boolean wasIdleAfterWrite;
 
-  public boolean isAdmitted;
+  private boolean isAdmitted;
 
   /** The time that its completed Runs took. */
-  public long runNanos;
+  private long runNanos;
 
   public final HomeRouting home = new HomeRouting();
   public final ContentionState contention = new ContentionState();
@@ -169,21 +188,20 @@ public final class Transaction {
     return session.getParameters().get("default_transaction_read_only").equals("on");
   }
 
-  /**
-   * Has the next batch replay a read-only transaction as read-write, if the client may still choose
-   * that mode. The engine would refuse the change, because each attempt starts with a snapshot.
-   */
-  public void restartAsReadWrite(SessionContext session) {
-    if (firstStart != null
+  /** Whether its attempt is read-only, and the client may still choose read-write mode. */
+  public boolean canBecomeReadWrite() {
+    return firstStart != null
         && firstStart.isReadOnly()
         && !hasQueried()
         && savepoints.isEmpty()
-        && !history.hasTableLocks()
-        && TransactionReplay.canReplay(session, this)) {
-      firstStart = firstStart.toReadWrite();
-      isReadOnly = false;
-      needsReplay = true;
-    }
+        && !history.hasTableLocks();
+  }
+
+  /** Has the next batch replay it as read-write. {@link #canBecomeReadWrite} must hold. */
+  public void restartAsReadWrite() {
+    firstStart = Objects.requireNonNull(firstStart).toReadWrite();
+    isReadOnly = false;
+    requestReplay();
   }
 
   /** The isolation level that the client chose, or null for the session's default. */
@@ -332,19 +350,118 @@ public final class Transaction {
     return revealedId;
   }
 
+  /** The attempt whose results the client has seen, or null before the first. */
+  public @Nullable Attempt findAttempt() {
+    return attempt;
+  }
+
+  /** {@link #hasStarted} must hold. */
+  public Attempt getAttempt() {
+    return Objects.requireNonNull(attempt);
+  }
+
+  /** Records that the client sees the results of {@code source}. */
+  public void adoptAttempt(Attempt source) {
+    attempt = source;
+    if (state != State.ABORTED) {
+      transitionTo(State.STARTED);
+    }
+  }
+
+  /** Has the next batch replace the attempt, after a lost conflict or on the way to the home. */
+  public void requestReplay() {
+    transitionTo(State.AWAITING_REPLAY);
+  }
+
+  public boolean awaitsReplay() {
+    return state == State.AWAITING_REPLAY;
+  }
+
+  /** Replaces the attempt with {@code replacement}, which has repeated its results. */
+  public void completeReplay(Attempt replacement, Freshness newFreshness) {
+    transitionTo(State.STARTED);
+    getAttempt().abort();
+    attempt = replacement;
+    freshness = newFreshness;
+  }
+
+  /** The argument of {@link #abort}, or null. */
+  public @Nullable SqlError findAbortError() {
+    return abortError;
+  }
+
+  /** Present once its first batch has been routed. */
+  public Freshness getFreshness() {
+    return Objects.requireNonNull(freshness);
+  }
+
+  public void setFreshness(Freshness newFreshness) {
+    freshness = newFreshness;
+  }
+
+  public @Nullable TransactionStart findFirstStart() {
+    return firstStart;
+  }
+
+  public void setFirstStart(TransactionStart start) {
+    firstStart = start;
+  }
+
+  public long getLockHolderVersion() {
+    return lockHolderVersion;
+  }
+
+  public void raiseLockHolderVersion(long version) {
+    lockHolderVersion = Math.max(lockHolderVersion, version);
+  }
+
+  public Map<String, Long> getDetachedReadVersions() {
+    return detachedReadVersions;
+  }
+
+  public void setHasEffects(boolean value) {
+    hasEffects = value;
+  }
+
+  public void markExplicitLock() {
+    hasExplicitLock = true;
+  }
+
+  /** Whether admission control has counted it as an update. */
+  public boolean isAdmitted() {
+    return isAdmitted;
+  }
+
+  public void markAdmitted() {
+    isAdmitted = true;
+  }
+
+  public long getRunNanos() {
+    return runNanos;
+  }
+
+  public void addRunNanos(long durationNanos) {
+    runNanos += durationNanos;
+  }
+
+  public void setRunsAtReadCommitted(boolean value) {
+    runsAtReadCommitted = value;
+  }
+
   /** Ends it for good: no replay follows, and later batches get {@code error}. */
   public void abort(SqlError error) {
+    transitionTo(State.ABORTED);
     abortError = error;
-    needsReplay = false;
     abortAttempt();
   }
 
   /** Must precede the release of a failed transaction's locks, which a replay would not retake. */
   public void forbidRecovery() {
     if (abortError == null && attempt != null) {
-      abortError = attempt.getReplica().createFailureError();
+      abort(attempt.getReplica().createFailureError());
+    } else {
+      abortAttempt();
     }
-    abortAttempt();
   }
 
   /** Throws the error that has ended the transaction for good, if there is one. */
@@ -425,5 +542,13 @@ public final class Transaction {
 
   public @Nullable TransactionId getRevealedId() {
     return revealedId;
+  }
+
+  private void transitionTo(State next) {
+    if (!next.canFollow(state)) {
+      throw new IllegalStateException(
+          "illegal transition of a transaction from " + state + " to " + next);
+    }
+    state = next;
   }
 }

@@ -42,7 +42,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
 
   boolean isFull;
   long idleDelayNanos;
-  
+
   boolean hasOpenImage;
   String verifier = SimulatedCluster.VERIFIER;
 

@@ -1,6 +1,6 @@
 package io.lazyrep.dispatcher.session;
 
-import io.lazyrep.dispatcher.contention.ContentionControl;
+import io.lazyrep.dispatcher.group.StatementGrouper;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -8,7 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 class ForwardedGroupsTest extends ContentionTest {
   @BeforeEach
   void assignOtherOwner() {
-    ContentionControl owner = new ContentionControl(cluster.server.cluster, true);
-    cluster.server.getContention().shareGroups(new AtomicReference<>(owner));
+    StatementGrouper owner = new StatementGrouper(cluster.server.cluster);
+    cluster.server.getGroups().shareGroups(new AtomicReference<>(owner));
   }
 }

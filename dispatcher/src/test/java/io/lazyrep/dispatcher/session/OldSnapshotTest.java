@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OldSnapshotTest {
@@ -66,12 +65,6 @@ class OldSnapshotTest {
     assertThat(findUsedReplicas()).hasSize(3);
   }
 
-
-
-
-
-
-
   @Test
   void keepsOneAttemptOfAUsuallyShortStatementThatRunsLong() {
     TestClient client = cluster.connect();
@@ -99,8 +92,6 @@ class OldSnapshotTest {
     assertThat(client.query("BEGIN; SELECT forgotten")).endsWith("Z:T");
     return client;
   }
-
-
 
   /** Commits {@link #OLD_AGE_VERSIONS} in each 500 ms. */
   private void commitForMillis(int millis) {

@@ -82,9 +82,7 @@ final class ClusterSimulation {
             user,
             SimulatedClient.VERIFIER,
             replicas,
-            seed % 2 == 0
-                ? Map.of()
-                : Map.of( "dispatcher.old_snapshot_versions", "3"));
+            seed % 2 == 0 ? Map.of() : Map.of("dispatcher.old_snapshot_versions", "3"));
     nodeIds =
         Stream.of(certifiers.nodeIds, REPLICA_IDS, DISPATCHER_IDS).flatMap(List::stream).toList();
     REPLICA_IDS.forEach(this::startNode);

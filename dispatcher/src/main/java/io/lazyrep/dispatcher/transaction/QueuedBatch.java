@@ -1,12 +1,10 @@
-package io.lazyrep.dispatcher.group;
+package io.lazyrep.dispatcher.transaction;
 
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ResultListener;
-import io.lazyrep.dispatcher.transaction.SessionContext;
-import io.lazyrep.dispatcher.transaction.Transaction;
 
 /**
- * The first batch of a transaction, while {@link ContentionControl} delays it.
+ * The first batch of a transaction, while it waits for a permit or a group.
  *
  * @param runAlone continues the batch's own execution
  * @param endExecution ends that execution, before {@code listener} gets the result of a group
