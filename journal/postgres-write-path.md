@@ -68,6 +68,10 @@ When `COMMIT` needs nothing from the backend, which includes read-only transacti
 goes at the start of the next borrower's write, without a Sync of its own. A timer sends it after
 1 ms if no borrower comes.
 
+It was deleted later; bdae3d3d is the last commit with it. Its gain was 4% of the backend's CPU time, and a backend in the pool could
+hold the locks of its previous borrower, for which the applier then aborted the next one. A backend now returns to the pool
+only after the reply to its `ROLLBACK`.
+
 ## BEGIN without modes
 
 `BEGIN ISOLATION LEVEL … READ WRITE` assigns two parameters, and version 15 then scans all parameters

@@ -64,6 +64,11 @@ class ModuleDependenciesTest {
   }
 
   @Test
+  void postgresEnginePackagesAreFreeOfCycles() {
+    slices().matching("io.lazyrep.engine.(postgres*)..").namingSlices("x");
+  }
+
+  @Test
   void h2AndTheRaftLibraryEachStayInOneModule() {
     assertOnlyUser("io.lazyrep.engine.h2..", "org.h2..");
     assertOnlyUser("io.lazyrep.certifier..", "com.alipay..");

@@ -201,7 +201,7 @@ public final class PostgresEngine implements Engine {
                           TransactionExecutor.open(context, connector, database, failureHandler))
                   .thenApply(
                       executor -> {
-                        executor.setReloadMonitor(reloadMonitor);
+                        executor.getServices().setReloadMonitor(reloadMonitor);
                         started.executor = executor;
                         if (!started.isClosed) {
                           started.postmasterMonitor =
@@ -213,7 +213,10 @@ public final class PostgresEngine implements Engine {
                                   failureHandler);
                           started.prefetcher =
                               new Prefetcher(
-                                  context, connector, database, executor.getPool()::setDiskBound);
+                                  context,
+                                  connector,
+                                  database,
+                                  executor.getServices().getPool()::setDiskBound);
                         }
                         return database.getPosition();
                       });
@@ -268,7 +271,11 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public List<TreeMember> findTreeMembers(List<String> tables) {
-    return getExecutor().getDatabase().getCatalog().findTreeMembers(Set.copyOf(tables));
+    return getExecutor()
+        .getServices()
+        .getDatabase()
+        .getCatalog()
+        .findTreeMembers(Set.copyOf(tables));
   }
 
   @Override
@@ -311,12 +318,12 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public @Nullable LogPosition getIncompleteBatchEnd() {
-    return getExecutor().getDatabase().getIncompleteBatchEnd();
+    return getExecutor().getServices().getDatabase().getIncompleteBatchEnd();
   }
 
   @Override
   public void planApply(List<CommittedWriteset> batch) {
-    getExecutor().getDatabase().planApply(batch);
+    getExecutor().getServices().getDatabase().planApply(batch);
   }
 
   @Override
@@ -358,7 +365,8 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public boolean hasPendingCommits() {
-    return run.executor != null && run.executor.getInPlaceCommitter().hasPendingCommits();
+    return run.executor != null
+        && run.executor.getServices().getInPlaceCommitter().hasPendingCommits();
   }
 
   @Override
@@ -369,13 +377,13 @@ public final class PostgresEngine implements Engine {
   @Override
   public @Nullable String getCallFailure() {
     TransactionExecutor executor = run.executor;
-    return executor == null ? null : executor.getAgentCalls().getWriteFailure();
+    return executor == null ? null : executor.getServices().getAgentCalls().getWriteFailure();
   }
 
   @Override
   public void recheckCallFailure() {
     if (run.executor != null) {
-      run.executor.getAgentCalls().recheckWriteFailure();
+      run.executor.getServices().getAgentCalls().recheckWriteFailure();
     }
   }
 

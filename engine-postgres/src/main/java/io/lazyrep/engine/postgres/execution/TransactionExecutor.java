@@ -1,7 +1,5 @@
 package io.lazyrep.engine.postgres.execution;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
@@ -14,13 +12,9 @@ import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
-import io.lazyrep.engine.postgres.analysis.DefinitionChanges;
-import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.analysis.SchemaFacts;
-import io.lazyrep.engine.postgres.analysis.StatementAnalyzer;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
-import io.lazyrep.engine.postgres.calls.AgentCalls;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
@@ -28,25 +22,16 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
-import io.lazyrep.engine.postgres.home.EarlyLockReleases;
-import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.index.IndexChanges;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.BackendPool;
-import io.lazyrep.engine.postgres.pool.BackendSessions;
-import io.lazyrep.engine.postgres.pool.LockWaitResolver;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.pool.ServerMonitor;
 import io.lazyrep.engine.postgres.readgroup.GroupableTransaction;
 import io.lazyrep.engine.postgres.readgroup.ReadGrouper;
-import io.lazyrep.engine.postgres.server.ReloadMonitor;
-import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
-import io.lazyrep.engine.postgres.session.UserTypes;
-import io.lazyrep.engine.postgres.transaction.ApplyCoordinator;
-import io.lazyrep.engine.postgres.transaction.CommitPredictor;
-import io.lazyrep.engine.postgres.transaction.StaleWaiterDetector;
 import io.lazyrep.engine.postgres.transaction.TableLookup;
+import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
@@ -56,60 +41,25 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Runs client transactions beside the applier, during one run of the server. */
 public final class TransactionExecutor {
-  private static final int MAX_CACHED_SETTINGS_BYTES = 16 << 20;
-  private static final int SETTINGS_OVERHEAD_BYTES = 4096;
-
   /** How long a schema change waits for the reads that were analyzed under the old schema. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(100);
 
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(1);
-
-  private record SettingsKey(
-      ClientSettings.Login login,
-      Map<String, String> startupParameters,
-      Map<String, String> settings,
-      Set<String> definedNames) {}
 
   private final ReplicatedDatabase database;
   private final BackendConnection catalogConnection;
   private final Scheduler scheduler;
   private final ServerMonitor monitor;
   private final BackendPool pool;
-  private final BlockerResolver blockerResolver;
   private final IndexChanges indexChanges;
-  private final LockWaitResolver lockWaitResolver;
-  private final StaleWaiterDetector staleWaiterDetector;
-  private final EarlyLockReleases earlyLockReleases;
-  private final ApplyCoordinator applyCoordinator;
-  private final InPlaceCommitter inPlaceCommitter;
+  private final TransactionServices services;
   private final SchemaChangeApplier schemaChanges;
-  private final StatementAnalyzer analyzer;
-  private final AgentCalls agentCalls;
-  private final ProfileCache profiles = new ProfileCache();
-  private final Cache<SettingsKey, ClientSettings> settingsCache =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_SETTINGS_BYTES)
-          .<SettingsKey, ClientSettings>weigher(
-              (key, settings) ->
-                  SETTINGS_OVERHEAD_BYTES + (int) SessionState.countBytes(settings.getValues()))
-          .build();
-
   private final ReadGrouper readGrouper;
-  private final CommitPredictor commitPredictor = new CommitPredictor();
-
-  private final DefinitionChanges definitionChanges = new DefinitionChanges();
-  private final UserTypes userTypes = new UserTypes();
-  private SchemaFacts schemaFacts;
-  private RoleDefaults roleDefaults = RoleDefaults.NONE;
-  private @Nullable ReloadMonitor reloadMonitor;
 
   private TransactionExecutor(
       EngineContext context,
@@ -121,9 +71,9 @@ public final class TransactionExecutor {
       Consumer<Throwable> failureHandler) {
     this.database = database;
     this.catalogConnection = catalogConnection;
-    this.schemaFacts = schemaFacts;
+
     scheduler = context.reactor();
-    readGrouper = new ReadGrouper(this);
+
     monitor =
         new ServerMonitor(
             monitorConnection,
@@ -132,19 +82,19 @@ public final class TransactionExecutor {
             failureHandler);
     catalogConnection.getCloseFuture().thenAccept(failureHandler);
     pool =
-        new BackendPool(connector, database, monitor, scheduler, context.cluster(), failureHandler);
-    agentCalls =
-        new AgentCalls(context, new BackendSessions(pool, monitor), connector.getSocketDirectory());
-    blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
+        new BackendPool(
+            connector,
+            database::enqueueTriggerSuspension,
+            monitor,
+            scheduler,
+            context.cluster(),
+            failureHandler);
     indexChanges = database.createIndexChanges(catalogConnection, scheduler);
-    blockerResolver.setOtherBlockerListener(indexChanges::onBlocker);
-    lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler, indexChanges::onBlocker);
-    staleWaiterDetector = new StaleWaiterDetector(context, pool, monitor);
-    earlyLockReleases = new EarlyLockReleases(scheduler);
-    inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
-    applyCoordinator = new ApplyCoordinator(database, inPlaceCommitter, scheduler);
+    services =
+        new TransactionServices(
+            context, connector, database, pool, monitor, indexChanges::onBlocker, schemaFacts);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
-    analyzer = new StatementAnalyzer(database::getCatalog, definitionChanges, schemaFacts);
+    readGrouper = new ReadGrouper(services);
   }
 
   /** Opens its connections and reads the schema. */
@@ -172,42 +122,27 @@ public final class TransactionExecutor {
             executor ->
                 executor
                     .reloadTypesAndDefaults()
-                    .thenCompose(ignored -> executor.agentCalls.reloadSequences(catalog.join()))
+                    .thenCompose(
+                        ignored ->
+                            executor.services.getAgentCalls().reloadSequences(catalog.join()))
                     .thenApply(
                         ignored -> {
-                          executor.pool.updateLogins(executor.roleDefaults);
+                          executor.pool.updateLogins(executor.services.getRoleDefaults());
                           database.startEarlyApplies();
                           return executor;
                         }));
   }
 
-  /** Aborts the transactions that block the key connection, until {@code build} completes. */
-  public <T> CompletableFuture<T> abortKeyBlockers(CompletableFuture<T> build) {
-    return blockerResolver.watchQueries(database.getKeyProcessId(), build);
-  }
-
   private CompletableFuture<Void> reloadTypesAndDefaults() {
-    return userTypes
-        .reload(catalogConnection, getAppliedVersion())
+    return services
+        .getUserTypes()
+        .reload(catalogConnection, services.getAppliedVersion())
         .thenCompose(ignored -> RoleDefaults.load(catalogConnection))
-        .thenAccept(defaults -> roleDefaults = defaults);
-  }
-
-  public void setReloadMonitor(@Nullable ReloadMonitor monitor) {
-    reloadMonitor = monitor;
-  }
-
-  /** Returns null unless the server is attached. */
-  public @Nullable ReloadMonitor getReloadMonitor() {
-    return reloadMonitor;
-  }
-
-  public AgentCalls getAgentCalls() {
-    return agentCalls;
+        .thenAccept(services::setRoleDefaults);
   }
 
   public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
-    return new GroupableTransaction(this, start, listener);
+    return new GroupableTransaction(services, readGrouper, start, listener);
   }
 
   public void closeSession(SessionId session) {
@@ -217,19 +152,21 @@ public final class TransactionExecutor {
   public CompletableFuture<Analysis> analyze(SessionState state, Statement statement) {
     StatementProfile profile;
     try {
-      profile = profiles.findEntry(statement).profile;
+      profile = services.getProfiles().findEntry(statement).profile;
     } catch (SqlErrorException exception) {
       return CompletableFuture.completedFuture(Analysis.UNKNOWN);
     }
     if (profile.shape() == null
         && EnumSet.of(StatementKind.PROCEDURAL, StatementKind.QUERY, StatementKind.DML)
             .contains(profile.kind())) {
-      return analyzer
+      return services
+          .getAnalyzer()
           .checkLocksRows(profile)
           .thenApply(locksRows -> locksRows ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN);
     }
-    return analyzer
-        .analyze(profile, new AnalysisContext(findSettings(state, state.settings()), pool))
+    return services
+        .getAnalyzer()
+        .analyze(profile, new AnalysisContext(services.findSettings(state, state.settings()), pool))
         .thenApply(StatementFacts::analysis);
   }
 
@@ -237,14 +174,14 @@ public final class TransactionExecutor {
   public CompletableFuture<List<String>> resolveTables(
       SessionState state, boolean isPinned, List<TableReference> references) {
     return TableLookup.resolveTables(
-        catalogConnection, findSettings(state, state.settings()), isPinned, references);
+        catalogConnection, services.findSettings(state, state.settings()), isPinned, references);
   }
 
   /** Implements {@code Engine.advanceIndexChange}. */
   public CompletableFuture<IndexChangeStatus> advanceIndexChange(IndexChangeRequest request) {
     SessionState state = request.state();
     return indexChanges.advance(
-        request, new AnalysisContext(findSettings(state, state.settings()), pool));
+        request, new AnalysisContext(services.findSettings(state, state.settings()), pool));
   }
 
   public long getOldestBuildVersion() {
@@ -254,7 +191,7 @@ public final class TransactionExecutor {
   /** Returns the credentials of {@code user}, or nothing if that role cannot log in. */
   public CompletableFuture<Optional<Credentials>> fetchVerifier(String user) {
     return CredentialLookup.fetchCredentials(
-        catalogConnection, agentCalls.getSessionDirectory(), user);
+        catalogConnection, services.getAgentCalls().getSessionDirectory(), user);
   }
 
   /**
@@ -262,49 +199,55 @@ public final class TransactionExecutor {
    */
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
     CompletableFuture<Void> applied = applyBatch(batch);
-    applied.thenRun(() -> earlyLockReleases.recordApply(getAppliedVersion()));
+    applied.thenRun(
+        () -> services.getEarlyLockReleases().recordApply(services.getAppliedVersion()));
     return applied;
   }
 
   private CompletableFuture<Void> applyBatch(List<CommittedWriteset> batch) {
-    agentCalls.invalidateSequenceCaches(batch);
+    services.getAgentCalls().invalidateSequenceCaches(batch);
     if (!batch.get(0).changesSchema()) {
-      return inPlaceCommitter.apply(batch, applyCoordinator::apply);
+      return services.getInPlaceCommitter().apply(batch, services.getApplyCoordinator()::apply);
     }
     CompletableFuture<SchemaFacts> nextFacts = new CompletableFuture<>();
     CommittedWriteset change = batch.get(0);
     Catalog oldCatalog = database.getCatalog();
-    analyzer.delayAnalyses(nextFacts);
-    definitionChanges.beginChange(change);
+    services.getAnalyzer().delayAnalyses(nextFacts);
+    services.getDefinitionChanges().beginChange(change);
     if (!change.isConfined()) {
       pool.delayLoginsUntil(nextFacts);
     }
     CompletableFuture<Void> drained = new CompletableFuture<>();
     drainUnwrappedReads(drained, scheduler.getNanoTime() + DRAIN_TIMEOUT.toNanos());
     return drained
-        .thenCompose(ignored -> inPlaceCommitter.apply(batch, schemaChanges::apply))
+        .thenCompose(ignored -> services.getInPlaceCommitter().apply(batch, schemaChanges::apply))
         .thenCompose(
             ignored -> {
               RelationChanges changes = new RelationChanges(oldCatalog, database.getCatalog());
-              return blockerResolver.watchQueries(
-                  catalogConnection.getProcessId(),
-                  database
-                      .getLockTableRecovery()
-                      .runWork(
-                          catalogConnection,
-                          () -> change.isConfined() ? updateFacts(changes) : reloadFacts(changes)));
+              return services
+                  .getBlockerResolver()
+                  .watchQueries(
+                      catalogConnection.getProcessId(),
+                      database
+                          .getLockTableRecovery()
+                          .runWork(
+                              catalogConnection,
+                              () ->
+                                  change.isConfined()
+                                      ? updateFacts(changes)
+                                      : reloadFacts(changes)));
             })
         .thenAccept(
             facts -> {
-              if (!facts.loginState().equals(schemaFacts.loginState())) {
-                pool.updateLogins(roleDefaults);
+              if (!facts.loginState().equals(services.getSchemaFacts().loginState())) {
+                pool.updateLogins(services.getRoleDefaults());
               } else if (!facts.routines().isEmpty()) {
                 // A compiled routine keeps its declared types, which no command resets, and its
                 // plans keep objects that a new one hides. A new session must inherit neither.
                 pool.retireBackends();
               }
-              schemaFacts = facts;
-              definitionChanges.endChange(change);
+              services.setSchemaFacts(facts);
+              services.getDefinitionChanges().endChange(change);
               nextFacts.complete(facts);
               indexChanges.onSchemaChanged();
             });
@@ -312,8 +255,8 @@ public final class TransactionExecutor {
 
   private CompletableFuture<SchemaFacts> reloadFacts(RelationChanges changes) {
     return CompletableFuture.allOf(
-            agentCalls.enqueueSequenceUpdate(changes), reloadTypesAndDefaults())
-        .thenCompose(ignored -> schemaFacts.reload(catalogConnection, changes));
+            services.getAgentCalls().enqueueSequenceUpdate(changes), reloadTypesAndDefaults())
+        .thenCompose(ignored -> services.getSchemaFacts().reload(catalogConnection, changes));
   }
 
   private CompletableFuture<SchemaFacts> updateFacts(RelationChanges changes) {
@@ -321,9 +264,13 @@ public final class TransactionExecutor {
     catalogConnection.enqueue(
         "SELECT set_config('enable_seqscan', 'off', true), set_config('plan_cache_mode', 'force_generic_plan', true)");
     return CompletableFuture.allOf(
-            agentCalls.enqueueSequenceUpdate(changes),
-            userTypes.enqueueUpdate(catalogConnection, changes, getAppliedVersion()))
-        .thenCombine(schemaFacts.update(catalogConnection, changes), (ignored, facts) -> facts);
+            services.getAgentCalls().enqueueSequenceUpdate(changes),
+            services
+                .getUserTypes()
+                .enqueueUpdate(catalogConnection, changes, services.getAppliedVersion()))
+        .thenCombine(
+            services.getSchemaFacts().update(catalogConnection, changes),
+            (ignored, facts) -> facts);
   }
 
   /**
@@ -332,7 +279,9 @@ public final class TransactionExecutor {
   private void drainUnwrappedReads(CompletableFuture<Void> drained, long deadlineNanos) {
     List<PooledBackend> readers =
         pool.getBackends().stream()
-            .filter(backend -> backend.runsUnwrappedReads && backend.schemaEpoch < getSchemaEpoch())
+            .filter(
+                backend ->
+                    backend.runsUnwrappedReads && backend.schemaEpoch < services.getSchemaEpoch())
             .toList();
     if (readers.isEmpty()) {
       drained.complete(null);
@@ -368,94 +317,11 @@ public final class TransactionExecutor {
   /** Stops the timers and the waiting transactions. The caller closes the connections. */
   public void close() {
     monitor.close();
-    blockerResolver.close();
+    services.getBlockerResolver().close();
     pool.close();
   }
 
-  public ClientSettings findSettings(SessionState state, Map<String, String> settings) {
-    Map<String, String> defaults =
-        state.defaults() != null ? state.defaults() : roleDefaults.findDefaults(state.user());
-    return settingsCache.get(
-        new SettingsKey(
-            new ClientSettings.Login(state.user(), defaults),
-            state.startupParameters(),
-            settings,
-            state.listCustomSettingNames()),
-        key ->
-            new ClientSettings(
-                key.login(), key.startupParameters(), key.settings(), key.definedNames()));
-  }
-
-  public UserTypes getUserTypes() {
-    return userTypes;
-  }
-
-  public CommitPredictor getCommitPredictor() {
-    return commitPredictor;
-  }
-
-  public ReadGrouper getReadGrouper() {
-    return readGrouper;
-  }
-
-  public long getAppliedVersion() {
-    return database.getPosition().version();
-  }
-
-  public ReplicatedDatabase getDatabase() {
-    return database;
-  }
-
-  public Scheduler getScheduler() {
-    return scheduler;
-  }
-
-  public BackendPool getPool() {
-    return pool;
-  }
-
-  public LockWaitResolver getLockWaitResolver() {
-    return lockWaitResolver;
-  }
-
-  public StaleWaiterDetector getStaleWaiterDetector() {
-    return staleWaiterDetector;
-  }
-
-  public EarlyLockReleases getEarlyLockReleases() {
-    return earlyLockReleases;
-  }
-
-  public ApplyCoordinator getApplyCoordinator() {
-    return applyCoordinator;
-  }
-
-  public InPlaceCommitter getInPlaceCommitter() {
-    return inPlaceCommitter;
-  }
-
-  public StatementAnalyzer getAnalyzer() {
-    return analyzer;
-  }
-
-  public ProfileCache getProfiles() {
-    return profiles;
-  }
-
-  public SchemaFacts getSchemaFacts() {
-    return schemaFacts;
-  }
-
-  public DefinitionChanges getDefinitionChanges() {
-    return definitionChanges;
-  }
-
-  /** Changes when the apply of a schema change begins, and when it ends. */
-  public long getSchemaEpoch() {
-    return definitionChanges.getEpoch();
-  }
-
-  public boolean isSchemaChanging() {
-    return definitionChanges.isChanging();
+  public TransactionServices getServices() {
+    return services;
   }
 }

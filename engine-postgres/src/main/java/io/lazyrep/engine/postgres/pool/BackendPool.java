@@ -6,10 +6,10 @@ import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import java.time.Duration;
@@ -38,9 +38,6 @@ public final class BackendPool {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_OPENING_COUNT = 4;
 
-  /** The longest time for which an idle backend keeps the locks of a finished transaction. */
-  private static final Duration ROLLBACK_DELAY = Duration.ofMillis(1);
-
   /** Interactive transactions and pinned sessions leave this fraction to autocommit statements. */
   private static final int RESERVE_DIVISOR = 10;
 
@@ -50,7 +47,7 @@ public final class BackendPool {
   private record Waiter(Borrower borrower, long arrivalNanos) {}
 
   private final BackendConnector connector;
-  private final ReplicatedDatabase database;
+  private final Consumer<BackendConnection> triggerSuspender;
   private final ServerMonitor monitor;
   private final Scheduler scheduler;
   private final int maxCount;
@@ -79,11 +76,13 @@ public final class BackendPool {
   private boolean isDispatchScheduled;
   private boolean isDispatching;
   private boolean isDiskBound;
-  private boolean isRollbackFlushScheduled;
 
+  /**
+   * {@code triggerSuspender} enqueues the statement that suspends the row triggers of a backend.
+   */
   public BackendPool(
       Connector connector,
-      ReplicatedDatabase database,
+      Consumer<BackendConnection> triggerSuspender,
       ServerMonitor monitor,
       Scheduler scheduler,
       ClusterConfig cluster,
@@ -91,7 +90,7 @@ public final class BackendPool {
     this.connector =
         new BackendConnector(
             connector, scheduler, cluster.get(PostgresSettings.RESPONSE_TIMEOUT), failureHandler);
-    this.database = database;
+    this.triggerSuspender = triggerSuspender;
     this.monitor = monitor;
     this.scheduler = scheduler;
     maxCount = cluster.get(PostgresSettings.MAX_CONNECTIONS);
@@ -221,8 +220,8 @@ public final class BackendPool {
     return connector.getRoleDefaults();
   }
 
-  ReplicatedDatabase getDatabase() {
-    return database;
+  void enqueueTriggerSuspension(BackendConnection connection) {
+    triggerSuspender.accept(connection);
   }
 
   public LockWaiterQueue getLockWaiters() {
@@ -231,19 +230,6 @@ public final class BackendPool {
 
   public LockReleases getLockReleases() {
     return lockReleases;
-  }
-
-  /** Sends the deferred ROLLBACK of each backend that stays idle. */
-  void scheduleRollbackFlush() {
-    if (!isRollbackFlushScheduled) {
-      isRollbackFlushScheduled = true;
-      scheduler.schedule(
-          ROLLBACK_DELAY,
-          () -> {
-            isRollbackFlushScheduled = false;
-            List.copyOf(idleBackends).forEach(PooledBackend::flushDeferredRollback);
-          });
-    }
   }
 
   void onReleased(PooledBackend backend) {
@@ -276,7 +262,7 @@ public final class BackendPool {
     backend.borrower = borrower;
     backend.ownerChangeNanos = scheduler.getNanoTime();
     backend.busySinceNanos = backend.ownerChangeNanos;
-    backend.writeDeferredRollback();
+
     borrower.onAcquired(backend);
   }
 

@@ -90,8 +90,7 @@ public final class PooledBackend {
   private final ServerMonitor monitor;
   private final Scheduler scheduler;
   private @Nullable Cancellable cancelTimer;
-  private boolean mayDeferRollback;
-  private boolean isRollbackPending;
+
   private @Nullable CompletableFuture<?> lastSignal;
   private CompletableFuture<Void> rollbackEnd = CompletableFuture.completedFuture(null);
 
@@ -124,7 +123,7 @@ public final class PooledBackend {
     connection.enqueue("RESET ALL");
     connection.enqueue("RESET ROLE");
     if (!target.isForMaintenance()) {
-      pool.getDatabase().enqueueTriggerSuspension(connection);
+      pool.enqueueTriggerSuspension(connection);
     }
     target
         .getValues()
@@ -179,34 +178,11 @@ public final class PooledBackend {
     }
   }
 
-  /** Lets the next {@link #release} leave the ROLLBACK to the next borrower's first write. */
-  public void allowDeferredRollback() {
-    mayDeferRollback = true;
-  }
-
-  /** Puts a deferred ROLLBACK before the requests of the new borrower, who flushes it. */
-  void writeDeferredRollback() {
-    if (isRollbackPending) {
-      isRollbackPending = false;
-      connection.writeInternalStatement("ROLLBACK", ReplyHandler.IGNORE);
-    }
-  }
-
-  /** Sends a deferred ROLLBACK for which no borrower has come. */
-  void flushDeferredRollback() {
-    if (isRollbackPending) {
-      writeDeferredRollback();
-      connection.writeSync(ReplyHandler.IGNORE);
-      connection.flush();
-    }
-  }
-
   /**
-   * Makes the next {@link #release} roll back at once. The result completes when the locks are
-   * released, or the connection has ended.
+   * The result completes when the next {@link #release} has freed the locks, or the connection has
+   * ended.
    */
   public CompletableFuture<Void> expectRollback() {
-    mayDeferRollback = false;
     rollbackEnd = new CompletableFuture<>();
     return rollbackEnd;
   }
@@ -242,14 +218,10 @@ public final class PooledBackend {
     if (!connection.isOpen()) {
       return;
     }
-    isRollbackPending =
-        mayDeferRollback && connection.getTransactionStatus() == 'T' && pinnedSession == null;
-    mayDeferRollback = false;
+
     if (connection.getTransactionStatus() == 'I') {
       pool.onReleased(this);
-    } else if (isRollbackPending) {
-      pool.scheduleRollbackFlush();
-      pool.onReleased(this);
+
     } else {
       connection.executeScript("ROLLBACK").whenComplete((result, failure) -> rollBack());
     }

@@ -8,9 +8,9 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
 import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
+import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.util.List;
@@ -27,14 +27,19 @@ public final class GroupableTransaction implements EngineTransaction {
   List<Operation> operations = List.of();
   ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
+  private final ReadGrouper grouper;
   private final TransactionListener listener;
   private @Nullable PostgresTransaction soloTransaction;
   private boolean isGrouped;
 
   public GroupableTransaction(
-      TransactionExecutor executor, TransactionStart start, TransactionListener listener) {
-    this.executor = executor;
+      TransactionServices services,
+      ReadGrouper grouper,
+      TransactionStart start,
+      TransactionListener listener) {
+    this.services = services;
+    this.grouper = grouper;
     this.start = start;
     this.listener = listener;
   }
@@ -48,12 +53,12 @@ public final class GroupableTransaction implements EngineTransaction {
     operations = runOperations;
     isGrouped = true;
     try {
-      entries = executor.getProfiles().findEntries(operations);
+      entries = services.getProfiles().findEntries(operations);
     } catch (SqlErrorException exception) {
       refuse(exception.getError());
       return;
     }
-    if (!executor.getReadGrouper().tryAdd(this)) {
+    if (!grouper.tryAdd(this)) {
       runAlone();
     }
   }
@@ -122,7 +127,7 @@ public final class GroupableTransaction implements EngineTransaction {
   @Override
   public void abortBlockers() {
     if (soloTransaction != null) {
-      executor.getLockWaitResolver().abortBlockers(soloTransaction);
+      services.getLockWaitResolver().abortBlockers(soloTransaction);
     }
   }
 
@@ -174,7 +179,7 @@ public final class GroupableTransaction implements EngineTransaction {
   private PostgresTransaction getSoloTransaction() {
     if (soloTransaction == null) {
       soloTransaction =
-          new PostgresTransaction(executor, start, listener, this::restartTransaction);
+          new PostgresTransaction(services, start, listener, this::restartTransaction);
     }
     return soloTransaction;
   }

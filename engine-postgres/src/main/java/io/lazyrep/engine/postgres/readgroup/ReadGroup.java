@@ -5,7 +5,6 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
@@ -16,6 +15,7 @@ import io.lazyrep.engine.postgres.session.SessionVariables;
 import io.lazyrep.engine.postgres.transaction.OperationWriter;
 import io.lazyrep.engine.postgres.transaction.SettingTracker;
 import io.lazyrep.engine.postgres.transaction.SnapshotGuard;
+import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,8 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   private record Execution(
       GroupableTransaction read, OperationWriter writer, ReplyCollector replies) {}
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
+  private final ReadGrouper grouper;
   private final ClientSettings settings;
   private final List<GroupableTransaction> members;
   private final Runnable endCallback;
@@ -49,11 +50,13 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   private boolean isConfigurationChecked;
 
   ReadGroup(
-      TransactionExecutor executor,
+      TransactionServices services,
+      ReadGrouper grouper,
       ClientSettings settings,
       List<GroupableTransaction> members,
       Runnable endCallback) {
-    this.executor = executor;
+    this.services = services;
+    this.grouper = grouper;
     this.settings = settings;
     this.members = members;
     this.endCallback = endCallback;
@@ -62,7 +65,7 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   @Override
   public void onAcquired(PooledBackend acquired) {
     backend = acquired;
-    timeout = executor.getScheduler().schedule(TIMEOUT, this::runIndividuallyAsSlow);
+    timeout = services.getScheduler().schedule(TIMEOUT, this::runIndividuallyAsSlow);
     if (acquired.settings == settings) {
       writeMembers(acquired);
       return;
@@ -80,7 +83,7 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
   }
 
   private void writeMembers(PooledBackend acquired) {
-    SnapshotGate gate = executor.getDatabase().getSnapshotGate();
+    SnapshotGate gate = services.getDatabase().getSnapshotGate();
     CompletableFuture<Void> opening = gate.getOpening();
     if (opening != null) {
       opening.thenRun(
@@ -91,11 +94,11 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
           });
       return;
     }
-    AnalysisContext context = new AnalysisContext(settings, executor.getPool());
-    snapshotVersion = executor.getAppliedVersion();
+    AnalysisContext context = new AnalysisContext(settings, services.getPool());
+    snapshotVersion = services.getAppliedVersion();
     if (settings.hasDefaultIsolation()) {
       // The members must share the snapshot of the check.
-      acquired.allowDeferredRollback();
+
       acquired.connection.writeInternalStatement(
           "BEGIN ISOLATION LEVEL REPEATABLE READ", ReplyHandler.IGNORE);
     }
@@ -105,11 +108,11 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
     acquired.runsUnwrappedReads = true;
     acquired.connection.setNoticeListener(notice -> runIndividuallyAsSlow());
     for (GroupableTransaction read : members) {
-      if (read.isGrouped() && executor.getReadGrouper().canJoinGroup(read, context)) {
+      if (read.isGrouped() && grouper.canJoinGroup(read, context)) {
         ReplyCollector replies = new ReplyCollector(this);
         OperationWriter writer =
             new OperationWriter(
-                executor,
+                services,
                 read.start,
                 context,
                 acquired,
@@ -119,7 +122,7 @@ final class ReadGroup implements Borrower, ReplyCollector.Listener {
         executions.add(new Execution(read, writer, replies));
       }
     }
-    ReloadMonitor reloadMonitor = executor.getReloadMonitor();
+    ReloadMonitor reloadMonitor = services.getReloadMonitor();
     isConfigurationChecked = reloadMonitor == null;
     if (reloadMonitor != null) {
       acquired

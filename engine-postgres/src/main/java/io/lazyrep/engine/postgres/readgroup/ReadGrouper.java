@@ -4,10 +4,10 @@ import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.transaction.SignatureWriter;
+import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,11 +38,11 @@ public final class ReadGrouper {
     boolean isStartScheduled;
   }
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final Map<ClientSettings, Lane> lanes = new HashMap<>();
 
-  public ReadGrouper(TransactionExecutor executor) {
-    this.executor = executor;
+  public ReadGrouper(TransactionServices services) {
+    this.services = services;
   }
 
   /** Returns false if {@code read} must run alone. */
@@ -52,18 +52,18 @@ public final class ReadGrouper {
     }
 
     SessionState state = read.start.state();
-    ClientSettings settings = executor.findSettings(state, state.settings());
-    if (!canJoinGroup(read, new AnalysisContext(settings, executor.getPool()))) {
+    ClientSettings settings = services.findSettings(state, state.settings());
+    if (!canJoinGroup(read, new AnalysisContext(settings, services.getPool()))) {
       return false;
     }
     Lane lane = lanes.computeIfAbsent(settings, key -> new Lane());
     lane.waiting.add(read);
     if (lane.waiting.size() >= MAX_GROUP_SIZE
-        || (lane.waiting.size() >= DISK_BOUND_GROUP_SIZE && executor.getPool().isDiskBound())) {
+        || (lane.waiting.size() >= DISK_BOUND_GROUP_SIZE && services.getPool().isDiskBound())) {
       startGroup(settings, lane);
     } else if (lane.runningCount == 0
-        || (executor.getScheduler().getNanoTime() - lane.lastStartNanos > OVERTAKE_NANOS
-            && executor.getPool().getWaiterCount() == 0)) {
+        || (services.getScheduler().getNanoTime() - lane.lastStartNanos > OVERTAKE_NANOS
+            && services.getPool().getWaiterCount() == 0)) {
       scheduleStart(settings, lane);
     }
     return true;
@@ -76,7 +76,7 @@ public final class ReadGrouper {
           && !(entry.speed.isShort()
               && SignatureWriter.acceptsSettings(entry.profile.statement(), context.settings())
               && canShareTransaction(
-                  read, executor.getAnalyzer().findFacts(entry.profile, context).analysis()))) {
+                  read, services.getAnalyzer().findFacts(entry.profile, context).analysis()))) {
         return false;
       }
     }
@@ -117,7 +117,7 @@ public final class ReadGrouper {
   private void scheduleStart(ClientSettings settings, Lane lane) {
     if (!lane.isStartScheduled) {
       lane.isStartScheduled = true;
-      executor
+      services
           .getScheduler()
           .execute(
               () -> {
@@ -137,12 +137,13 @@ public final class ReadGrouper {
     }
     lane.waiting = new ArrayList<>();
     lane.runningCount++;
-    lane.lastStartNanos = executor.getScheduler().getNanoTime();
-    executor
+    lane.lastStartNanos = services.getScheduler().getNanoTime();
+    services
         .getPool()
         .acquire(
             new ReadGroup(
-                executor,
+                services,
+                this,
                 settings,
                 members,
                 () -> {

@@ -4,7 +4,6 @@ import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ final class DrawPlanner {
   private static final String STORE_PLAN =
       "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.planned_draw', $1, true)";
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final BackendConnection connection;
 
   /** That of the transaction's start. A later definition of a sequence is not in its snapshot. */
@@ -28,10 +27,10 @@ final class DrawPlanner {
   private boolean hasRunExecuted;
   private boolean hasPlan;
 
-  DrawPlanner(TransactionExecutor executor, BackendConnection connection) {
-    this.executor = executor;
+  DrawPlanner(TransactionServices services, BackendConnection connection) {
+    this.services = services;
     this.connection = connection;
-    schemaEpoch = executor.getSchemaEpoch();
+    schemaEpoch = services.getSchemaEpoch();
   }
 
   void setCallSource(Supplier<TransactionCalls> source) {
@@ -44,7 +43,7 @@ final class DrawPlanner {
 
   /** Must directly precede the Execute of a statement whose capture triggers are suspended. */
   void writePlan(SequenceDraw draw, ReplyHandler errorHandler) {
-    if (executor.isSchemaChanging() || schemaEpoch != executor.getSchemaEpoch()) {
+    if (services.isSchemaChanging() || schemaEpoch != services.getSchemaEpoch()) {
       return;
     }
     String plan = Objects.requireNonNull(callSource).get().planDraw(draw, !hasRunExecuted);

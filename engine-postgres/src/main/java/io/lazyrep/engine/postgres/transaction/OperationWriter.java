@@ -21,7 +21,6 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.ddl.BypassRlsOption;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
@@ -53,7 +52,7 @@ public final class OperationWriter {
 
   private record StatementKey(Statement statement, String parsingKey, long epoch) {}
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final TransactionStart start;
   private final AnalysisContext context;
   private final PooledBackend backend;
@@ -91,29 +90,29 @@ public final class OperationWriter {
   private boolean reportsAllParameters;
 
   public OperationWriter(
-      TransactionExecutor executor,
+      TransactionServices services,
       TransactionStart start,
       AnalysisContext context,
       PooledBackend backend,
       ReplyCollector replies,
       SessionVariables variables) {
-    this.executor = executor;
+    this.services = services;
     this.start = start;
     this.context = context;
     this.backend = backend;
     this.connection = backend.connection;
     this.replies = replies;
     this.variables = variables;
-    effects = new TransactionEffects(executor, start, backend, variables);
+    effects = new TransactionEffects(services, start, backend, variables);
     portals = new Portals();
     savepoints = new SavepointNumbers(connection);
     laterDefaults =
         new LaterDefaults(
             context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
-    snapshotCheck = new SnapshotCheck(executor, context, backend);
-    readLocks = new ReadLockTracker(executor, start);
+    snapshotCheck = new SnapshotCheck(services, context, backend);
+    readLocks = new ReadLockTracker(services, start);
     signatures =
-        new SignatureWriter(executor.getUserTypes(), context.settings(), backend, effects, replies);
+        new SignatureWriter(services.getUserTypes(), context.settings(), backend, effects, replies);
   }
 
   /** Begins the transaction block. */
@@ -128,9 +127,9 @@ public final class OperationWriter {
       command += " ISOLATION LEVEL READ COMMITTED";
       statementVersions =
           new StatementVersions(
-              executor, context, connection, readLocks, start.readVersions(), start.isPinned());
+              services, context, connection, readLocks, start.readVersions(), start.isPinned());
       if (start.isAtHome() || !start.isReadOnly()) {
-        replacedRowCheck = new ReplacedRowCheck(executor, backend, start.isPinned());
+        replacedRowCheck = new ReplacedRowCheck(services, backend, start.isPinned());
       }
     } else if (context.settings().hasDefaultIsolation()) {
       command += " ISOLATION LEVEL REPEATABLE READ";
@@ -161,10 +160,10 @@ public final class OperationWriter {
     }
     effects.getDrawPlanner().beginRun();
     unnamedStatement = null;
-    if (backend.schemaEpoch < executor.getDefinitionChanges().getGlobalEpoch()) {
+    if (backend.schemaEpoch < services.getDefinitionChanges().getGlobalEpoch()) {
       connection.clearStatementCache();
     }
-    backend.schemaEpoch = executor.getSchemaEpoch();
+    backend.schemaEpoch = services.getSchemaEpoch();
     writeRemainingOperations();
   }
 
@@ -207,7 +206,7 @@ public final class OperationWriter {
             entry.profile.statement(),
             alteringIndex,
             fixed ->
-                writeStatementOperation(index, operation, executor.getProfiles().findEntry(fixed)));
+                writeStatementOperation(index, operation, services.getProfiles().findEntry(fixed)));
   }
 
   private void writeStatementOperation(int index, Operation operation, ProfileCache.Entry entry) {
@@ -217,7 +216,7 @@ public final class OperationWriter {
     StatementProfile profile = entry.profile;
     SqlError refusal = StatementRefusals.findRefusal(profile, variables);
     if (refusal == null && !(operation instanceof Operation.Parse)) {
-      refusal = laterDefaults.findRefusal(profile, executor.getSchemaFacts().code());
+      refusal = laterDefaults.findRefusal(profile, services.getSchemaFacts().code());
     }
     if (refusal != null) {
       StatementRefusals.writeError(refusal, connection, createHiddenHandler(index));
@@ -254,7 +253,7 @@ public final class OperationWriter {
         prepareStatement(
             index,
             entry,
-            isShared ? executor.getDefinitionChanges().getPreparationEpoch(facts) : -1,
+            isShared ? services.getDefinitionChanges().getPreparationEpoch(facts) : -1,
             clause == null ? null : entry.getReturningText(clause));
     UnaryOperator<ReplyHandler> filter = handler -> Portals.hideColumn(clause, handler);
     Signature signature = profile.statement().signature();
@@ -287,7 +286,7 @@ public final class OperationWriter {
     snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
     CodeIndex.Reach reach =
         facts.isOpaque()
-            ? executor.getSchemaFacts().code().findReach(profile, findExecutedText(profile))
+            ? services.getSchemaFacts().code().findReach(profile, findExecutedText(profile))
             : null;
     if (statementVersions != null) {
       if (reach != null && profile.canRunCode()) {
@@ -634,7 +633,7 @@ public final class OperationWriter {
   private StatementFacts findFacts(StatementProfile profile) {
     return effects.isParsingAltered() && profile.shape() != null
         ? StatementFacts.UNKNOWN
-        : executor.getAnalyzer().findFacts(profile, context);
+        : services.getAnalyzer().findFacts(profile, context);
   }
 
   private SqlPreparedStatements getSqlStatements() {

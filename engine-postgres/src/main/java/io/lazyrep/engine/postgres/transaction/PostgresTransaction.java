@@ -17,7 +17,6 @@ import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.home.EarlyLockReleases;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.LockConflicts;
@@ -69,7 +68,7 @@ public final class PostgresTransaction
     ENDED
   }
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final TransactionStart start;
   private final ReplyCollector replies = new ReplyCollector(this);
   private final SessionVariables variables;
@@ -137,18 +136,18 @@ public final class PostgresTransaction
 
   /** {@code restarter} repeats the first run in a new transaction, after this one has ended. */
   public PostgresTransaction(
-      TransactionExecutor executor,
+      TransactionServices services,
       TransactionStart start,
       TransactionListener listener,
       BiConsumer<List<Operation>, Boolean> restarter) {
     this.restarter = restarter;
-    this.executor = executor;
+    this.services = services;
     this.start = start;
     this.listener = listener;
-    previewer = new FinishPreviewer(executor.getCommitPredictor());
+    previewer = new FinishPreviewer(services.getCommitPredictor());
     variables = new SessionVariables(start.state().variables());
-    settings = executor.findSettings(start.state(), start.state().settings());
-    snapshotVersion = executor.getAppliedVersion();
+    settings = services.findSettings(start.state(), start.state().settings());
+    snapshotVersion = services.getAppliedVersion();
     if (start.isAtHome()) {
       keepLocks();
     }
@@ -166,7 +165,7 @@ public final class PostgresTransaction
   public void run(List<Operation> runOperations, boolean finish) {
     ProfileCache.@Nullable Entry[] runEntries = new ProfileCache.Entry[0];
     try {
-      runEntries = executor.getProfiles().findEntries(runOperations);
+      runEntries = services.getProfiles().findEntries(runOperations);
     } catch (SqlErrorException exception) {
       abortWith(exception.getError());
     }
@@ -192,7 +191,7 @@ public final class PostgresTransaction
     earlyReleaseWait = null;
     CompletableFuture<Void> rollbacks =
         isAtHome() && !runOperations.isEmpty() && (writer == null || !writer.isCopying())
-            ? executor.getPool().getLockReleases().findPendingRollbacks()
+            ? services.getPool().getLockReleases().findPendingRollbacks()
             : null;
     if (rollbacks == null) {
       startRun();
@@ -214,7 +213,7 @@ public final class PostgresTransaction
 
   /** Returns false, and does not run {@code continuation}, if the snapshot gate is open. */
   private boolean awaitGate(Runnable continuation) {
-    SnapshotGate gate = executor.getDatabase().getSnapshotGate();
+    SnapshotGate gate = services.getDatabase().getSnapshotGate();
     CompletableFuture<Void> opening =
         start.isReadCommitted() ? gate.getParallelBatchEnd() : gate.getOpening();
     if (opening != null) {
@@ -236,7 +235,7 @@ public final class PostgresTransaction
       // The session may have lost the right to its current role.
       settings = settings.removeRole();
     }
-    BackendPool pool = executor.getPool();
+    BackendPool pool = services.getPool();
     if (!start.isPinned()) {
       // An attempt whose outcome the dispatcher discarded may have pinned the session.
       pool.unpinSession(start.session());
@@ -260,15 +259,15 @@ public final class PostgresTransaction
     if (awaitGate(() -> beginTransaction(acquired))) {
       return;
     }
-    AnalysisContext context = new AnalysisContext(settings, executor.getPool());
-    writer = new OperationWriter(executor, start, context, acquired, replies, variables);
+    AnalysisContext context = new AnalysisContext(settings, services.getPool());
+    writer = new OperationWriter(services, start, context, acquired, replies, variables);
     // The server takes the snapshot later, so it includes at least this version.
-    snapshotVersion = executor.getAppliedVersion();
+    snapshotVersion = services.getAppliedVersion();
     parameterChanges = new ParameterChanges(acquired.connection.getReportedParameters());
     notices =
         new NoticeHandler(
             this,
-            executor.getAgentCalls(),
+            services.getAgentCalls(),
             acquired.connection.getProcessId(),
             start.session(),
             writer.getEffects(),
@@ -278,10 +277,10 @@ public final class PostgresTransaction
     if (!isMaintenance) {
       snapshotGuard =
           new SnapshotGuard(
-              executor.getDatabase().getSnapshotGate(), acquired.connection, snapshotVersion);
+              services.getDatabase().getSnapshotGate(), acquired.connection, snapshotVersion);
       writer.writeBegin(snapshotGuard);
       if (start.mode() == TransactionStart.Mode.GROUP
-          && executor.getDatabase().getCatalog().hasDeferrableTriggers()) {
+          && services.getDatabase().getCatalog().hasDeferrableTriggers()) {
         writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);
       }
     }
@@ -292,7 +291,7 @@ public final class PostgresTransaction
     state = State.RUNNING;
     isConfigurationChecked = false;
     recordTableLockReleases();
-    getBackend().busySinceNanos = executor.getScheduler().getNanoTime();
+    getBackend().busySinceNanos = services.getScheduler().getNanoTime();
     boolean wasCopying = getWriter().isCopying();
     if (replies.getError() != null) {
       // The copy failed between two runs.
@@ -300,7 +299,7 @@ public final class PostgresTransaction
       return;
     }
     if (snapshotGuard != null && start.isReadCommitted()) {
-      snapshotVersion = executor.getAppliedVersion();
+      snapshotVersion = services.getAppliedVersion();
       snapshotGuard.beginRunWithoutParallelBatches();
     } else if (snapshotGuard != null) {
       snapshotGuard.beginRun();
@@ -337,7 +336,7 @@ public final class PostgresTransaction
   private void watchLockWaits() {
     ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
     if (replacedRowCheck != null && replacedRowCheck.mayQueryAfterWait()) {
-      executor.getStaleWaiterDetector().addRun(this);
+      services.getStaleWaiterDetector().addRun(this);
     }
   }
 
@@ -347,7 +346,7 @@ public final class PostgresTransaction
     if (backend != null
         && hasCompletedRun
         && (getWriter().isCopying()
-            || executor.getScheduler().getNanoTime() - backend.busySinceNanos
+            || services.getScheduler().getNanoTime() - backend.busySinceNanos
                 > StaleWaiterDetector.SAMPLE_INTERVAL.toNanos())) {
       abortStaleWaiters();
     }
@@ -356,10 +355,10 @@ public final class PostgresTransaction
   @Override
   public void abortStaleWaiters() {
     for (PostgresTransaction waiter :
-        executor.getStaleWaiterDetector().listStaleWaiters(this, executor.getAppliedVersion())) {
+        services.getStaleWaiterDetector().listStaleWaiters(this, services.getAppliedVersion())) {
       waiter.isStaleWaiter = true;
       // The caller can be iterating over the pool's backends.
-      executor.getScheduler().execute(() -> waiter.abortWith(ExecutionErrors.STALE_LOCK_WAITER));
+      services.getScheduler().execute(() -> waiter.abortWith(ExecutionErrors.STALE_LOCK_WAITER));
     }
   }
 
@@ -387,7 +386,7 @@ public final class PostgresTransaction
   private void recordCost() {
     ProfileCache.recordRun(
         entries,
-        executor.getScheduler().getNanoTime() - getBackend().busySinceNanos,
+        services.getScheduler().getNanoTime() - getBackend().busySinceNanos,
         hasStreamedOutput);
   }
 
@@ -396,12 +395,12 @@ public final class PostgresTransaction
     if (finishes && !isMaintenance) {
       finisher =
           new TransactionFinisher(
-              this, executor, start, getBackend(), getWriter(), snapshotVersion);
+              this, services, start, getBackend(), getWriter(), snapshotVersion);
       if (connection.isIdle()
           && connection.getTransactionStatus() == 'T'
           && !getWriter().getEffects().needsExtraction()) {
         // The agent already has everything that a round trip could tell.
-        getBackend().allowDeferredRollback();
+
         continueWhenUncancelled(this::onSegmentEnd);
         return;
       }
@@ -452,11 +451,11 @@ public final class PostgresTransaction
         return;
       }
     }
-    StaleWaiterDetector detector = executor.getStaleWaiterDetector();
+    StaleWaiterDetector detector = services.getStaleWaiterDetector();
     if (detector.hasWaited(this)) {
       // The holder's error has arrived, but this iteration of the event loop can read it later.
       continueAfter(
-          CompletableFuture.runAsync(() -> detector.removeRun(this), executor.getScheduler()),
+          CompletableFuture.runAsync(() -> detector.removeRun(this), services.getScheduler()),
           removed -> onSegmentEnd());
       return;
     }
@@ -475,7 +474,7 @@ public final class PostgresTransaction
     }
     if (!tableLockReleases.isEmpty()) {
       continueAfter(
-          executor.getPool().readRelationLocks(getBackend()), this::checkTableLockReleases);
+          services.getPool().readRelationLocks(getBackend()), this::checkTableLockReleases);
       return;
     }
     if (earlyReleaseWait == null && awaitEarlyReleases()) {
@@ -495,7 +494,7 @@ public final class PostgresTransaction
       continueAfter(replacedRowCheck.readLocks(), read -> onSegmentEnd());
       return;
     }
-    ReloadMonitor reloadMonitor = executor.getReloadMonitor();
+    ReloadMonitor reloadMonitor = services.getReloadMonitor();
     if (reloadMonitor != null && needsConfigurationCheck()) {
       checkConfiguration(reloadMonitor);
       return;
@@ -542,7 +541,7 @@ public final class PostgresTransaction
   /** Returns whether the result of the run is withheld. See {@link EarlyLockReleases}. */
   private boolean awaitEarlyReleases() {
     ReplacedRowCheck locks = getWriter().getReplacedRowCheck();
-    EarlyLockReleases releases = executor.getEarlyLockReleases();
+    EarlyLockReleases releases = services.getEarlyLockReleases();
     if (locks == null
         || replies.getError() != null
         || releases.findPendingEnd(locks::mayHaveLockedRow) == null) {
@@ -565,7 +564,7 @@ public final class PostgresTransaction
                 isStaleWaiter |= mustRepeat && !wait.isDone();
                 wait.complete(null);
               },
-              executor.getScheduler());
+              services.getScheduler());
         });
     return true;
   }
@@ -574,18 +573,18 @@ public final class PostgresTransaction
   void announceEarlyRelease(Set<String> rowLockTables, Runnable rollback) {
     int processId = getBackend().connection.getProcessId();
     CompletableFuture<Map<Integer, List<Integer>>> blockersByWaiter =
-        executor.getPool().readBlockersByWaiter().exceptionally(failure -> Map.of());
+        services.getPool().readBlockersByWaiter().exceptionally(failure -> Map.of());
     continueAfter(
-        executor
+        services
             .getPool()
             .readRelationLocks(getBackend())
             .thenCombine(blockersByWaiter, (locks, blockers) -> locks),
         locks -> {
           earlyRelease =
-              executor
+              services
                   .getEarlyLockReleases()
-                  .addRelease(rowLockTables, locks, executor.getDatabase().getCatalog());
-          for (PooledBackend other : executor.getPool().getBackends()) {
+                  .addRelease(rowLockTables, locks, services.getDatabase().getCatalog());
+          for (PooledBackend other : services.getPool().getBackends()) {
             if (other.borrower instanceof PostgresTransaction waiter
                 && waiter.state == State.RUNNING) {
               waiter.recordTableLockReleases();
@@ -602,7 +601,7 @@ public final class PostgresTransaction
 
   private void recordTableLockReleases() {
     if (start.isReadCommitted()) {
-      tableLockReleases.addAll(executor.getEarlyLockReleases().listTableLockReleases());
+      tableLockReleases.addAll(services.getEarlyLockReleases().listTableLockReleases());
     }
   }
 
@@ -623,7 +622,7 @@ public final class PostgresTransaction
     } else {
       // An earlier retry would be aborted again.
       continueAfter(
-          passed.getWaitEnd().thenRunAsync(() -> {}, executor.getScheduler()),
+          passed.getWaitEnd().thenRunAsync(() -> {}, services.getScheduler()),
           ended ->
               abortWith(
                   isCancelRequested
@@ -651,7 +650,7 @@ public final class PostgresTransaction
     CompletableFuture<Void> waitEnd = awaitedRelease.getWaitEnd().copy();
     Runnable restart = () -> restarter.accept(operations, finishes);
     suspension = () -> waitEnd.cancel(false);
-    waitEnd.thenRun(() -> suspension = executor.getScheduler().schedule(Duration.ZERO, restart));
+    waitEnd.thenRun(() -> suspension = services.getScheduler().schedule(Duration.ZERO, restart));
     return true;
   }
 
@@ -668,7 +667,7 @@ public final class PostgresTransaction
 
   /** Returns the error of {@link LockConflicts} for the current run, or null. */
   private @Nullable SqlError findLockConflict() {
-    InPlaceCommitter committer = executor.getInPlaceCommitter();
+    InPlaceCommitter committer = services.getInPlaceCommitter();
     LockConflicts conflicts = committer.getLockConflicts();
     if (!isAtHome()
         || start.isReadCommitted()
@@ -744,7 +743,7 @@ public final class PostgresTransaction
   @Override
   public void keepLocks() {
     if (homeCommit == null) {
-      homeCommit = new HomeCommit(this, executor.getInPlaceCommitter(), start.isReadCommitted());
+      homeCommit = new HomeCommit(this, services.getInPlaceCommitter(), start.isReadCommitted());
     }
   }
 
@@ -759,7 +758,7 @@ public final class PostgresTransaction
   public void commitInPlace(long version) {
     listener = null;
     if (earlyRelease != null) {
-      earlyRelease.recordCommit(version, executor.getAppliedVersion());
+      earlyRelease.recordCommit(version, services.getAppliedVersion());
     }
     submitPreview();
   }
@@ -779,7 +778,7 @@ public final class PostgresTransaction
     if (pendingOutcome != null) {
       reportAbort(pendingOutcome);
     } else if (state == State.AWAITING_VERDICT) {
-      executor.getApplyCoordinator().resolvePendingCommit(this, version);
+      services.getApplyCoordinator().resolvePendingCommit(this, version);
     }
   }
 
@@ -959,7 +958,7 @@ public final class PostgresTransaction
     if (state == State.ENDED || state == State.COMMITTING) {
       return;
     }
-    boolean losesSession = start.isPinned() && !executor.getPool().isPinned(start.session());
+    boolean losesSession = start.isPinned() && !services.getPool().isPinned(start.session());
     if (state == State.RUNNING) {
       recordCost();
     }
@@ -995,7 +994,7 @@ public final class PostgresTransaction
     }
     end();
     suspension =
-        executor.getPool().getLockWaiters().add(() -> restarter.accept(operations, finishes));
+        services.getPool().getLockWaiters().add(() -> restarter.accept(operations, finishes));
     return true;
   }
 
@@ -1017,7 +1016,7 @@ public final class PostgresTransaction
       return;
     }
     state = State.ENDED;
-    executor.getStaleWaiterDetector().removeRun(this);
+    services.getStaleWaiterDetector().removeRun(this);
     if (homeCommit != null) {
       homeCommit.close();
     }
@@ -1027,19 +1026,16 @@ public final class PostgresTransaction
     TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
     if (capture != null) {
       capture.releaseMemory();
-    } else if (previous == State.IDLE && backend != null) {
-      // It has only read, so it holds no lock that a writer waits for.
-      backend.allowDeferredRollback();
     }
     if (backend != null && previous != State.RUNNING && mayHoldAwaitedLocks()) {
       // Nobody waits for a running statement, whose cancellation can take long.
-      executor.getPool().getLockReleases().addRollback(backend.expectRollback());
+      services.getPool().getLockReleases().addRollback(backend.expectRollback());
     }
     previewer.recordEnd();
     if (previous == State.ACQUIRING && backend == null) {
-      executor.getPool().withdraw(this);
+      services.getPool().withdraw(this);
     } else if (previous == State.AWAITING_VERDICT) {
-      executor.getApplyCoordinator().removePendingCommit(this);
+      services.getApplyCoordinator().removePendingCommit(this);
     }
     releaseBackend();
   }

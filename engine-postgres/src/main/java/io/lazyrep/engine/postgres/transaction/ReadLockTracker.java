@@ -9,7 +9,6 @@ import io.lazyrep.engine.postgres.capture.CapturedChanges.VersionAssigner;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.home.ReadLockHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +27,7 @@ import java.util.Set;
 final class ReadLockTracker {
   private static final long[] NO_KEYS = new long[0];
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final TransactionStart start;
   private final ReadLockHistory history;
 
@@ -38,10 +37,10 @@ final class ReadLockTracker {
   private final Set<String> lockedDetachedTables = new HashSet<>(0);
   private boolean hasCheckedDetachedTables;
 
-  ReadLockTracker(TransactionExecutor executor, TransactionStart start) {
-    this.executor = executor;
+  ReadLockTracker(TransactionServices services, TransactionStart start) {
+    this.services = services;
     this.start = start;
-    history = executor.getInPlaceCommitter().getReadLockHistory();
+    history = services.getInPlaceCommitter().getReadLockHistory();
   }
 
   void addReads(StatementFacts facts, long version) {
@@ -62,7 +61,7 @@ final class ReadLockTracker {
       if (!history.hasRecentLocalHolder(table)) {
         continue;
       }
-      for (TableName member : executor.getDatabase().getCatalog().listTreeMembers(table)) {
+      for (TableName member : services.getDatabase().getCatalog().listTreeMembers(table)) {
         if (member.toString().equals(table)) {
           capture.enqueueReadLock(connection, member);
           lockedDetachedTables.add(table);
@@ -125,7 +124,7 @@ final class ReadLockTracker {
           }
         });
     for (Map.Entry<String, Long> read : start.readVersions().entrySet()) {
-      if (history.getHolderVersion(read.getKey(), executor.getAppliedVersion()) > read.getValue()) {
+      if (history.getHolderVersion(read.getKey(), services.getAppliedVersion()) > read.getValue()) {
         versions.merge(ReadLocks.getName(read.getKey()), read.getValue(), Math::min);
       }
     }

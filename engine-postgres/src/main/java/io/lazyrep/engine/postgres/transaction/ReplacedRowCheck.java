@@ -7,7 +7,6 @@ import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.apply.LatestTableVersions;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.sql.StatementKind;
 import java.util.HashMap;
@@ -35,7 +34,7 @@ final class ReplacedRowCheck {
   /** A portal that can still lock rows. A write runs to its end despite a row limit. */
   private record OpenPortal(long version, @Nullable List<String> tables, boolean isWrite) {}
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final PooledBackend backend;
   private final boolean isPinned;
   private final long startSchemaEpoch;
@@ -67,13 +66,13 @@ final class ReplacedRowCheck {
   private boolean hasReleasingStatement;
 
   /** {@code isPinned} tells that the session can have routines which the catalog lacks. */
-  ReplacedRowCheck(TransactionExecutor executor, PooledBackend backend, boolean isPinned) {
-    this.executor = executor;
+  ReplacedRowCheck(TransactionServices services, PooledBackend backend, boolean isPinned) {
+    this.services = services;
     this.backend = backend;
     this.isPinned = isPinned;
-    startSchemaEpoch = executor.getSchemaEpoch();
-    reachesAnyRoutine = executor.isSchemaChanging();
-    replacements = executor.getDatabase().getReplacements().getVersions();
+    startSchemaEpoch = services.getSchemaEpoch();
+    reachesAnyRoutine = services.isSchemaChanging();
+    replacements = services.getDatabase().getReplacements().getVersions();
   }
 
   /** Must precede each run, except one that continues a {@code COPY}. */
@@ -105,7 +104,7 @@ final class ReplacedRowCheck {
     if (facts.isPlainRead() || profile.kind() == StatementKind.LOCK) {
       return;
     }
-    long version = executor.getAppliedVersion();
+    long version = services.getAppliedVersion();
     runVersion = Math.min(runVersion, version);
     List<String> tables = facts.analysis().tables();
     if (tables != null) {
@@ -154,8 +153,8 @@ final class ReplacedRowCheck {
 
   /** Must precede the deferred checks of the commit. */
   void addDeferredChecks() {
-    if (hasOpaqueStatement || executor.getDatabase().getCatalog().hasDeferrableTriggers()) {
-      addTransactionTables(executor.getAppliedVersion());
+    if (hasOpaqueStatement || services.getDatabase().getCatalog().hasDeferrableTriggers()) {
+      addTransactionTables(services.getAppliedVersion());
     }
   }
 
@@ -188,7 +187,7 @@ final class ReplacedRowCheck {
         || (isRunOpaque
             && (reachesExceptionHandler
                 || hasRoutine(SessionEffects::mayReleaseLocks)
-                || executor.getSchemaFacts().routines().effects().mayRunInWorker()));
+                || services.getSchemaFacts().routines().effects().mayRunInWorker()));
   }
 
   /** Whether {@link #readLocks} can narrow the tables of the current run. */
@@ -208,7 +207,7 @@ final class ReplacedRowCheck {
               mayHaveReleasedLocks = result.rows().stream().anyMatch(row -> row.getLong(0) == 0);
               isRunOpaque = mayHaveReleasedLocks;
               result.rows().stream()
-                  .map(row -> executor.getDatabase().getCatalog().findRootName(row.getLong(0)))
+                  .map(row -> services.getDatabase().getCatalog().findRootName(row.getLong(0)))
                   .filter(Objects::nonNull)
                   .forEach(runTables::add);
             });
@@ -235,11 +234,11 @@ final class ReplacedRowCheck {
   private boolean hasRoutine(Predicate<SessionEffects> predicate) {
     return isPinned
         // The facts of routines are outdated from the start of a global schema change to its end.
-        || executor.getDefinitionChanges().getGlobalEpoch() > backend.schemaEpoch
-        || (executor.isSchemaChanging()
-            && executor.getDefinitionChanges().getGlobalEpoch() == executor.getSchemaEpoch())
+        || services.getDefinitionChanges().getGlobalEpoch() > backend.schemaEpoch
+        || (services.isSchemaChanging()
+            && services.getDefinitionChanges().getGlobalEpoch() == services.getSchemaEpoch())
         || predicate.test(backend.code.privateEffects)
-        || ((reachesAnyRoutine || executor.getSchemaEpoch() != startSchemaEpoch)
-            && predicate.test(executor.getSchemaFacts().routines().effects()));
+        || ((reachesAnyRoutine || services.getSchemaEpoch() != startSchemaEpoch)
+            && predicate.test(services.getSchemaFacts().routines().effects()));
   }
 }

@@ -3,7 +3,6 @@ package io.lazyrep.engine.postgres.transaction;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.sql.StatementKind;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells whether the statements of one run can have read a table that their snapshot lacks. */
 public final class SnapshotCheck {
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final AnalysisContext context;
   private final PooledBackend backend;
 
@@ -30,8 +29,8 @@ public final class SnapshotCheck {
   /** The relations that the backend has locked after the current run, once it has been asked. */
   private @Nullable List<Long> lockedOids;
 
-  SnapshotCheck(TransactionExecutor executor, AnalysisContext context, PooledBackend backend) {
-    this.executor = executor;
+  SnapshotCheck(TransactionServices services, AnalysisContext context, PooledBackend backend) {
+    this.services = services;
     this.context = context;
     this.backend = backend;
   }
@@ -51,7 +50,7 @@ public final class SnapshotCheck {
         profile.kind() == StatementKind.ROLLBACK_TO
             || profile.effects().mayReleaseLocks()
             || (profile.kind() != StatementKind.TRUNCATE
-                && executor.getSchemaFacts().routines().effects().mayRunInWorker());
+                && services.getSchemaFacts().routines().effects().mayRunInWorker());
     if (facts.isOpaque() && profile.shape() != null && isAnalyzable) {
       unanalyzedStatements.add(profile);
     } else if (profile.kind() != StatementKind.SET) {
@@ -62,7 +61,7 @@ public final class SnapshotCheck {
   /** Whether {@link #completeAnalyses} could make {@link #isSnapshotValid} true. */
   boolean needsAnalyses(long snapshotVersion) {
     return !unanalyzedStatements.isEmpty()
-        && !executor.getDatabase().isSnapshotValid(snapshotVersion, null);
+        && !services.getDatabase().isSnapshotValid(snapshotVersion, null);
   }
 
   /** Finds the tables of the current run's statements, unless the schema has changed since. */
@@ -72,14 +71,14 @@ public final class SnapshotCheck {
     return Futures.forEachInOrder(
         profiles,
         profile ->
-            executor
+            services
                 .getAnalyzer()
                 .analyze(profile, context)
                 .exceptionally(failure -> StatementFacts.UNKNOWN)
                 .thenAccept(
                     facts ->
                         runFacts.add(
-                            backend.schemaEpoch == executor.getSchemaEpoch()
+                            backend.schemaEpoch == services.getSchemaEpoch()
                                 ? facts
                                 : StatementFacts.UNKNOWN)));
   }
@@ -118,21 +117,21 @@ public final class SnapshotCheck {
 
   private boolean canRoutinesReleaseLocks(boolean isPinned) {
     return isPinned
-        || executor.isSchemaChanging()
-        || backend.schemaEpoch != executor.getSchemaEpoch()
+        || services.isSchemaChanging()
+        || backend.schemaEpoch != services.getSchemaEpoch()
         || backend.code.privateEffects.mayReleaseLocks()
-        || executor.getSchemaFacts().routines().effects().mayReleaseLocks();
+        || services.getSchemaFacts().routines().effects().mayReleaseLocks();
   }
 
   /** Whether no table of the current run was truncated or rewritten after the snapshot. */
   public boolean isSnapshotValid(long snapshotVersion) {
     if (lockedOids != null && !lockedOids.contains(0L)) {
-      return executor.getDatabase().isSnapshotValidFor(snapshotVersion, lockedOids);
+      return services.getDatabase().isSnapshotValidFor(snapshotVersion, lockedOids);
     } else if (needsAnalyses(snapshotVersion)) {
       return false;
     }
     for (StatementFacts facts : runFacts) {
-      if (!executor.getDatabase().isSnapshotValid(snapshotVersion, facts.analysis().tables())) {
+      if (!services.getDatabase().isSnapshotValid(snapshotVersion, facts.analysis().tables())) {
         return false;
       }
     }

@@ -9,7 +9,6 @@ import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ final class StatementVersions {
 
   private record Unanalyzed(StatementProfile profile, long version, long schemaEpoch) {}
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final AnalysisContext context;
   private final BackendConnection connection;
   private final ReadLockTracker readLocks;
@@ -64,7 +63,7 @@ final class StatementVersions {
   private boolean followsTableLock;
 
   StatementVersions(
-      TransactionExecutor executor,
+      TransactionServices services,
       AnalysisContext context,
       BackendConnection connection,
       ReadLockTracker readLocks,
@@ -78,7 +77,7 @@ final class StatementVersions {
                 table.equals(Homing.ALL_TABLES) ? null : List.of(table), version));
     this.connection = connection;
     this.readLocks = readLocks;
-    this.executor = executor;
+    this.services = services;
     this.context = context;
   }
 
@@ -98,7 +97,7 @@ final class StatementVersions {
       hasRolledBackToSavepoint = true;
       readLocks.forgetDetachedLocks();
     }
-    long version = executor.getAppliedVersion();
+    long version = services.getAppliedVersion();
     if (!facts.isPlainRead() || followsTableLock) {
       firstVersion = Math.min(firstVersion, version);
     }
@@ -109,7 +108,7 @@ final class StatementVersions {
         && isAnalyzable
         && profile.shape() != null
         && unanalyzedStatements.size() < MAX_UNANALYZED_COUNT) {
-      unanalyzedStatements.add(new Unanalyzed(profile, version, executor.getSchemaEpoch()));
+      unanalyzedStatements.add(new Unanalyzed(profile, version, services.getSchemaEpoch()));
     } else {
       addTables(facts, version);
     }
@@ -135,7 +134,7 @@ final class StatementVersions {
         .thenAccept(
             result ->
                 result.rows().stream()
-                    .map(row -> executor.getDatabase().getCatalog().findRootName(row.getLong(0)))
+                    .map(row -> services.getDatabase().getCatalog().findRootName(row.getLong(0)))
                     .filter(Objects::nonNull)
                     .forEach(tablesReadBeforeLock::add));
   }
@@ -151,7 +150,7 @@ final class StatementVersions {
   CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, CapturedChanges.VersionAssigner holderFilter) {
     return changes.buildWriteset(
-        Math.min(firstVersion, executor.getAppliedVersion()),
+        Math.min(firstVersion, services.getAppliedVersion()),
         writeset ->
             holderFilter
                 .assignVersions(assignVersions(writeset))
@@ -167,7 +166,7 @@ final class StatementVersions {
         continue;
       }
       // A truncated partition is locked under its own name.
-      String rootName = executor.getDatabase().getCatalog().getRootName(access.table());
+      String rootName = services.getDatabase().getCatalog().getRootName(access.table());
       // ConflictKeyBuilder gives DDL and TRUNCATE a later version unless their table was queried.
       boolean isRead =
           isNamedBeforeLock(rootName)
@@ -187,7 +186,7 @@ final class StatementVersions {
 
   private boolean isNamedBeforeLock(String rootName) {
     return !namesReadBeforeLock.isEmpty()
-        && executor.getDatabase().getCatalog().listTreeMembers(rootName).stream()
+        && services.getDatabase().getCatalog().listTreeMembers(rootName).stream()
             .anyMatch(member -> namesReadBeforeLock.contains(member.name()));
   }
 
@@ -212,13 +211,13 @@ final class StatementVersions {
   private Writeset assignVersions(Writeset writeset) {
     for (Unanalyzed statement : unanalyzedStatements) {
       addTables(
-          statement.schemaEpoch() == executor.getSchemaEpoch()
-              ? executor.getAnalyzer().findFacts(statement.profile(), context)
+          statement.schemaEpoch() == services.getSchemaEpoch()
+              ? services.getAnalyzer().findFacts(statement.profile(), context)
               : StatementFacts.UNKNOWN,
           statement.version());
     }
     unanalyzedStatements.clear();
-    if (executor.getDatabase().getSchemaVersion() > writeset.snapshotVersion()) {
+    if (services.getDatabase().getSchemaVersion() > writeset.snapshotVersion()) {
       // A statement may have reached other tables than its analysis lists.
       return writeset;
     }
@@ -229,7 +228,7 @@ final class StatementVersions {
     long version = writeVersions.getVersion(access.table());
     if (access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)) {
       // Each lock function has returned only after the previous holders were applied.
-      version = executor.getAppliedVersion();
+      version = services.getAppliedVersion();
     }
     return version == FirstUseVersions.UNUSED || version <= access.stableSinceVersion()
         ? access

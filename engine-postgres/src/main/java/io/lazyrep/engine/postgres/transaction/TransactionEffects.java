@@ -8,7 +8,6 @@ import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.BackendCode;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.SessionVariables;
@@ -21,7 +20,7 @@ final class TransactionEffects {
   /** A session variable, which {@code DISCARD} removes because it cannot reach every backend. */
   private static final String PLAN_GENERATION_KEY = "plan_generation";
 
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final TransactionStart start;
   private final PooledBackend backend;
   private final SessionVariables variables;
@@ -42,16 +41,16 @@ final class TransactionEffects {
   private boolean mayHaveReleasedLocks;
 
   TransactionEffects(
-      TransactionExecutor executor,
+      TransactionServices services,
       TransactionStart start,
       PooledBackend backend,
       SessionVariables variables) {
-    this.executor = executor;
+    this.services = services;
     this.start = start;
     this.backend = backend;
     this.variables = variables;
     trace = new NestedStatementTrace(backend);
-    drawPlanner = new DrawPlanner(executor, backend.connection);
+    drawPlanner = new DrawPlanner(services, backend.connection);
     reachableCode = new ReachableCode(backend.connection, start.isPinned());
     lockTimeoutUse = new LockTimeoutUse(start.state());
     isParsingAltered = start.isPinned();
@@ -74,14 +73,14 @@ final class TransactionEffects {
       StatementFacts facts,
       @Nullable ReturningClause clause) {
     if (capture == null) {
-      capture = executor.getDatabase().createCapture(backend.connection);
+      capture = services.getDatabase().createCapture(backend.connection);
       capture.getCallEffects().setProcessId(start.session().getProcessId());
     }
     reachableCode.endAlignment(profile);
     if (profile.kind() == StatementKind.DDL
         && !start.isExplicit()
         && ColumnAddition.matches(executedText)) {
-      backend.columnAdditionNanos = executor.getScheduler().getNanoTime();
+      backend.columnAdditionNanos = services.getScheduler().getNanoTime();
     }
     // At READ COMMITTED, a row that fails its recheck stays locked and is not returned.
     boolean hasUnreportedLocks =
@@ -94,7 +93,7 @@ final class TransactionEffects {
       onSubtransactionRollback();
     }
     capture.onStatement(
-        executedText, !facts.isOpaque(), mayHaveReleasedLocks ? 0 : executor.getAppliedVersion());
+        executedText, !facts.isOpaque(), mayHaveReleasedLocks ? 0 : services.getAppliedVersion());
     // SET and LOCK lock no row, and a query before them would take the snapshot.
     if (hasUnreportedLocks
         && captureMode != null
@@ -109,7 +108,7 @@ final class TransactionEffects {
     }
     // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
-      trackSessionEffects(profile, executor.getSchemaFacts().routines());
+      trackSessionEffects(profile, services.getSchemaFacts().routines());
     }
   }
 
@@ -117,7 +116,7 @@ final class TransactionEffects {
   private boolean mayReleaseLocks(StatementProfile profile) {
     return profile.canRunCode()
         && (profile.effects().mayReleaseLocks()
-            || executor.getSchemaFacts().routines().effects().mayReleaseLocks()
+            || services.getSchemaFacts().routines().effects().mayReleaseLocks()
             || start.isPinned());
   }
 
@@ -159,7 +158,7 @@ final class TransactionEffects {
    * Must precede the Parse of a statement, and keeps its routines from the plans of other sessions.
    */
   void beforeParse(StatementProfile profile, StatementFacts facts, String parsingKey) {
-    RoutineFacts routines = executor.getSchemaFacts().routines();
+    RoutineFacts routines = services.getSchemaFacts().routines();
     if (!facts.isOpaque() || !profile.canRunCode() || routines.isEmpty()) {
       return;
     }
@@ -178,7 +177,7 @@ final class TransactionEffects {
   private BackendCode.SessionPlans getSessionPlans() {
     String stored = variables.getAll().get(PLAN_GENERATION_KEY);
     String generation =
-        stored != null ? stored : Long.toString(executor.getScheduler().getNanoTime());
+        stored != null ? stored : Long.toString(services.getScheduler().getNanoTime());
     if (stored == null) {
       variables.update(-1, map -> map.put(PLAN_GENERATION_KEY, generation));
     }
@@ -188,7 +187,7 @@ final class TransactionEffects {
   /** Whether the plan of a statement suits every session that has the same parsing key. */
   boolean canSharePlan(StatementFacts facts) {
     return !facts.isOpaque()
-        || executor.getSchemaFacts().routines().sharing() == RoutineFacts.Sharing.PLANS;
+        || services.getSchemaFacts().routines().sharing() == RoutineFacts.Sharing.PLANS;
   }
 
   /** Whether a rule can add a query with a result to the statement. */
@@ -199,7 +198,7 @@ final class TransactionEffects {
             || profile.kind() == StatementKind.EXECUTE)
         && (profile.effects().hasRule()
             || backend.code.privateEffects.hasRule()
-            || executor.getSchemaFacts().routines().effects().hasRule());
+            || services.getSchemaFacts().routines().effects().hasRule());
   }
 
   /** Takes the server's report that the parameter {@code name} is assigned. */
@@ -261,7 +260,7 @@ final class TransactionEffects {
       return true;
     }
     captureMode.afterRun(
-        executor.isSchemaChanging() || backend.schemaEpoch != executor.getSchemaEpoch());
+        services.isSchemaChanging() || backend.schemaEpoch != services.getSchemaEpoch());
     return capture == null || !captureMode.mayHaveMissedRows();
   }
 

@@ -9,7 +9,6 @@ import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.QueryResult;
-import io.lazyrep.engine.postgres.execution.TransactionExecutor;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.transaction.SettingTracker.SessionChanges;
@@ -42,7 +41,7 @@ final class TransactionFinisher {
       """;
 
   private final PostgresTransaction transaction;
-  private final TransactionExecutor executor;
+  private final TransactionServices services;
   private final TransactionStart start;
   private final PooledBackend backend;
   private final OperationWriter writer;
@@ -63,13 +62,13 @@ final class TransactionFinisher {
 
   TransactionFinisher(
       PostgresTransaction transaction,
-      TransactionExecutor executor,
+      TransactionServices services,
       TransactionStart start,
       PooledBackend backend,
       OperationWriter writer,
       long snapshotVersion) {
     this.transaction = transaction;
-    this.executor = executor;
+    this.services = services;
     this.start = start;
     this.backend = backend;
     this.writer = writer;
@@ -154,7 +153,7 @@ final class TransactionFinisher {
       return;
     }
     // The values that the session has after the commit are those of a backend with its settings.
-    ClientSettings committed = executor.findSettings(start.state(), lookupSettings);
+    ClientSettings committed = services.findSettings(start.state(), lookupSettings);
     transaction.continueAfter(
         backend.connection.executeScript("ROLLBACK"),
         rolledBack ->
@@ -213,7 +212,7 @@ final class TransactionFinisher {
   /** Leaves the transaction open for its commit in place. */
   private void submitWithLocks(CapturedChanges changes, Map<String, String> parameters) {
     if (changes.isLarge()) {
-      executor.getInPlaceCommitter().prepareEarly(transaction.getHomeCommit());
+      services.getInPlaceCommitter().prepareEarly(transaction.getHomeCommit());
     }
     buildWithLocks(
         changes,
@@ -255,11 +254,11 @@ final class TransactionFinisher {
     CompletableFuture<@Nullable Writeset> build =
         writer.buildWriteset(changes, snapshotVersion, assigner);
     // The next holder of the table lock would block it again, and conflicts with this transaction.
-    return wasBlockedByOwnLock ? executor.abortKeyBlockers(build) : build;
+    return wasBlockedByOwnLock ? services.abortKeyBlockers(build) : build;
   }
 
   private void keepLocalState(CapturedChanges changes) {
-    if (!start.isPinned() && !executor.getPool().canPinSession()) {
+    if (!start.isPinned() && !services.getPool().canPinSession()) {
       transaction.abortWith(ExecutionErrors.TOO_MANY_PINNED_SESSIONS);
       return;
     }
@@ -298,7 +297,7 @@ final class TransactionFinisher {
     transaction.continueAfter(
         backend.connection.query("SELECT lazyrep_internal.check_local_commit()"),
         checked -> {
-          executor.getApplyCoordinator().addPendingCommit(transaction, writeset);
+          services.getApplyCoordinator().addPendingCommit(transaction, writeset);
           transaction.completeRun(outcome);
         });
   }
@@ -367,9 +366,9 @@ final class TransactionFinisher {
   private void updatePin(String localObjects) {
     backend.localObjects = localObjects;
     if (localObjects.isEmpty()) {
-      executor.getPool().unpinSession(start.session());
+      services.getPool().unpinSession(start.session());
     } else {
-      executor.getPool().pinSession(start.session(), backend);
+      services.getPool().pinSession(start.session(), backend);
     }
   }
 }

@@ -1,4 +1,4 @@
-package io.lazyrep.engine.postgres.execution;
+package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.runtime.Futures;
