@@ -1,20 +1,20 @@
 #!/usr/bin/python3
-"""Prints how long a paused process delays the writers of one row. Usage: measure-stalls.py PATH/TO/bin/lazyrep PORT
+"""Prints how long a paused process delays the writers of one row.
 
 Each case runs three times on three PostgreSQL replicas. A time includes the retries of 40001 and 57P03.
 """
 
 import contextlib
-import os
 import pathlib
 import sys
 import time
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "system-tests/src/test/python"))
 
-from durability_support import get_process_id  # noqa: E402
-from harness import Cluster, execute, retry_transaction  # noqa: E402
-from isolation_support import find_applier_pid, pause_process  # noqa: E402
+from support.cluster import Cluster  # noqa: E402
+from support.nodes import get_process_id  # noqa: E402
+from support.processes import find_applier_pid, pause_process  # noqa: E402
+from support.sql import execute, retry_transaction  # noqa: E402
 
 MAX_PAUSE_SECONDS = 40
 RECOVERY_SECONDS = 6
@@ -65,7 +65,7 @@ def measure_large_commit(cluster, connection):
 
 def main():
     results = []
-    with Cluster(os.path.abspath(sys.argv[1]), int(sys.argv[2]), replicas=3, certifiers=3) as cluster:
+    with Cluster(replicas=3, certifiers=3, java_options="-Xmx1g -XX:TieredStopAtLevel=4") as cluster:
         cluster.retry_transaction(
             "CREATE TABLE shows (id int PRIMARY KEY, sold int); INSERT INTO shows VALUES (1, 0); CREATE TABLE events (body text)")
         for measure in [measure_paused_home, measure_lagging_home, measure_paused_dispatcher, measure_large_commit]:

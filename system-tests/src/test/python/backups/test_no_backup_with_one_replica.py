@@ -1,0 +1,28 @@
+"""While only one of two replicas is in service, no base backup is stored.
+
+The log grows until the certifiers refuse updates.
+Trigger: one of two replicas is stopped when a base backup becomes due.
+Expected: the certifiers store a backup within 40 s.
+Actual: every attempt fails with "only 1 replicas are in service".
+Cause: `BackupJob.getRequiredWitnesses` (certifier, backup/BackupJob.java) counts the configured replicas, so
+  `listAvailableReplicas` requires a second one, also when the disk is low.
+"""
+
+import pytest
+
+from support.backups import BACKUP_SETTINGS, grow_log, has_base_backup
+from support.known_issues import known_issue
+from support.nodes import read_metric
+from support.waiting import wait_until
+
+
+@known_issue("no base backup was stored within", race="the order of the sessions is not forced")
+@pytest.mark.cluster(engine="embedded", dispatchers=1, settings=BACKUP_SETTINGS)
+def test_no_backup_with_one_replica(cluster):
+    http_port = cluster.get_node("certifier-1")["http_port"]
+    cluster.run_command("cluster", "stop-node", "replica-2")
+    grow_log(cluster)
+    if wait_until(lambda: has_base_backup(http_port), 40):
+        return
+    failure_count = read_metric(http_port, "lazyrep_certifier_backup_failures_total")
+    pytest.fail(f"no base backup was stored within 40 s, and {failure_count:.0f} attempts failed")

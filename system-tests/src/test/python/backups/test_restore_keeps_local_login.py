@@ -1,0 +1,44 @@
+"""A restored cluster accepts the login of a role that existed only on one attached server.
+
+Promise: a role that is created directly on a server is not replicated (docs/operations.md).
+Trigger: a base backup is taken while the server has the role. The operator drops the role before `backup`.
+Cause: the base backup is a physical image, and the log lacks the local DROP ROLE.
+"""
+
+import psycopg2
+import pytest
+
+from support.attached_server import attach_server
+from support.backups import BACKUP_SETTINGS, grow_log, has_base_backup
+from support.cluster import PASSWORD, Cluster
+from support.known_issues import known_issue
+from support.replicas import execute_on_server
+from support.waiting import wait_for_result
+
+SETTINGS = {"postgres.shared_buffers_mb": 64}
+
+
+def change_local_role(cluster, statement):
+    execute_on_server(cluster, "replica-1", f"SET TRANSACTION READ WRITE; {statement}; COMMIT")
+
+
+@known_issue("the restored cluster accepted the login of monitor")
+@pytest.mark.cluster(replicas=1, dispatchers=1, settings=SETTINGS | BACKUP_SETTINGS)
+def test_restore_keeps_local_login(cluster):
+    backup_directory = f"{cluster.work_directory}/backup"
+    with attach_server(cluster, {}):
+        change_local_role(cluster, f"CREATE ROLE monitor LOGIN PASSWORD '{PASSWORD}'")
+        grow_log(cluster)
+        http_port = cluster.get_node("certifier-1")["http_port"]
+        wait_for_result(lambda: has_base_backup(http_port), "a base backup")
+        change_local_role(cluster, "DROP ROLE IF EXISTS monitor")
+        cluster.run_command("backup", "--to", backup_directory)
+    cluster.run_command("cluster", "down")
+    with Cluster(replicas=1, dispatchers=1, settings=SETTINGS) as target:
+        target.run_command("restore", "--from", backup_directory)
+        target.wait_for_replica(1)
+        try:
+            target.connect(user="monitor").close()
+        except psycopg2.OperationalError:
+            return
+        pytest.fail("the restored cluster accepted the login of monitor")

@@ -1,0 +1,25 @@
+"""DDL on a partition tree waits for a COPY whose client does not pause.
+
+Trigger: one transaction sets options of a partition and runs other DDL on it during a COPY into its sibling.
+Suspected cause: the COPY lock is omitted for MAINTENANCE_OPTIONS. FenceRequest.merge ignores DDL without tables,
+  and a started transaction takes no COPY lock later."""
+
+import pytest
+
+from support.known_issues import known_issue
+from support.slow_copy import run_during_copy
+
+OPTIONS = "ALTER TABLE p2 SET (fillfactor = 60)"
+
+
+@known_issue(".*'40001 could not serialize access", race="the order of the sessions is not forced")
+@pytest.mark.cluster(dispatchers=1)
+def test_table_options_with_other_ddl_abort_copy(cluster):
+    cluster.retry_transaction("""CREATE TABLE p (id int PRIMARY KEY, v text) PARTITION BY RANGE (id);
+        CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (1000);
+        CREATE TABLE p2 PARTITION OF p FOR VALUES FROM (1000) TO (2000)""")
+    cases = [
+        [f"{OPTIONS}; COMMENT ON TABLE p2 IS 'x'"], [f"{OPTIONS}; REINDEX TABLE p2"],
+        ["BEGIN", OPTIONS, "CREATE INDEX ON p2 (id)", "COMMIT"]]
+    results = [run_during_copy(cluster, "p1", index * 100, case) for index, case in enumerate(cases)]
+    assert set(results) == {"ok"}, str(results)

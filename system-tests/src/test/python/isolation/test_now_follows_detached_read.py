@@ -1,0 +1,37 @@
+"""At READ COMMITTED, now() is later than statements that its transaction has already run.
+
+Trigger: no fault. A job runs BEGIN, reads the new sales, and stores now() as the time up to which it has read. A sale
+  that begins and commits after the read has an earlier time than that, so the next run skips it too.
+Cause: ReadCommitted.isDetachedRead runs the leading reads as transactions of their own. The backend's transaction, and
+  so now(), starts with the first other statement.
+"""
+
+import time
+
+import pytest
+
+from support.known_issues import known_issue
+from support.sql import execute
+
+READ_NEW_SALES = "SELECT id FROM sales WHERE sold_at > (SELECT read_until FROM progress)"
+WARM_UP_COUNT = 10
+
+
+@known_issue(r"two runs of the job have read the sales \[\],", race="the order of the sessions is not forced")
+@pytest.mark.cluster(replicas=1, dispatchers=1)
+def test_now_follows_detached_read(cluster):
+    cluster.retry_transaction("""
+        CREATE TABLE sales (id int PRIMARY KEY, sold_at timestamptz DEFAULT now());
+        CREATE TABLE progress (job int PRIMARY KEY, read_until timestamptz);
+        INSERT INTO progress VALUES (1, now())""")
+    job = cluster.connect()
+    for _ in range(WARM_UP_COUNT):
+        execute(job, READ_NEW_SALES)
+        time.sleep(0.1)
+    execute(job, "BEGIN ISOLATION LEVEL READ COMMITTED")
+    sales = execute(job, READ_NEW_SALES)
+    cluster.execute("INSERT INTO sales VALUES (1)")
+    execute(job, "UPDATE progress SET read_until = now()")
+    execute(job, "COMMIT")
+    sales += execute(job, READ_NEW_SALES)
+    assert sales == [(1,)], f"two runs of the job have read the sales {sales}, expected [(1,)]"

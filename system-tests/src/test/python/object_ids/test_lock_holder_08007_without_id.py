@@ -1,0 +1,32 @@
+"""A session with an advisory lock gets 08007 without a transaction id, and cannot resolve its commit.
+
+Trigger: a session holds a session-level advisory lock, as migration tools and job runners do, and the certifiers lose
+  their quorum while its commit is submitted.
+Expected: 08007 whose detail has an id for lazyrep.transaction_status, or a definite and true result.
+Former cause: LockCheckingSocket.endSession (dispatcher/session/LockCheckingSocket.java) discards the delayed answer,
+  which has the id, and builds an 08007 from a counter of commits alone. A revocation of the lock during a commit, after
+  a pause or partition of the dispatcher, takes the same path.
+"""
+
+import re
+
+from support.cluster import Cluster
+from support.processes import pause_processes
+from support.sql import execute
+from support.wire import WireSession, find_error_fields
+
+
+def test_lock_holder_08007_without_id():
+    with Cluster(certifiers=3) as cluster:
+        cluster.execute("CREATE TABLE payments (id int PRIMARY KEY)")
+        followers = [node["pid"] for node in cluster.get_status()["nodes"]
+                     if node["role"] == "certifier" and not node["leader"]]
+        connection = cluster.connect()
+        execute(connection, "SELECT pg_advisory_lock(1)")
+        execute(connection, "BEGIN; INSERT INTO payments VALUES (1)")
+        with pause_processes(followers):
+            error = find_error_fields(WireSession(connection).run_query("COMMIT"))
+    if error is None or error["C"] != "08007":
+        return
+    has_id = re.search(r"([0-9a-f]+-){3}[0-9a-f]{16}", error.get("D", "")) is not None
+    assert has_id, f"COMMIT got 08007 with message {error['M']!r} and detail {error.get('D')!r}"

@@ -1,0 +1,7 @@
+"""The cluster keeps working while a follower's link to the other certifiers stalls. support/stalls.py has the checks."""
+
+from support.stalls import check_link_stall
+
+
+def test_stall_follower_to_certifiers():
+    check_link_stall("follower", "certifier")
