@@ -19,13 +19,13 @@ from support.known_issues import known_issue
 
 def build_schemas():
     return dict(
-        generated_column=f"""
+        generated_column="""
             CREATE EXTENSION unaccent;
             CREATE FUNCTION normalize_name(text) RETURNS text LANGUAGE plpgsql IMMUTABLE
             AS 'BEGIN RETURN lower(unaccent($1)); END';
             CREATE TABLE artists (name text, search_key text GENERATED ALWAYS AS (normalize_name(name)) STORED);
             INSERT INTO artists VALUES ('Blur');""",
-        view_function=f"""
+        view_function="""
             CREATE TABLE seats (id int PRIMARY KEY);
             CREATE FUNCTION count_seats() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM seats';
             CREATE MATERIALIZED VIEW summary AS SELECT count_seats();""",

@@ -29,7 +29,7 @@ CREATE FUNCTION double_value(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 *
 def check_equal_key_change(cluster):
     """A key changes from 3 to 3.00 while a new reference commits. ConflictKeyBuilder takes no key for equal hashes."""
     with contextlib.closing(cluster.connect_with_retry(replica=1)) as connection:
-        retry_transaction(connection, f"BEGIN;  UPDATE prices SET amount = 3.00")
+        retry_transaction(connection, "BEGIN;  UPDATE prices SET amount = 3.00")
         cluster.retry_transaction("INSERT INTO seats SELECT 1, amount FROM prices", replica=2)
         _, sqlstate = try_execute(connection, "COMMIT")
     if sqlstate not in (None, *RETRYABLE_SQLSTATES):

@@ -2,8 +2,8 @@ package io.lazyrep.system.applications;
 
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
-import io.lazyrep.system.SharedClusters;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.SharedClusters;
+import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

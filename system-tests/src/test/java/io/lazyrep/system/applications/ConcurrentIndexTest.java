@@ -1,13 +1,13 @@
 package io.lazyrep.system.applications;
 
-import static io.lazyrep.system.Sql.assertFails;
-import static io.lazyrep.system.Sql.execute;
-import static io.lazyrep.system.Sql.queryColumn;
-import static io.lazyrep.system.Sql.queryValue;
+import static io.lazyrep.system.support.Sql.assertFails;
+import static io.lazyrep.system.support.Sql.execute;
+import static io.lazyrep.system.support.Sql.queryColumn;
+import static io.lazyrep.system.support.Sql.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.Role;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

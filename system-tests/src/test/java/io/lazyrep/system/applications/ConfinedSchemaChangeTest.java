@@ -1,15 +1,15 @@
 package io.lazyrep.system.applications;
 
-import static io.lazyrep.system.Sql.assertFails;
-import static io.lazyrep.system.Sql.execute;
-import static io.lazyrep.system.Sql.queryValue;
+import static io.lazyrep.system.support.Sql.assertFails;
+import static io.lazyrep.system.support.Sql.execute;
+import static io.lazyrep.system.support.Sql.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.InjectedFault;
-import io.lazyrep.system.SharedClusters;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.SharedClusters;
+import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;

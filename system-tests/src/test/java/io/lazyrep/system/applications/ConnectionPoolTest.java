@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
-import io.lazyrep.system.Sql;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.Sql;
+import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -2,8 +2,8 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.system.Sql;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.Sql;
+import io.lazyrep.system.support.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

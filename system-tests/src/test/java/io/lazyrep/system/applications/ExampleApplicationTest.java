@@ -3,10 +3,10 @@ package io.lazyrep.system.applications;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.dispatcher.config.DispatcherSettings;
-import io.lazyrep.system.ProgramResult;
-import io.lazyrep.system.Programs;
-import io.lazyrep.system.Sql;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.ProgramResult;
+import io.lazyrep.system.support.Programs;
+import io.lazyrep.system.support.Sql;
+import io.lazyrep.system.support.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

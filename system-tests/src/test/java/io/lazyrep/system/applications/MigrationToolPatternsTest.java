@@ -2,7 +2,7 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.system.Sql;
+import io.lazyrep.system.support.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;

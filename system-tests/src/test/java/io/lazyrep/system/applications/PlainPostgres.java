@@ -1,11 +1,11 @@
 package io.lazyrep.system.applications;
 
 import com.sun.security.auth.module.UnixSystem;
-import io.lazyrep.system.PortRange;
-import io.lazyrep.system.ProgramResult;
-import io.lazyrep.system.Programs;
-import io.lazyrep.system.Sql;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.PortRange;
+import io.lazyrep.system.support.ProgramResult;
+import io.lazyrep.system.support.Programs;
+import io.lazyrep.system.support.Sql;
+import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import static io.lazyrep.system.applications.WireSession.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.system.Sql;
+import io.lazyrep.system.support.Sql;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

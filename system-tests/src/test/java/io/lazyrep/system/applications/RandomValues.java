@@ -2,7 +2,7 @@ package io.lazyrep.system.applications;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lazyrep.system.Sql;
+import io.lazyrep.system.support.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;

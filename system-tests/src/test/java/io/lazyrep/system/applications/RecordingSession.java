@@ -2,7 +2,7 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;

@@ -2,9 +2,9 @@ package io.lazyrep.system.applications;
 
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
-import io.lazyrep.system.SharedClusters;
-import io.lazyrep.system.Sql;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.SharedClusters;
+import io.lazyrep.system.support.Sql;
+import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

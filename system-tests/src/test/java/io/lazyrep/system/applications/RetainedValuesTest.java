@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.system.Sql;
+import io.lazyrep.system.support.Sql;
 import java.io.IOException;
 import java.sql.Connection;
 import java.util.List;

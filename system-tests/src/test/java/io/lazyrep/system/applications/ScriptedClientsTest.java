@@ -2,7 +2,7 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.system.Programs;
+import io.lazyrep.system.support.Programs;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.lazyrep.system.applications;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.system.ProgramResult;
-import io.lazyrep.system.Programs;
-import io.lazyrep.system.SharedClusters;
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.ProgramResult;
+import io.lazyrep.system.support.Programs;
+import io.lazyrep.system.support.SharedClusters;
+import io.lazyrep.system.support.TestCluster;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

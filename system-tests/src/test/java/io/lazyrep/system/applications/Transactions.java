@@ -1,6 +1,6 @@
 package io.lazyrep.system.applications;
 
-import io.lazyrep.system.TestCluster;
+import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.system.TestCluster;
 import io.lazyrep.system.applications.WireSession.Message;
+import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

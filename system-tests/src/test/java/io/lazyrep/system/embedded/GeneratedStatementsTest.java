@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
-import io.lazyrep.system.TestCluster;
 import io.lazyrep.system.applications.PlainPostgres;
+import io.lazyrep.system.support.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;

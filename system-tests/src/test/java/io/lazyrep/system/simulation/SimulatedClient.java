@@ -8,7 +8,7 @@ import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.Scram;
 import io.lazyrep.pgwire.WireFormat;
-import io.lazyrep.system.ScramProof;
+import io.lazyrep.system.support.ScramProof;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;

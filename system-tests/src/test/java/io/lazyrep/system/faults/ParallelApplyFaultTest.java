@@ -1,0 +1,130 @@
+package io.lazyrep.system.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.bench.report.Anomaly;
+import io.lazyrep.check.CheckReport;
+import io.lazyrep.check.CheckSettings;
+import io.lazyrep.check.model.ModelKind;
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.engine.postgres.server.PostmasterFile;
+import io.lazyrep.system.support.FaultHistory;
+import io.lazyrep.system.support.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The history check with every batch applied in parallel. */
+class ParallelApplyFaultTest {
+  private static final int MAX_ROUND_COUNT = 60;
+
+  /** Runs a statement at each commit of lane 1, until the server restarts. */
+  private static final String ADD_TRIGGER =
+      """
+      SET default_transaction_read_only = off; COMMIT; SET session_replication_role = replica;
+      CREATE TABLE lazyrep_internal.faulty_run AS SELECT pg_postmaster_start_time() AS start_time;
+      CREATE FUNCTION lazyrep_internal.on_lane() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        IF pg_postmaster_start_time() = (TABLE lazyrep_internal.faulty_run) THEN %s END IF;
+        RETURN NULL;
+      END $$;
+      CREATE CONSTRAINT TRIGGER on_lane AFTER INSERT ON lazyrep_internal.applied_lanes
+      INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.lane = 1)
+      EXECUTE FUNCTION lazyrep_internal.on_lane();
+      ALTER TABLE lazyrep_internal.applied_lanes ENABLE REPLICA TRIGGER on_lane
+      """;
+
+  /** Ends the backend once the commits of the other lanes are on disk. */
+  private static final String KILL_LANE =
+      """
+      WHILE EXISTS (SELECT FROM pg_locks WHERE relation = TG_RELID
+          AND mode = 'RowExclusiveLock' AND pid <> pg_backend_pid()) LOOP
+        PERFORM pg_sleep(0.001);
+      END LOOP;
+      PERFORM pg_switch_wal();
+      PERFORM lazyrep_pg_terminate_backend(pg_backend_pid(), 0), pg_sleep(60);
+      """;
+
+  private static final String DELAY_COMMIT = "PERFORM pg_sleep(0.005);";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void historyIsValidWhileReplicasAreKilled(boolean hasOneConnection) throws Exception {
+    try (TestCluster cluster = createBuilder(hasOneConnection).replicas(2).start()) {
+      FaultHistory.checkHistory(
+          cluster,
+          () -> {
+            cluster.waitForCommits(200);
+            cluster.restart("replica-1");
+            cluster.waitUntilUp();
+            addLaneTrigger(cluster, "replica-1", DELAY_COMMIT);
+            addLaneTrigger(cluster, "replica-2", KILL_LANE);
+            cluster.waitUntil(
+                "replica-2 recovers an incomplete epoch",
+                () -> cluster.readLog("replica-2").contains("completing the interrupted batch"));
+          });
+      assertThat(readMetric(cluster, "lazyrep_postgres_apply_lanes_sum"))
+          .isGreaterThan(2 * readMetric(cluster, "lazyrep_postgres_apply_lanes_count"));
+    }
+  }
+
+  @Test
+  void historyCheckCatchesSkippedSnapshotCheck() throws Exception {
+    try (TestCluster cluster =
+        createBuilder(true).replicas(1).injectFault(InjectedFault.SKIP_SNAPSHOT_CHECK).start()) {
+      addLaneTrigger(cluster, "replica-1", DELAY_COMMIT);
+      CheckSettings settings = new CheckSettings();
+      settings.models = List.of(ModelKind.BANK);
+      // A round can end without any snapshot between the commits of an epoch.
+      CheckReport report;
+      int roundCount = 0;
+      do {
+        report = FaultHistory.recordHistory(cluster, settings, () -> {});
+      } while (report.anomalies().isEmpty() && ++roundCount < MAX_ROUND_COUNT);
+      assertThat(report.anomalies()).extracting(Anomaly::kind).contains("wrong_total");
+    }
+  }
+
+  private static void addLaneTrigger(TestCluster cluster, String replicaId, String statement)
+      throws IOException {
+    Path data = cluster.getDataDirectory(replicaId).resolve("engine").resolve(PostgresServer.DATA);
+    cluster
+        .runProgram(
+            "psql",
+            "--no-psqlrc",
+            "--host=" + PostmasterFile.read(data).orElseThrow().socketDirectory(),
+            "--port=5432",
+            "--username=" + Connector.SUPERUSER,
+            "--dbname=" + TestCluster.DATABASE,
+            "--command=" + ADD_TRIGGER.formatted(statement))
+        .requireSuccess();
+  }
+
+  /** With one connection, transactions queue, so that their snapshots fall into later epochs. */
+  private static TestCluster.Builder createBuilder(boolean hasOneConnection) {
+    TestCluster.Builder builder =
+        TestCluster.builder(EngineKind.POSTGRES)
+            .certifiers(1)
+            .set(PostgresSettings.MAX_APPLY_LANES.key(), 4)
+            .set(PostgresSettings.WRITESETS_PER_LANE.key(), 0);
+    return hasOneConnection ? builder.set(PostgresSettings.ACTIVE_CONNECTIONS.key(), 1) : builder;
+  }
+
+  private static double readMetric(TestCluster cluster, String name) {
+    return cluster
+        .fetchHttp("replica-1", "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(name))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .findFirst()
+        .orElseThrow();
+  }
+}
