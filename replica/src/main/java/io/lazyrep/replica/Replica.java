@@ -58,6 +58,7 @@ public final class Replica implements RunningNode {
     diskMonitor = DiskMonitor.start(reactor, probeWorker, context.node().dataDirectory());
     agent =
         new ReplicaAgent(
+            context.node().id(),
             reactor,
             certifier,
             engine,

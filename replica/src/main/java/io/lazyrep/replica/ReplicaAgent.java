@@ -32,6 +32,7 @@ import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.replica.engine.EngineUnavailableException;
 import io.lazyrep.replica.execution.DispatcherConnection;
+import io.lazyrep.replica.lease.HomeRole;
 import io.lazyrep.replica.rebuild.ImageService;
 import io.lazyrep.replica.rebuild.RebuildCause;
 import io.lazyrep.replica.rebuild.Rebuilder;
@@ -52,6 +53,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +85,7 @@ public final class ReplicaAgent {
   private final StallDetector stallDetector =
       new StallDetector(APPLY_STALL_TIMEOUT, ReplicaResponse.HEARTBEAT_INTERVAL);
   private final SemaphoreTable semaphores;
+  private final HomeRole homeRole;
   private final HomeAdmission homeAdmission;
   private final LockReleaseOrder lockReleaseOrder;
   private final ApplyPacing pacing;
@@ -105,6 +108,7 @@ public final class ReplicaAgent {
   private volatile String lastFailure = "";
 
   public ReplicaAgent(
+      String nodeId,
       Reactor reactor,
       CertifierClient certifier,
       Engine engine,
@@ -119,6 +123,7 @@ public final class ReplicaAgent {
     this.disk = disk;
     recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
+    homeRole = new HomeRole(nodeId, reactor, certifier, appliedVersion, this::getSchemaVersion);
     homeAdmission = new HomeAdmission(reactor, () -> isServing && engine.isFull());
     lockReleaseOrder = new LockReleaseOrder(reactor, certifier, appliedVersion);
     pacing = new ApplyPacing(reactor);
@@ -158,7 +163,8 @@ public final class ReplicaAgent {
             DRAIN_POLL_INTERVAL,
             () -> {
               updateHandover(handover);
-              if (dispatchers.stream().allMatch(DispatcherConnection::isIdle)) {
+              if (dispatchers.stream().allMatch(DispatcherConnection::isIdle)
+                  && homeRole.streamPendingCommits().findAny().isEmpty()) {
                 drained.complete(null);
               }
             });
@@ -167,8 +173,9 @@ public final class ReplicaAgent {
 
   private void updateHandover(HomeHandover handover) {
     handover.update(
-        dispatchers.stream()
-            .flatMap(DispatcherConnection::streamOpenHomeAttempts)
+        Stream.concat(
+                homeRole.streamPendingCommits(),
+                dispatchers.stream().flatMap(DispatcherConnection::streamOpenHomeAttempts))
             .collect(Collectors.toSet()));
     sendHeartbeats();
   }
@@ -349,6 +356,7 @@ public final class ReplicaAgent {
       applier = null;
     }
     sendHeartbeats();
+    homeRole.endEpoch("the replica leaves service");
     dispatchers.forEach(DispatcherConnection::failAll);
     lockReleaseOrder.resetVersion();
   }
@@ -411,11 +419,13 @@ public final class ReplicaAgent {
 
   public void addDispatcher(DispatcherConnection dispatcher) {
     dispatchers.add(dispatcher);
+    homeRole.getDrains().addLink(dispatcher);
     sendHeartbeats();
   }
 
   public void removeDispatcher(DispatcherConnection dispatcher) {
     dispatchers.remove(dispatcher);
+    homeRole.getDrains().removeLink(dispatcher);
   }
 
   Cancellable holdApply(String table) {
@@ -487,6 +497,10 @@ public final class ReplicaAgent {
 
   public Engine getEngine() {
     return engine;
+  }
+
+  public HomeRole getHomeRole() {
+    return homeRole;
   }
 
   public HomeAdmission getHomeAdmission() {

@@ -9,6 +9,7 @@ import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -98,6 +99,12 @@ final class FakeCertifier implements CertifierClient {
   @Override
   public Submission certify(
       Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Submission certifyAtHome(
+      Command.Certify command, HomeOrigin origin, Consumer<Verdict> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -145,6 +145,7 @@ class RebuildTest {
             reactor, nodeId, () -> cluster, directory.resolve(nodeId).resolve("engine"), reactor);
     target =
         new ReplicaAgent(
+            nodeId,
             reactor,
             targetCertifier,
             targetEngine,

@@ -60,6 +60,7 @@ class ReplicaAgentTest {
         new Rebuilder(reactor, "replica-1", () -> cluster, directory.resolve("engine"), reactor);
     agent =
         new ReplicaAgent(
+            "replica-1",
             reactor,
             certifier,
             engine,

@@ -119,7 +119,7 @@ final class ClientService {
       leadership.homes.confirmClaim();
     }
     if (leadership != null) {
-      leadership.uploads.recordApplied(request.command());
+      leadership.uploads.recordApplied(request.command().unwrap());
     }
     Link<CertifierResponse> link =
         leadership == null ? null : linksByClientId.get(request.clientId());
@@ -183,16 +183,19 @@ final class ClientService {
 
   /** Replaces a writeset with its logged refusal when there is no room for it. */
   private Command admitCommand(Command command, Leadership current) {
+    Command payload = command.unwrap();
     if (current.proposals.isFull() || state.get().getStorage().isRefusingUpdates()) {
-      if (command instanceof Command.Certify certify) {
+      if (payload instanceof Command.Certify certify) {
         return new Command.Abort(certify.id(), Verdict.Cause.REFUSED);
-      } else if (command instanceof Command.Fragment fragment) {
+      } else if (payload instanceof Command.Fragment fragment) {
         return new Command.Abort(fragment.id(), Verdict.Cause.REFUSED);
       }
     }
-    return command instanceof Command.Fragment fragment
-        ? current.uploads.admitFragment(fragment, state.get().getUploadSizes())
-        : command;
+    if (payload instanceof Command.Fragment fragment) {
+      Command admitted = current.uploads.admitFragment(fragment, state.get().getUploadSizes());
+      return admitted.equals(fragment) ? command : admitted;
+    }
+    return command;
   }
 
   private final class ClientSession implements LinkHandler<CertifierRequest, CertifierResponse> {

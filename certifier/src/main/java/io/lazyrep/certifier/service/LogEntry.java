@@ -14,13 +14,14 @@ record LogEntry(List<Request> requests) {
   /** A command and the address of its result. */
   record Request(long clientId, long requestId, Command command) {
     long estimateBytes() {
-      if (command instanceof Command.Certify certify) {
+      Command payload = command.unwrap();
+      if (payload instanceof Command.Certify certify) {
         return 64 + certify.writeset().estimateBytes();
       }
-      if (command instanceof Command.AddPart part) {
+      if (payload instanceof Command.AddPart part) {
         return 64 + part.writeset().estimateBytes();
       }
-      return 64L + (command instanceof Command.Fragment fragment ? fragment.bytes().length : 0);
+      return 64L + (payload instanceof Command.Fragment fragment ? fragment.bytes().length : 0);
     }
   }
 }

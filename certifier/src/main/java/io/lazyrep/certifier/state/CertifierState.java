@@ -13,7 +13,9 @@ import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
+import io.lazyrep.core.certification.message.WritesetCommand;
 import io.lazyrep.core.large.LargeRecord;
+import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TableAccess;
@@ -65,6 +67,7 @@ public final class CertifierState {
   private final CommittedIds committedIds;
   private final CommitTimes commitTimes;
   private final LargeTransactions largeTransactions;
+  private final LeaseTable leases;
   private final LargeCertification large;
   private List<CommittedWriteset> newCommits = new ArrayList<>();
   private LogPosition position;
@@ -84,6 +87,7 @@ public final class CertifierState {
             Map.of(),
             StorageState.INITIAL),
         LargeTransactions.Image.EMPTY,
+        LeaseTable.Image.EMPTY,
         History.startAfter(0),
         List.of());
   }
@@ -91,6 +95,7 @@ public final class CertifierState {
   CertifierState(
       Image image,
       LargeTransactions.Image largeImage,
+      LeaseTable.Image leaseImage,
       History history,
       List<Generation> generations) {
     position = image.position();
@@ -106,19 +111,24 @@ public final class CertifierState {
     committedIds = new CommittedIds(history.ids());
     commitTimes = new CommitTimes(history.times());
     largeTransactions = new LargeTransactions(largeImage);
-    large = new LargeCertification(largeTransactions, conflicts, window, new LargeLog());
+    leases = new LeaseTable(leaseImage, largeTransactions);
+    large = new LargeCertification(largeTransactions, conflicts, window, leases, new LargeLog());
   }
 
   /** Applies the command that client {@code clientId} sent as {@code requestId}. */
   public CommandResult applyCommand(long clientId, long requestId, Command command) {
-    if (command instanceof Command.Certify certify) {
-      return createResult(certifyWriteset(certify));
+    if (command instanceof WritesetCommand foreign) {
+      return applyWritesetCommand(clientId, foreign, null);
+    } else if (command instanceof Command.AtHome atHome) {
+      return applyWritesetCommand(clientId, atHome.command(), atHome.origin());
+    } else if (command instanceof Command.NameHome name) {
+      leases.nameHome(clientId, name);
+      return leases.createResult(clientId, position.version());
+    } else if (command instanceof Command.SetLease set) {
+      leases.setLease(set);
+      return leases.createResult(clientId, position.version());
     } else if (command instanceof Command.Abort abort) {
       return createResult(abortTransaction(abort));
-    } else if (command instanceof Command.Fragment fragment) {
-      return addFragment(clientId, fragment);
-    } else if (command instanceof Command.AddPart part) {
-      return large.addPart(clientId, part);
     } else if (command instanceof Command.ReadApplyReports read) {
       return large.readReports(read.largeId());
     } else if (command instanceof Command.ReportApply report) {
@@ -207,6 +217,16 @@ public final class CertifierState {
     return DONE;
   }
 
+  private CommandResult applyWritesetCommand(
+      long clientId, WritesetCommand command, @Nullable HomeOrigin origin) {
+    if (command instanceof Command.Certify certify) {
+      return createResult(certifyWriteset(certify, origin));
+    }
+    return command instanceof Command.Fragment fragment
+        ? addFragment(clientId, fragment, origin)
+        : large.addPart(clientId, (Command.AddPart) command, origin);
+  }
+
   /**
    * The log starts with a record without changes, against which replicas check the backup's hash.
    */
@@ -249,7 +269,7 @@ public final class CertifierState {
     return new CommandResult.Decided(verdict, position.version());
   }
 
-  private Verdict certifyWriteset(Command.Certify command) {
+  private Verdict certifyWriteset(Command.Certify command, @Nullable HomeOrigin origin) {
     Verdict known = findVerdict(command.id());
     if (known != null) {
       return known;
@@ -258,7 +278,7 @@ public final class CertifierState {
         LargeRecord.decode(command.writeset().changes()) instanceof LargeRecord.Commit commit
             ? commit.largeId()
             : null;
-    Aborted abort = findAbort(command, largeId);
+    Aborted abort = findAbort(command, largeId, origin);
     if (abort != null) {
       recordOutcome(command.id(), encodeCause(abort.cause()));
       if (largeId != null) {
@@ -266,7 +286,7 @@ public final class CertifierState {
       }
       return abort;
     }
-    long version = commitWriteset(command.writeset());
+    long version = commitWriteset(leases.selectRecordedKeys(command.writeset(), origin));
     for (LockName name : command.requiredLocks()) {
       boolean isExclusive = locks.isGranted(new LockTable.Grant(name, command.session(), false));
       lockCommits.recordCommit(name, !isExclusive, version);
@@ -279,7 +299,8 @@ public final class CertifierState {
     return new Verdict.Committed(version);
   }
 
-  private @Nullable Aborted findAbort(Command.Certify command, @Nullable Long largeId) {
+  private @Nullable Aborted findAbort(
+      Command.Certify command, @Nullable Long largeId, @Nullable HomeOrigin origin) {
     if (storage.isRefusingUpdates()) {
       return createAbort(Cause.REFUSED, "");
     }
@@ -294,8 +315,16 @@ public final class CertifierState {
         return createAbort(Cause.FENCED, access.table());
       }
     }
-    Aborted conflict = conflicts.findConflict(command.writeset(), position.version());
-    return conflict != null ? conflict : large.findAbort(command.writeset(), largeId);
+    Aborted refusal = leases.findAbort(command.writeset(), origin, position.version());
+    if (refusal != null) {
+      return refusal;
+    }
+    Aborted conflict =
+        conflicts.findConflict(
+            leases.omitLockedTables(command.writeset(), origin), position.version());
+    return conflict != null
+        ? conflict
+        : large.findAbort(leases.uncheckLockedKeys(command.writeset(), origin), largeId);
   }
 
   private Verdict abortTransaction(Command.Abort command) {
@@ -320,7 +349,8 @@ public final class CertifierState {
         : verdict;
   }
 
-  private CommandResult addFragment(long clientId, Command.Fragment fragment) {
+  private CommandResult addFragment(
+      long clientId, Command.Fragment fragment, @Nullable HomeOrigin origin) {
     Verdict known = findVerdict(fragment.id());
     if (known != null) {
       uploads.removeUpload(fragment.id());
@@ -330,7 +360,7 @@ public final class CertifierState {
       return new CommandResult.UploadRejected();
     }
     Command.Certify complete = uploads.pollComplete(fragment.id());
-    return complete == null ? DONE : createResult(certifyWriteset(complete));
+    return complete == null ? DONE : createResult(certifyWriteset(complete, origin));
   }
 
   /** Returns null only for an id that is certain to have no verdict yet. */
@@ -389,10 +419,12 @@ public final class CertifierState {
 
   /** Also omits the scopes up to {@code sentVersion}. */
   public Barrier createBarrier(long knownVersion, long sentVersion) {
-    return conflicts.createBarrier(
-        knownVersion,
-        position.version(),
-        scopes.listChanges(Math.max(knownVersion, sentVersion), position.version()));
+    return conflicts
+        .createBarrier(
+            knownVersion,
+            position.version(),
+            scopes.listChanges(Math.max(knownVersion, sentVersion), position.version()))
+        .withLease(leases.getLease());
   }
 
   /** Returns those of {@code checkedLocks} that are not held. */
@@ -456,6 +488,7 @@ public final class CertifierState {
     return new StateSnapshot(
         image,
         largeTransactions.exportImage(),
+        leases.exportImage(),
         new History(committedIds.exportImage(), commitTimes.exportImage()),
         window.captureGenerations());
   }

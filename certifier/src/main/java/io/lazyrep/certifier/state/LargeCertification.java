@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.large.LockCoverage;
+import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.ArrayList;
@@ -27,17 +28,23 @@ final class LargeCertification {
   private final LargeTransactions transactions;
   private final ConflictDetector conflicts;
   private final ConflictWindow window;
+  private final LeaseTable leases;
   private final Log log;
 
   LargeCertification(
-      LargeTransactions transactions, ConflictDetector conflicts, ConflictWindow window, Log log) {
+      LargeTransactions transactions,
+      ConflictDetector conflicts,
+      ConflictWindow window,
+      LeaseTable leases,
+      Log log) {
     this.transactions = transactions;
     this.conflicts = conflicts;
     this.window = window;
+    this.leases = leases;
     this.log = log;
   }
 
-  CommandResult addPart(long clientId, Command.AddPart part) {
+  CommandResult addPart(long clientId, Command.AddPart part, @Nullable HomeOrigin origin) {
     int expectedIndex = transactions.getCommandCount(part.largeId());
     if (part.index() < expectedIndex) {
       // A repetition. Reporting no table as unchanged is safe.
@@ -46,7 +53,7 @@ final class LargeCertification {
       return abortTransaction(part.largeId(), createAbort(Cause.RESOLVED));
     }
     transactions.evictCommits(window.getEvictedVersion());
-    Aborted abort = findAbort(part);
+    Aborted abort = findAbort(part, origin);
     // A transaction that holds no lock yet can wait without a deadlock.
     if (part.index() == 0
         && (abort == null ? transactions.isFull() : abort.cause() == Cause.FENCED)) {
@@ -61,14 +68,23 @@ final class LargeCertification {
     return new CommandResult.PartAdded(log.getCommittedVersion(), listUnchangedTables(part));
   }
 
-  private @Nullable Aborted findAbort(Command.AddPart part) {
+  private @Nullable Aborted findAbort(Command.AddPart part, @Nullable HomeOrigin origin) {
     if (log.isRefusingUpdates()) {
       return createAbort(Cause.REFUSED);
     }
-    Aborted conflict = conflicts.findConflict(part.writeset(), log.getCommittedVersion());
+    Aborted refusal = leases.findAbort(part.writeset(), origin, log.getCommittedVersion());
+    if (refusal != null) {
+      return refusal;
+    }
+    Aborted conflict =
+        conflicts.findConflict(
+            leases.omitLockedTables(part.writeset(), origin), log.getCommittedVersion());
     return conflict != null
         ? conflict
-        : transactions.findAbort(part.writeset(), part.largeId(), log.getCommittedVersion());
+        : transactions.findAbort(
+            leases.uncheckLockedKeys(part.writeset(), origin),
+            part.largeId(),
+            log.getCommittedVersion());
   }
 
   /** Lists the coarsely locked tables in which no key can conflict any more. */

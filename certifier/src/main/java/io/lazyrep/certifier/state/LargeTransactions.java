@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.large.LockCoverage;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
@@ -164,6 +165,15 @@ final class LargeTransactions {
   boolean isSharedWithOthers(String table, long ownId) {
     return open.values().stream()
         .anyMatch(entry -> entry.largeId != ownId && entry.tables.containsKey(table));
+  }
+
+  /** Lists the tables that the open transactions of other clients have accessed. */
+  TableSet listOpenTablesOfOthers(long clientId) {
+    return TableSet.copyOf(
+        open.values().stream()
+            .filter(entry -> entry.clientId != clientId)
+            .flatMap(entry -> entry.tables.keySet().stream())
+            .toList());
   }
 
   /** Takes the locks of {@code part}, which has passed certification. */

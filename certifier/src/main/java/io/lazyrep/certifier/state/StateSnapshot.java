@@ -18,20 +18,26 @@ public final class StateSnapshot {
   /** Snapshots of formats 1 and 2 lack it. */
   private static final String HISTORY_FILE = "history";
 
+  /** Snapshots of formats 1 to 4 lack it. */
+  private static final String LEASE_FILE = "lease";
+
   private static final String GENERATION_PREFIX = "generation-";
 
   private final CertifierState.Image image;
   private final LargeTransactions.Image largeImage;
+  private final LeaseTable.Image leaseImage;
   private final CertifierState.History history;
   private final List<Supplier<Generation.Image>> generations;
 
   StateSnapshot(
       CertifierState.Image image,
       LargeTransactions.Image largeImage,
+      LeaseTable.Image leaseImage,
       CertifierState.History history,
       List<Supplier<Generation.Image>> generations) {
     this.image = image;
     this.largeImage = largeImage;
+    this.leaseImage = leaseImage;
     this.history = history;
     this.generations = generations;
   }
@@ -41,6 +47,7 @@ public final class StateSnapshot {
     RecordFiles.writeRecord(directory.resolve(STATE_FILE), CertifierState.Image.class, image);
     RecordFiles.writeRecord(
         directory.resolve(LARGE_FILE), LargeTransactions.Image.class, largeImage);
+    RecordFiles.writeRecord(directory.resolve(LEASE_FILE), LeaseTable.Image.class, leaseImage);
     RecordFiles.writeRecord(directory.resolve(HISTORY_FILE), CertifierState.History.class, history);
     for (int index = 0; index < generations.size(); index++) {
       RecordFiles.writeRecord(
@@ -57,6 +64,7 @@ public final class StateSnapshot {
       generations.add(new Generation(RecordFiles.readRecord(file, Generation.Image.class)));
     }
     Path largeFile = directory.resolve(LARGE_FILE);
+    Path leaseFile = directory.resolve(LEASE_FILE);
     Path historyFile = directory.resolve(HISTORY_FILE);
     CertifierState.Image image =
         RecordFiles.readRecord(directory.resolve(STATE_FILE), CertifierState.Image.class);
@@ -65,6 +73,9 @@ public final class StateSnapshot {
         Files.exists(largeFile)
             ? RecordFiles.readRecord(largeFile, LargeTransactions.Image.class)
             : LargeTransactions.Image.EMPTY,
+        Files.exists(leaseFile)
+            ? RecordFiles.readRecord(leaseFile, LeaseTable.Image.class)
+            : LeaseTable.Image.EMPTY,
         Files.exists(historyFile)
             ? RecordFiles.readRecord(historyFile, CertifierState.History.class)
             : CertifierState.History.startAfter(image.position().version()),

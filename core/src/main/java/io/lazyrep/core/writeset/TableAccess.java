@@ -38,6 +38,11 @@ public record TableAccess(
     return new TableAccess(table, mode, stableSinceVersion, new long[0], new long[0]);
   }
 
+  /** Returns this access with keys that conflict with no committed writeset. */
+  public TableAccess withUncheckedKeys() {
+    return new TableAccess(table, mode, Long.MAX_VALUE, exclusiveKeys, sharedKeys, scopes);
+  }
+
   /** How the whole table was accessed. */
   public enum Mode {
     /** Only foreign-key references to its rows. Does not raise the table's version. */

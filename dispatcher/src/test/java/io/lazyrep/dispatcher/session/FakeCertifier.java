@@ -11,6 +11,7 @@ import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
@@ -134,6 +135,12 @@ final class FakeCertifier implements CertifierClient {
       reply.cancel();
       return isReceived;
     };
+  }
+
+  @Override
+  public Submission certifyAtHome(
+      Command.Certify command, HomeOrigin origin, Consumer<Verdict> callback) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

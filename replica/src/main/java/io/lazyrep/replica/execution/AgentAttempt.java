@@ -1,6 +1,8 @@
 package io.lazyrep.replica.execution;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
@@ -8,12 +10,16 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.contention.LockReleaseOrder;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import io.lazyrep.replica.lease.LeasedTransaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +44,8 @@ final class AgentAttempt implements TransactionListener {
           SqlError.CANNOT_CONNECT_NOW,
           "the replica has not applied the commits that the next holder of a lock must see");
 
+  private static final Outcome HOME_LOST =
+      new Outcome.SessionLost("its replica is no longer the home");
   private static final Duration RELEASE_VERSION_TIMEOUT = Duration.ofSeconds(5);
 
   private static final long MAX_CHECKS_WITHOUT_LEADER =
@@ -57,6 +65,11 @@ final class AgentAttempt implements TransactionListener {
   private @Nullable Runnable deferredCompletion;
 
   private @Nullable EngineTransaction transaction;
+  private @Nullable LeasedTransaction lease;
+
+  /** The outcome of its finish under the lease, until its Submit. */
+  private Outcome.@Nullable Finished finishedOutcome;
+
   private @Nullable Cancellable holdBack;
   private HomeAdmission.@Nullable Ticket ticket;
   private @Nullable Consumer<Boolean> lockCallback;
@@ -71,6 +84,7 @@ final class AgentAttempt implements TransactionListener {
   private boolean isRunning;
   private boolean isFinishing;
   private boolean isResolving;
+  private boolean awaitsDecision;
   private boolean isCopying;
   private boolean isCancelRequested;
   private boolean wasQueued;
@@ -97,6 +111,10 @@ final class AgentAttempt implements TransactionListener {
     isFinishing = run.finish();
     deferredResponses.forEach(this::sendResponse);
     deferredResponses.clear();
+    HomeRequest home = run.home();
+    if (home != null && lease == null) {
+      lease = agent.getHomeRole().createTransaction(home.epoch(), new LeaseEvents());
+    }
     if (start.isAtHome() && !start.isPinned() && ticket == null) {
       ticket = agent.getHomeAdmission().createTicket(() -> isRunning, () -> awaitVersion(run));
       holdBack = ticket;
@@ -120,7 +138,7 @@ final class AgentAttempt implements TransactionListener {
     LockReleaseOrder order = agent.getLockReleaseOrder();
     setStartedWaiter(lockUse.mayWait());
     CompletableFuture<Void> ready = order.addRun(lockUse);
-    if (mayHoldLocks && lacksReleaseVersion(run)) {
+    if (lease == null && mayHoldLocks && lacksReleaseVersion(run)) {
       ready = CompletableFuture.allOf(ready, addUnversionedRelease());
     }
     if (isAtHome || start.isPinned()) {
@@ -128,7 +146,7 @@ final class AgentAttempt implements TransactionListener {
       ready = CompletableFuture.allOf(ready, order.getDelayedAborts());
     }
     if (ready.isDone()) {
-      runInEngine(run);
+      awaitLease(run);
       return;
     }
     Cancellable timer =
@@ -140,13 +158,22 @@ final class AgentAttempt implements TransactionListener {
             ready,
             () -> {
               timer.cancel();
-              runInEngine(run);
+              awaitLease(run);
             });
     holdBack =
         () -> {
           timer.cancel();
           wait.cancel();
         };
+  }
+
+  private void awaitLease(ReplicaRequest.Run run) {
+    if (lease == null) {
+      runInEngine(run);
+      return;
+    }
+    holdBack = lease::withdrawRequest;
+    lease.admitRequest(Objects.requireNonNull(run.home()), isCopying, () -> runInEngine(run));
   }
 
   /** A commit at snapshot isolation can have the version of an earlier barrier. */
@@ -160,6 +187,9 @@ final class AgentAttempt implements TransactionListener {
 
   /** Returns a future after which the attempt may release the locks of its completed Runs. */
   private CompletableFuture<Void> addUnversionedRelease() {
+    if (lease != null) {
+      return lease.passGate();
+    }
     // The applier can wait for the backend of an attempt that is being resolved.
     if (!mayHoldLocks
         || transaction == null
@@ -194,6 +224,10 @@ final class AgentAttempt implements TransactionListener {
       if (isAtHome != start.isAtHome()) {
         transaction.keepLocks();
       }
+    }
+    if (lease != null) {
+      lease.attach(transaction);
+      isAtHome = true;
     }
     if (isCopying && isCancelRequested) {
       transaction.run(List.of(new Operation.CopyFail(CANCELED.message())), run.finish());
@@ -260,6 +294,39 @@ final class AgentAttempt implements TransactionListener {
     if (transaction != null) {
       transaction.keepLocks();
     }
+  }
+
+  boolean isLeased() {
+    return lease != null;
+  }
+
+  void submit(ReplicaRequest.Submit request) {
+    Writeset writeset = Objects.requireNonNull(Objects.requireNonNull(finishedOutcome).writeset());
+    setRunning(true);
+    Objects.requireNonNull(lease)
+        .submit(
+            new Command.Certify(
+                request.transactionId(), writeset, start.session(), request.advisoryLocks()));
+  }
+
+  /** The reply tells whether the client's locks have lasted until its {@code ROLLBACK}. */
+  void rollBackLeased() {
+    CompletableFuture<Void> confirmed =
+        transaction == null ? CompletableFuture.completedFuture(null) : transaction.confirmLocks();
+    Outcome lost = new Outcome.Aborted(DispatcherConnection.ATTEMPT_LOST);
+    Futures.continueOn(
+        agent.getScheduler(),
+        confirmed,
+        () -> abortAndReply(isAborted ? lost : new Outcome.RolledBack()),
+        cause -> abortAndReply(lost));
+  }
+
+  private void abortAndReply(Outcome outcome) {
+    if (!isAborted) {
+      abort();
+    }
+    runAfter(
+        agent.getLockReleaseOrder().getDelayedAborts(), () -> connection.sendOutcome(id, outcome));
   }
 
   void submitPreview() {
@@ -345,7 +412,9 @@ final class AgentAttempt implements TransactionListener {
     if (holdBack != null) {
       holdBack.cancel();
     }
-    if (transaction != null) {
+    if (lease != null) {
+      abortLeased(lease);
+    } else if (transaction != null) {
       // A Run that has not reached the engine still holds the locks of the earlier ones.
       long version =
           holdBack == null ? 0 : agent.getLockReleaseOrder().addRelease(lockUse.releaseVersion());
@@ -358,6 +427,23 @@ final class AgentAttempt implements TransactionListener {
     }
   }
 
+  private void abortLeased(LeasedTransaction leased) {
+    leased.withdrawSubmission();
+    EngineTransaction open = transaction;
+    if (open == null) {
+      leased.close();
+    } else {
+      agent
+          .getLockReleaseOrder()
+          .abortAfter(
+              leased.passGate(),
+              () -> {
+                open.abort();
+                leased.close();
+              });
+    }
+  }
+
   void acknowledge(int byteCount) {
     unacknowledgedBytes -= byteCount;
     updateFlowControl();
@@ -365,7 +451,23 @@ final class AgentAttempt implements TransactionListener {
 
   void returnLockResult(boolean result, long requiredVersion) {
     lockResultDelay =
-        agent.getAppliedVersion().runAt(requiredVersion, () -> returnLockResult(result));
+        agent.getAppliedVersion().runAt(requiredVersion, () -> returnAfterGate(result));
+  }
+
+  private void returnAfterGate(boolean result) {
+    if (lease == null) {
+      returnLockResult(result);
+      return;
+    }
+    Consumer<Boolean> callback = lockCallback;
+    runAfter(
+        lease.passGate(),
+        () -> {
+          // The statement can have ended meanwhile.
+          if (!isAborted && lockCallback == callback) {
+            returnLockResult(result);
+          }
+        });
   }
 
   private void returnLockResult(boolean result) {
@@ -395,7 +497,7 @@ final class AgentAttempt implements TransactionListener {
     isCopying = completion.outcome() instanceof Outcome.CopyIn;
     mayHoldLocks |=
         !isFinishing && !(completion.outcome() instanceof Outcome.Open open && !open.hasEffects());
-    if (isCopying && lockCallback != null) {
+    if (awaitsDecision || (isCopying && lockCallback != null)) {
       deferredCompletion = () -> onComplete(messages, completion);
       return;
     }
@@ -411,6 +513,12 @@ final class AgentAttempt implements TransactionListener {
     }
     if (endsAttempt(completion.outcome())) {
       end();
+      if (lease != null) {
+        lease.close();
+      }
+    } else if (lease != null && !isCopying) {
+      finishedOutcome = completion.outcome() instanceof Outcome.Finished finished ? finished : null;
+      lease.endRequest();
     }
     connection.sendForAttempt(
         id,
@@ -457,6 +565,7 @@ final class AgentAttempt implements TransactionListener {
     }
     return isFinishing
         || outcome instanceof Outcome.Aborted
+        || outcome instanceof Outcome.LeaseRefused
         || outcome instanceof Outcome.SessionLost;
   }
 
@@ -488,6 +597,65 @@ final class AgentAttempt implements TransactionListener {
       if (lockUse.mayWait()) {
         agent.getLockReleaseOrder().changeWaiterCount(running ? 1 : -1);
       }
+    }
+  }
+
+  private final class LeaseEvents implements LeasedTransaction.Listener {
+    @Override
+    public void onRefused(Outcome.LeaseRefused.Reason reason) {
+      if (isAborted) {
+        return;
+      }
+      if (isRunning) {
+        connection.sendOutcome(id, isResolving ? HOME_LOST : new Outcome.LeaseRefused(reason));
+      }
+      if (reason == Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS) {
+        holdBack = null;
+        setRunning(false);
+      } else {
+        abort();
+      }
+    }
+
+    @Override
+    public void onLocksLost() {
+      if (!isAborted) {
+        fail(DispatcherConnection.ATTEMPT_LOST);
+      }
+    }
+
+    @Override
+    public void onSubmitted() {
+      awaitsDecision = true;
+      setRunning(false);
+      end();
+      agent.expectCommit();
+    }
+
+    @Override
+    public void onCertified(long version) {
+      EngineTransaction certified = Objects.requireNonNull(transaction);
+      if (awaitsVerdict()) {
+        isResolving = true;
+        certified.commitLocalState(version);
+      } else {
+        certified.commitInPlace(version);
+      }
+    }
+
+    @Override
+    public void onDecided(Verdict verdict, boolean wasRolledBack) {
+      awaitsDecision = false;
+      connection.sendForAttempt(id, new ReplicaResponse.Decided(id, verdict));
+      if (deferredCompletion != null) {
+        sendDeferredCompletion();
+      } else if (wasRolledBack && awaitsVerdict() && verdict instanceof Verdict.Committed) {
+        connection.sendOutcome(id, HOME_LOST);
+      }
+    }
+
+    private boolean awaitsVerdict() {
+      return Objects.requireNonNull(finishedOutcome).awaitsVerdict();
     }
   }
 }

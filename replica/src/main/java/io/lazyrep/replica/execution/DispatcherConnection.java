@@ -15,6 +15,7 @@ import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.contention.SemaphoreTable;
 import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.lease.TableDrains;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +29,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one link from a dispatcher, and owns the attempts and pinned sessions that it created. */
-public final class DispatcherConnection implements LinkHandler<ReplicaRequest, ReplicaResponse> {
+public final class DispatcherConnection
+    implements LinkHandler<ReplicaRequest, ReplicaResponse>, TableDrains.DispatcherLink {
   /** The limit of attempts, and separately of lookups and of permits. More are refused. */
   private static final int MAX_PENDING_COUNT = 65_536;
 
@@ -38,7 +40,7 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
 
   private static final SqlError OUT_OF_SERVICE =
       SqlError.of(SqlError.CANNOT_CONNECT_NOW, "the replica is recovering or overloaded");
-  private static final SqlError ATTEMPT_LOST =
+  static final SqlError ATTEMPT_LOST =
       SqlError.of(
           SqlError.SERIALIZATION_FAILURE, "the transaction was aborted because its replica failed");
 
@@ -81,6 +83,21 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
       withAttempt(abort.attemptId(), AgentAttempt::abort);
     } else if (message instanceof ReplicaRequest.RollBack rollBack) {
       onRollBack(rollBack);
+    } else if (message instanceof ReplicaRequest.Submit submit) {
+      if (!withAttempt(submit.attemptId(), attempt -> attempt.submit(submit))) {
+        sendOutcome(submit.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
+      }
+    } else if (message instanceof ReplicaRequest.AcquireHome acquire) {
+      startLookup(
+          acquire.requestId(),
+          0,
+          () ->
+              agent
+                  .getHomeRole()
+                  .acquireHome(acquire.previousEpoch())
+                  .thenApply(lease -> new ReplicaResponse.HomeNamed(acquire.requestId(), lease)));
+    } else if (message instanceof ReplicaRequest.Drained drained) {
+      agent.getHomeRole().getDrains().onDrained(this, drained.drainId());
     } else if (message instanceof ReplicaRequest.Admit admit) {
       withAttempt(admit.attemptId(), AgentAttempt::admit);
     } else if (message instanceof ReplicaRequest.KeepLocks keep) {
@@ -315,6 +332,10 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
 
   private void onRollBack(ReplicaRequest.RollBack request) {
     AgentAttempt attempt = attempts.remove(request.attemptId());
+    if (attempt != null && attempt.isLeased()) {
+      attempt.rollBackLeased();
+      return;
+    }
     agent
         .getAppliedVersion()
         .runAt(
@@ -342,7 +363,8 @@ public final class DispatcherConnection implements LinkHandler<ReplicaRequest, R
     responses.send(attemptId, response);
   }
 
-  private void send(ReplicaResponse response) {
+  @Override
+  public void send(ReplicaResponse response) {
     Objects.requireNonNull(sender).send(response);
   }
 

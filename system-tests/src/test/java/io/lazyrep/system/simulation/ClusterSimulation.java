@@ -202,6 +202,7 @@ final class ClusterSimulation {
     Rebuilder rebuilder = new Rebuilder(reactor, nodeId, () -> config, directory, reactor);
     ReplicaAgent agent =
         new ReplicaAgent(
+            nodeId,
             reactor,
             certifier,
             engine,

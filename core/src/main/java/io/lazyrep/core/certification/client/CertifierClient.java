@@ -9,6 +9,7 @@ import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Terms;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -101,6 +102,9 @@ public interface CertifierClient extends AutoCloseable {
    * without a table.
    */
   Submission certify(Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback);
+
+  /** Certifies the writeset of a transaction that has run under the lease. */
+  Submission certifyAtHome(Command.Certify command, HomeOrigin origin, Consumer<Verdict> callback);
 
   /** Returns the verdict of {@code id}, after it has logged an abort if there is none yet. */
   Cancellable resolve(TransactionId id, Consumer<Verdict> callback);

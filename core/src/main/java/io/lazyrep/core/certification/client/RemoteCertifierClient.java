@@ -14,6 +14,7 @@ import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.writeset.LogPosition;
@@ -93,7 +94,22 @@ public final class RemoteCertifierClient implements CertifierClient {
   @Override
   public Submission certify(
       Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
-    return new WritesetSubmission(reactor, commands, command, yieldsToHome, callback);
+    return new WritesetSubmission(
+        reactor,
+        commands,
+        command,
+        payload ->
+            yieldsToHome && payload instanceof Command.Certify certify
+                ? new Command.CertifyUnlessHomed(certify)
+                : (Command) payload,
+        callback);
+  }
+
+  @Override
+  public Submission certifyAtHome(
+      Command.Certify command, HomeOrigin origin, Consumer<Verdict> callback) {
+    return new WritesetSubmission(
+        reactor, commands, command, payload -> new Command.AtHome(origin, payload), callback);
   }
 
   @Override

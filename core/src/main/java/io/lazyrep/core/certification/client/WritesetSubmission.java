@@ -3,6 +3,7 @@ package io.lazyrep.core.certification.client;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.certification.message.WritesetCommand;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Takes one writeset to its verdict. A large one goes in fragments, a few at a time, so that other
@@ -29,6 +31,7 @@ final class WritesetSubmission implements CertifierClient.Submission {
   private final Scheduler scheduler;
   private final CommandSender sender;
   private final TransactionId id;
+  private final Function<WritesetCommand, Command> wrapper;
   private final Consumer<Verdict> callback;
   private final List<CommandSender.Request> fragmentsInFlight = new ArrayList<>();
 
@@ -43,17 +46,15 @@ final class WritesetSubmission implements CertifierClient.Submission {
       Scheduler scheduler,
       CommandSender sender,
       Command.Certify command,
-      boolean yieldsToHome,
+      Function<WritesetCommand, Command> wrapper,
       Consumer<Verdict> callback) {
     this.scheduler = scheduler;
     this.sender = sender;
     this.id = command.id();
+    this.wrapper = wrapper;
     this.callback = callback;
     if (command.writeset().estimateBytes() <= FRAGMENT_BYTES) {
-      decidingRequests.add(
-          sender.submit(
-              yieldsToHome ? new Command.CertifyUnlessHomed(command) : command,
-              result -> onResult(result, true)));
+      decidingRequests.add(sender.submit(wrapper.apply(command), result -> onResult(result, true)));
     } else {
       // A buffer that grows would hold the writeset twice.
       encoded = Unpooled.buffer((int) command.writeset().estimateBytes() + FRAGMENT_BYTES);
@@ -70,7 +71,7 @@ final class WritesetSubmission implements CertifierClient.Submission {
       boolean isLast = endOffset == encoded.writerIndex();
       CommandSender.Request request =
           sender.submit(
-              new Command.Fragment(id, nextOffset, encoded.writerIndex(), bytes),
+              wrapper.apply(new Command.Fragment(id, nextOffset, encoded.writerIndex(), bytes)),
               result -> onResult(result, isLast));
       fragmentsInFlight.add(request);
       if (isLast) {

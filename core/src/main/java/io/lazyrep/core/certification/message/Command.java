@@ -17,6 +17,11 @@ import java.util.Map;
  * clients repeat it after a leader change.
  */
 public sealed interface Command {
+  /** Returns this command without its {@link AtHome} wrapper. */
+  default Command unwrap() {
+    return this instanceof AtHome atHome ? (Command) atHome.command() : this;
+  }
+
   /** As in {@link CertifierClient#certify}. */
   @Tag(0xaf4b)
   record Certify(

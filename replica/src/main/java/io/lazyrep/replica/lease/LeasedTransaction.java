@@ -1,0 +1,357 @@
+package io.lazyrep.replica.lease;
+
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.execution.Outcome.LeaseRefused;
+import io.lazyrep.core.lease.HomeRequest;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.HomeContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The leases, the passages of the gate and the commit of one attempt at home. */
+public final class LeasedTransaction implements HomeContext {
+  /** Other writers wait for a brief lease, so its holder may be idle only this long. */
+  static final Duration BRIEF_IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The attempt. */
+  public interface Listener {
+    /** Unless only its analysis is outdated, the attempt must abort. Nothing was submitted. */
+    void onRefused(LeaseRefused.Reason reason);
+
+    /** The attempt must abort. Nothing was submitted. */
+    void onLocksLost();
+
+    /** From now on only its verdict or the end of its epoch ends the engine's transaction. */
+    void onSubmitted();
+
+    /** The engine's transaction must commit as {@code version}. */
+    void onCertified(long version);
+
+    /** The verdict may be reported, because a commit is visible. */
+    void onDecided(Verdict verdict, boolean wasRolledBack);
+  }
+
+  /** Each state can change to any later one, except that only the second leads to the third. */
+  private enum State {
+    OPEN,
+    /** It waits for its round of {@link HomeEpoch}. */
+    SUBMITTING,
+    /** Its writeset is submitted, and is neither visible nor refused. */
+    PENDING,
+    CLOSED
+  }
+
+  private final HomeRole role;
+  private final HomeServices services;
+  private final long epochNumber;
+  private final Listener listener;
+
+  /** Its leases and its entries at the gate, in the order in which {@link #close} ends them. */
+  private final List<Cancellable> registrations = new ArrayList<>();
+
+  private State state = State.OPEN;
+  private @Nullable HomeEpoch epoch;
+  private @Nullable EngineTransaction transaction;
+  private Command.@Nullable Certify commit;
+  private TableSet requestedTables = TableSet.NONE;
+  private TableSet leasedTables = TableSet.NONE;
+
+  /** That of the request in progress. */
+  private TableSet footprint = TableSet.NONE;
+
+  private Cancellable admission = () -> {};
+  private Cancellable multiSnapshotEntry = () -> {};
+  private Cancellable idleTimer = () -> {};
+  private CompletableFuture<Void> verification = CompletableFuture.completedFuture(null);
+  private boolean hasBriefLease;
+
+  LeasedTransaction(HomeRole role, HomeServices services, long epochNumber, Listener listener) {
+    this.role = role;
+    this.services = services;
+    this.epochNumber = epochNumber;
+    this.listener = listener;
+  }
+
+  /** Must precede the first run of {@code engineTransaction} under the lease. Idempotent. */
+  public void attach(EngineTransaction engineTransaction) {
+    if (transaction == null) {
+      transaction = engineTransaction;
+      engineTransaction.enterLease(this);
+    }
+  }
+
+  /**
+   * Runs {@code task} once {@code request} may run, which can be inside this call, or refuses it.
+   *
+   * @param continuesStatement whether the engine counts the request as running already
+   */
+  public void admitRequest(HomeRequest request, boolean continuesStatement, Runnable task) {
+    idleTimer.cancel();
+    WaitChain chain = new WaitChain();
+    chain.addStep(next -> role.awaitNaming(epochNumber, next));
+    chain.addStep(next -> awaitGrants(request, next));
+    chain.addStep(this::awaitApply);
+    chain.addStep(next -> awaitPendingCommits(request, next));
+    if (!continuesStatement) {
+      chain.addStep(next -> getGate().awaitOpenTables(this, request.accessedTables(), next));
+    }
+    admission = chain;
+    chain.start(
+        () -> {
+          if (!continuesStatement
+              && services.schemaVersion().getAsLong() > request.analysisVersion()) {
+            endRequest();
+            listener.onRefused(LeaseRefused.Reason.OUTDATED_ANALYSIS);
+          } else {
+            task.run();
+          }
+        });
+  }
+
+  /** Ends the wait of {@link #admitRequest}. */
+  public void withdrawRequest() {
+    admission.cancel();
+  }
+
+  private Cancellable awaitGrants(HomeRequest request, Runnable task) {
+    HomeEpoch current = request.epoch() == epochNumber ? role.findEpoch(epochNumber) : null;
+    if (current == null) {
+      listener.onRefused(LeaseRefused.Reason.NOT_HOME);
+      return () -> {};
+    }
+    epoch = current;
+    current.addTransaction(this);
+    if (!requestedTables.containsAll(request.leasedTables())) {
+      TableSet added = current.getGrants().addUser(request.leasedTables(), request.isBrief());
+      registrations.add(() -> current.getGrants().removeUser(added));
+      requestedTables = requestedTables.union(added);
+      hasBriefLease |= request.isBrief();
+    }
+    return current.getGrants().awaitGrants(requestedTables, task);
+  }
+
+  private Cancellable awaitApply(Runnable task) {
+    HomeEpoch current = getCurrentEpoch();
+    long version =
+        Math.max(current.getStartVersion(), current.getGrants().findGrantVersion(requestedTables));
+    return services
+        .appliedVersion()
+        .runAt(
+            InjectedFault.USE_UNAPPLIED_GRANT.isEnabled() ? 0 : version,
+            () -> {
+              leasedTables = requestedTables;
+              task.run();
+            });
+  }
+
+  private Cancellable awaitPendingCommits(HomeRequest request, Runnable task) {
+    footprint = request.accessedTables();
+    if (request.isMultiSnapshot()) {
+      multiSnapshotEntry.cancel();
+      multiSnapshotEntry = getGate().addMultiSnapshotRequest(this, footprint);
+    }
+    return getGate().awaitPendingCommits(footprint, task);
+  }
+
+  /** Follows the end of a request's last statement. */
+  public void endRequest() {
+    footprint = TableSet.NONE;
+    multiSnapshotEntry.cancel();
+    if (hasBriefLease && state == State.OPEN) {
+      idleTimer = services.scheduler().schedule(BRIEF_IDLE_TIMEOUT, listener::onLocksLost);
+    }
+  }
+
+  /** Returns a future after which a message may release locks, or resume the running request. */
+  public CompletableFuture<Void> passGate() {
+    CompletableFuture<Void> passage = new CompletableFuture<>();
+    if (epoch == null || !epoch.isOpen()) {
+      passage.complete(null);
+    } else {
+      epoch.getGate().awaitPendingCommits(footprint, () -> passage.complete(null));
+    }
+    return passage;
+  }
+
+  /** Submits the finished writeset in the next round. */
+  public void submit(Command.Certify command) {
+    idleTimer.cancel();
+    changeState(State.OPEN, State.SUBMITTING);
+    commit = command;
+    getCurrentEpoch().addToRound(this);
+  }
+
+  /** Returns a future that completes once it has its locks, or has dealt with their loss. */
+  CompletableFuture<Void> verifyLocks() {
+    CompletableFuture<Void> verified = new CompletableFuture<>();
+    if (state != State.SUBMITTING && state != State.PENDING) {
+      verified.complete(null);
+      return verified;
+    }
+    verification = verified;
+    Futures.continueOn(
+        services.scheduler(),
+        getTransaction().confirmLocks(),
+        () -> verified.complete(null),
+        cause -> {
+          if (state == State.SUBMITTING) {
+            listener.onLocksLost();
+          }
+          reportLostLocks();
+          verified.complete(null);
+        });
+    return verified;
+  }
+
+  /** The attempt has been aborted, and may wait at the gate before it is rolled back. */
+  public void withdrawSubmission() {
+    commit = null;
+  }
+
+  void submitIfConfirmed() {
+    Command.Certify command = commit;
+    if (command == null || state != State.SUBMITTING || !getCurrentEpoch().isOpen()) {
+      return;
+    }
+    changeState(State.SUBMITTING, State.PENDING);
+    registrations.add(getGate().addPendingCommit(this, listChangedTables(command.writeset())));
+    listener.onSubmitted();
+    services
+        .certifier()
+        .certifyAtHome(command, createOrigin(getTransaction().listLockedTables()), this::onVerdict);
+    getTransaction().prepareCommit();
+  }
+
+  private static TableSet listChangedTables(Writeset writeset) {
+    return writeset.changesSchema()
+        ? TableSet.ALL
+        : TableSet.copyOf(
+            writeset.tables().stream()
+                .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
+                .map(TableAccess::table)
+                .toList());
+  }
+
+  private void onVerdict(Verdict verdict) {
+    if (verdict instanceof Verdict.Committed committed) {
+      awaitVisibility(committed);
+      return;
+    }
+    if (!(verdict instanceof Verdict.Aborted abort) || abort.cause() == Verdict.Cause.EPOCH_ENDED) {
+      getCurrentEpoch().end("a writeset got the verdict " + verdict);
+    }
+    rollBackPending();
+    listener.onDecided(verdict, true);
+  }
+
+  private void awaitVisibility(Verdict.Committed verdict) {
+    if (isPending()) {
+      listener.onCertified(verdict.version());
+    }
+    boolean isEarly = InjectedFault.ACKNOWLEDGE_INVISIBLE_COMMIT.isEnabled();
+    if (isEarly) {
+      listener.onDecided(verdict, false);
+    }
+    services
+        .appliedVersion()
+        .runAt(
+            verdict.version(),
+            () -> {
+              boolean wasRolledBack = !isPending();
+              close();
+              if (!isEarly) {
+                listener.onDecided(verdict, wasRolledBack);
+              }
+            });
+  }
+
+  private void rollBackPending() {
+    if (isPending()) {
+      // The engine's report of the released locks must not end the epoch.
+      changeState(State.PENDING, State.CLOSED);
+      getTransaction().abort();
+      close();
+    }
+  }
+
+  void onEpochEnd() {
+    if (isPending()) {
+      rollBackPending();
+    } else {
+      listener.onRefused(LeaseRefused.Reason.NOT_HOME);
+    }
+  }
+
+  /** Follows the end of the engine's transaction. Idempotent. */
+  public void close() {
+    state = State.CLOSED;
+    idleTimer.cancel();
+    multiSnapshotEntry.cancel();
+    if (epoch != null) {
+      epoch.removeTransaction(this);
+    }
+    List<Cancellable> ended = List.copyOf(registrations);
+    registrations.clear();
+    ended.forEach(Cancellable::cancel);
+    verification.complete(null);
+  }
+
+  boolean isPending() {
+    return state == State.PENDING;
+  }
+
+  @Override
+  public long getEpoch() {
+    return epochNumber;
+  }
+
+  @Override
+  public TableSet getLeasedTables() {
+    return leasedTables;
+  }
+
+  @Override
+  public void closeTables(TableSet tables) {
+    if (state != State.CLOSED) {
+      registrations.add(getGate().addClosure(this, tables));
+    }
+  }
+
+  @Override
+  public void reportLostLocks() {
+    if (isPending()) {
+      getCurrentEpoch().end("a pending commit has lost its locks");
+    }
+  }
+
+  private void changeState(State expected, State next) {
+    if (state != expected) {
+      throw new IllegalStateException(
+          "expectedState=" + expected + ", actualState=" + state + ", nextState=" + next);
+    }
+    state = next;
+  }
+
+  private HomeEpoch getCurrentEpoch() {
+    return Objects.requireNonNull(epoch);
+  }
+
+  private RequestGate getGate() {
+    return getCurrentEpoch().getGate();
+  }
+
+  private EngineTransaction getTransaction() {
+    return Objects.requireNonNull(transaction);
+  }
+}

@@ -1,0 +1,127 @@
+package io.lazyrep.replica.lease;
+
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Admits every message of a transaction at home. Another replica can show a commit before the home
+ * has committed it. So no message overtakes a pending commit that it may read, or that a routine
+ * may read once the message has released a lock.
+ */
+final class RequestGate {
+  /** Tables with a meaning that depends on the set that holds the entry. */
+  private static final class Entry {
+    final Object owner;
+    final TableSet tables;
+    final Set<Waiter> waiters = new LinkedHashSet<>();
+
+    Entry(Object owner, TableSet tables) {
+      this.owner = owner;
+      this.tables = tables;
+    }
+  }
+
+  private static final class Waiter implements Cancellable {
+    final List<Entry> awaited;
+    final Runnable task;
+    boolean isCancelled;
+
+    Waiter(List<Entry> awaited, Runnable task) {
+      this.awaited = awaited;
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      awaited.forEach(entry -> entry.waiters.remove(this));
+    }
+  }
+
+  private final Set<Entry> pendingCommits = new LinkedHashSet<>();
+  private final Set<Entry> closures = new LinkedHashSet<>();
+  private final Set<Entry> multiSnapshotRequests = new LinkedHashSet<>();
+
+  /** Registers a commit of {@code tables} from its submission until it is visible or refused. */
+  Cancellable addPendingCommit(Object owner, TableSet tables) {
+    return addEntry(pendingCommits, new Entry(owner, tables));
+  }
+
+  /** Registers a transaction whose native locks on {@code tables} end before its commit. */
+  Cancellable addClosure(Object owner, TableSet tables) {
+    return addEntry(closures, new Entry(owner, tables));
+  }
+
+  /** Registers a request that can read {@code tables} after a lock wait, until it has ended. */
+  Cancellable addMultiSnapshotRequest(Object owner, TableSet tables) {
+    return addEntry(multiSnapshotRequests, new Entry(owner, tables));
+  }
+
+  private static Cancellable addEntry(Set<Entry> entries, Entry entry) {
+    entries.add(entry);
+    return () -> {
+      if (entries.remove(entry)) {
+        for (Waiter waiter : List.copyOf(entry.waiters)) {
+          waiter.awaited.remove(entry);
+          if (waiter.awaited.isEmpty() && !waiter.isCancelled) {
+            waiter.task.run();
+          }
+        }
+      }
+    };
+  }
+
+  /**
+   * Runs {@code task} after the commits that are pending now, and that overlap {@code footprint} or
+   * an unfinished multi-snapshot request. That may be inside this call.
+   */
+  Cancellable awaitPendingCommits(TableSet footprint, Runnable task) {
+    List<Entry> awaited = new ArrayList<>(0);
+    for (Entry commit : pendingCommits) {
+      if ((commit.tables.overlaps(footprint) && !InjectedFault.SKIP_OWN_GATE.isEnabled())
+          || isReadableAfterLockWait(commit.tables)) {
+        awaited.add(commit);
+      }
+    }
+    return awaitEntries(awaited, task);
+  }
+
+  private boolean isReadableAfterLockWait(TableSet tables) {
+    return !InjectedFault.SKIP_MULTI_SNAPSHOT_GATE.isEnabled()
+        && multiSnapshotRequests.stream().anyMatch(request -> request.tables.overlaps(tables));
+  }
+
+  /** Runs {@code task} at an instant when no other transaction has closed {@code footprint}. */
+  Cancellable awaitOpenTables(Object owner, TableSet footprint, Runnable task) {
+    List<Entry> awaited = new ArrayList<>(0);
+    for (Entry closure : closures) {
+      if (closure.owner != owner
+          && closure.tables.overlaps(footprint)
+          && !InjectedFault.SKIP_TABLE_CLOSURE.isEnabled()) {
+        awaited.add(closure);
+      }
+    }
+    if (awaited.isEmpty()) {
+      return awaitEntries(awaited, task);
+    }
+    WaitChain chain = new WaitChain();
+    chain.addStep(next -> awaitEntries(awaited, next));
+    chain.addStep(next -> awaitOpenTables(owner, footprint, next));
+    return chain.start(task);
+  }
+
+  private static Cancellable awaitEntries(List<Entry> awaited, Runnable task) {
+    Waiter waiter = new Waiter(awaited, task);
+    if (awaited.isEmpty()) {
+      task.run();
+    } else {
+      awaited.forEach(entry -> entry.waiters.add(waiter));
+    }
+    return waiter;
+  }
+}

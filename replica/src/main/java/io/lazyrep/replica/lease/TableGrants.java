@@ -1,0 +1,249 @@
+package io.lazyrep.replica.lease;
+
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Keeps the logged lease of one epoch equal to the tables that its transactions need.
+ *
+ * <p>Invariant: a table with a grant version has been leased since that version, and every later
+ * {@link Command.SetLease} names it. One such command is in flight at a time, so its result is the
+ * present state of the log.
+ */
+final class TableGrants {
+  /** How long a table stays leased after its last transaction, unless its lease is brief. */
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Every barrier carries the names. Beyond this many, a transaction leases all tables. */
+  static final int MAX_TABLE_COUNT = 64;
+
+  /** The interval of requests for a table that a large transaction is uploading. */
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private static final long NOT_GRANTED = -1;
+
+  private static final class Grant {
+    long version = NOT_GRANTED;
+    int userCount;
+    boolean isDrained;
+    boolean isBrief = true;
+    Cancellable idleTimer = () -> {};
+  }
+
+  private record Waiter(TableSet tables, Runnable task) {}
+
+  private final HomeServices services;
+  private final long epoch;
+  private final Runnable depositionListener;
+  private final Map<String, Grant> grantsByTable = new TreeMap<>();
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private Lease loggedLease;
+  private long changeNumber;
+  private boolean isChanging;
+  private boolean isClosed;
+
+  /** {@code depositionListener} runs when the log shows a later epoch than {@code initial}. */
+  TableGrants(
+      HomeServices services, CommandResult.LeaseState initial, Runnable depositionListener) {
+    this.services = services;
+    this.depositionListener = depositionListener;
+    loggedLease = initial.lease();
+    epoch = loggedLease.epoch();
+    for (String table : loggedLease.tables().names()) {
+      Grant grant = new Grant();
+      grant.isBrief = loggedLease.briefTables().names().contains(table);
+      grantsByTable.put(table, grant);
+      scheduleRelease(table, grant);
+    }
+    recordGrants(initial);
+  }
+
+  Lease getLoggedLease() {
+    return loggedLease;
+  }
+
+  /** Returns the tables to pass to {@link #removeUser}, which include {@code requested}. */
+  TableSet addUser(TableSet requested, boolean isBrief) {
+    long newCount =
+        requested.names().stream().filter(table -> !grantsByTable.containsKey(table)).count();
+    TableSet tables =
+        newCount > 0 && grantsByTable.size() + newCount > MAX_TABLE_COUNT
+            ? TableSet.ALL
+            : requested;
+    List<String> undrainedTables = new ArrayList<>(0);
+    List<Grant> undrainedGrants = new ArrayList<>(0);
+    boolean isChanged = false;
+    for (String table : tables.names()) {
+      Grant grant = grantsByTable.get(table);
+      if (grant == null) {
+        grant = createGrant();
+        grantsByTable.put(table, grant);
+        if (!grant.isDrained) {
+          undrainedTables.add(table);
+          undrainedGrants.add(grant);
+        }
+      }
+      grant.userCount++;
+      grant.idleTimer.cancel();
+      isChanged |= grant.isBrief && !isBrief;
+      grant.isBrief &= isBrief;
+    }
+    if (!undrainedTables.isEmpty()) {
+      services
+          .drains()
+          .drainTables(
+              TableSet.copyOf(undrainedTables),
+              () -> {
+                undrainedGrants.forEach(grant -> grant.isDrained = true);
+                updateLog();
+              });
+    }
+    if (isChanged) {
+      updateLog();
+    }
+    if (InjectedFault.RELEASE_USED_LEASE.isEnabled()) {
+      services.scheduler().schedule(Duration.ofMillis(50), () -> releaseUsedTables(tables));
+    }
+    return tables;
+  }
+
+  private void releaseUsedTables(TableSet tables) {
+    tables.names().forEach(this::releaseTable);
+  }
+
+  /** A lease of all tables covers the new one. */
+  private Grant createGrant() {
+    Grant grant = new Grant();
+    Grant all = grantsByTable.get(TableSet.ALL_NAME);
+    if (all != null && all.version != NOT_GRANTED) {
+      grant.version = all.version;
+      grant.isDrained = true;
+    }
+    return grant;
+  }
+
+  void removeUser(TableSet tables) {
+    for (String table : tables.names()) {
+      Grant grant = grantsByTable.get(table);
+      if (grant != null && --grant.userCount == 0 && !isClosed) {
+        scheduleRelease(table, grant);
+      }
+    }
+  }
+
+  private void scheduleRelease(String table, Grant grant) {
+    grant.idleTimer =
+        services
+            .scheduler()
+            .schedule(grant.isBrief ? Duration.ZERO : IDLE_TIMEOUT, () -> releaseTable(table));
+  }
+
+  private void releaseTable(String table) {
+    grantsByTable.remove(table);
+    updateLog();
+  }
+
+  /** Runs {@code task} once the log has granted {@code tables}, of which the caller is a user. */
+  Cancellable awaitGrants(TableSet tables, Runnable task) {
+    Waiter waiter = new Waiter(tables, task);
+    if (isGranted(tables)) {
+      task.run();
+    } else {
+      waiters.add(waiter);
+    }
+    return () -> waiters.remove(waiter);
+  }
+
+  /** Returns the version after which only the home has written the granted {@code tables}. */
+  long findGrantVersion(TableSet tables) {
+    return tables.names().stream()
+        .mapToLong(table -> Objects.requireNonNull(grantsByTable.get(table)).version)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean isGranted(TableSet tables) {
+    return tables.names().stream()
+        .map(grantsByTable::get)
+        .allMatch(grant -> grant != null && grant.version != NOT_GRANTED);
+  }
+
+  private void updateLog() {
+    TableSet tables = listTables(grant -> grant.isDrained);
+    TableSet briefTables = listTables(grant -> grant.isDrained && grant.isBrief);
+    boolean isCurrent =
+        tables.equals(loggedLease.tables())
+            && briefTables.equals(loggedLease.briefTables())
+            && isGranted(tables);
+    if (isChanging || isClosed || isCurrent) {
+      return;
+    }
+    isChanging = true;
+    services
+        .certifier()
+        .submit(
+            new Command.SetLease(epoch, ++changeNumber, tables, briefTables),
+            result -> onResult(tables, (CommandResult.LeaseState) result));
+  }
+
+  private TableSet listTables(Predicate<Grant> predicate) {
+    return TableSet.copyOf(
+        grantsByTable.entrySet().stream()
+            .filter(entry -> predicate.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  private void onResult(TableSet requested, CommandResult.LeaseState state) {
+    isChanging = false;
+    if (isClosed) {
+      return;
+    }
+    if (state.lease().epoch() != epoch) {
+      depositionListener.run();
+      return;
+    }
+    loggedLease = state.lease();
+    recordGrants(state);
+    if (loggedLease.tables().equals(requested)) {
+      updateLog();
+    } else {
+      services.scheduler().schedule(RETRY_DELAY, this::updateLog);
+    }
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (isGranted(waiter.tables()) && waiters.remove(waiter)) {
+        waiter.task().run();
+      }
+    }
+  }
+
+  /** Must precede the next command, which then names each of these tables. */
+  private void recordGrants(CommandResult.LeaseState state) {
+    grantsByTable.forEach(
+        (table, grant) -> {
+          if (grant.version == NOT_GRANTED && state.lease().tables().contains(table)) {
+            grant.version = state.committedVersion();
+            grant.isDrained = true;
+          }
+        });
+  }
+
+  /** Leaves the logged tables to the next home. */
+  void close() {
+    isClosed = true;
+    grantsByTable.values().forEach(grant -> grant.idleTimer.cancel());
+  }
+}
