@@ -2,6 +2,7 @@ package io.lazyrep.system.architecture;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -65,7 +66,11 @@ class ModuleDependenciesTest {
 
   @Test
   void postgresEnginePackagesAreFreeOfCycles() {
-    slices().matching("io.lazyrep.engine.(postgres*)..").namingSlices("x");
+    slices()
+        .matching("io.lazyrep.engine.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(PRODUCT.that(resideInAPackage("io.lazyrep.engine.postgres..")));
   }
 
   @Test
