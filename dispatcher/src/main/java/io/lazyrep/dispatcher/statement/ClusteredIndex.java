@@ -45,7 +45,7 @@ public final class ClusteredIndex {
 
   /** CLUSTER does not update the row of an index that is already marked. */
   private static final String HAS_NEW_MARK =
-      "indisclustered AND pg_catalog.age(pg_index.xmin) OPERATOR(pg_catalog.<=) 0";
+      "indisclustered AND lazyrep_internal.is_own_row(pg_index.tableoid, pg_index.ctid, pg_index.xmin)";
 
   /** Fails if CLUSTER would store a new choice, and {@link #MARK_INDEX} could not repeat it. */
   private static final String CHECK_CHOICE =

@@ -7,7 +7,7 @@ CREATE TEMPORARY TABLE refusals (message text);
 CREATE OR REPLACE FUNCTION lazyrep_internal.refuse(cause text, alternative text) RETURNS void
 LANGUAGE sql AS $$ INSERT INTO pg_temp.refusals VALUES (cause || '. ' || alternative) $$;
 
-CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(row_xmin xid) RETURNS boolean
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(table_id oid, row_id tid, row_xmin xid) RETURNS boolean
 LANGUAGE sql STABLE AS 'SELECT true';
 
 SELECT lazyrep_internal.check_definitions('', ARRAY(SELECT oid FROM lazyrep_internal.user_relations));

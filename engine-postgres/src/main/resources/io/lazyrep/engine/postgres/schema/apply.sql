@@ -349,7 +349,7 @@ BEGIN
     IF last_id < first_id OR EXISTS (
         SELECT FROM pg_class
         WHERE oid BETWEEN first_id AND last_id AND relname ~ '_(pkey|key|idx|seq|excl)\d+$'
-            AND lazyrep_internal.is_own_row(xmin) AND relname IS DISTINCT FROM
+            AND lazyrep_internal.is_own_row(tableoid, ctid, xmin) AND relname IS DISTINCT FROM
                 substring(statement FROM '(?i)^\s*create\s+(?:unique\s+)?index\s+(\w+)\s+on\s')::name)
     THEN
         RAISE undefined_object;
@@ -383,7 +383,7 @@ BEGIN
     last_id := lazyrep_internal.take_oid();
     FOR table_id IN
         SELECT oid FROM pg_class WHERE oid BETWEEN first_id AND last_id AND relkind = 'r'
-            AND relpersistence = 'p' AND lazyrep_internal.is_own_row(xmin)
+            AND relpersistence = 'p' AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
             AND coalesce(reloptions::text, '') !~ 'fillfactor=' AND fillfactor < 100
     LOOP
         EXECUTE format('ALTER TABLE %s SET (fillfactor = %s)', table_id, fillfactor);
@@ -431,7 +431,7 @@ BEGIN
     WHERE attrelid = table_id AND attname = column_name
         AND attmissingval::text IS DISTINCT FROM missing_value;
     IF FOUND AND EXISTS (
-        SELECT FROM pg_index WHERE indrelid = table_id AND lazyrep_internal.is_own_row(xmin))
+        SELECT FROM pg_index WHERE indrelid = table_id AND lazyrep_internal.is_own_row(tableoid, ctid, xmin))
     THEN
         PERFORM lazyrep_internal.rebuild_own_indexes(table_id);
     END IF;

@@ -89,7 +89,10 @@ DECLARE
     search_page_count bigint := 1;
     found_count bigint;
     query text := 'SELECT NULL::tid, NULL::xid, %s FROM ONLY %s t';
-    own_rows CONSTANT text := ' WHERE t.ctid >= ''(%s,0)'' AND t.xmin = %L::xid AND t.cmin = %L::cid';
+    -- After a wraparound, a frozen row in an old page can have the same xmin.
+    own_rows CONSTANT text := ' WHERE t.ctid >= ''(%s,0)'' AND t.xmin = %L::xid AND t.cmin = %L::cid' || CASE
+        WHEN lazyrep_internal.find_local_transaction_id() >> 32 = 0 THEN ''
+        ELSE format(' AND (t.ctid >= ''(%s,0)'' OR NOT lazyrep_internal.is_frozen_row(t.tableoid, t.ctid))', state[3]) END;
 BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can record copied rows';

@@ -6,8 +6,39 @@ LANGUAGE internal STABLE AS 'pg_current_xact_id_if_assigned';
 CREATE OR REPLACE FUNCTION lazyrep_internal.get_local_transaction_status(bigint) RETURNS text
 LANGUAGE internal STRICT STABLE AS 'pg_xact_status';
 
--- Whether this transaction wrote a visible row. It can be true for others' rows too. At READ
--- COMMITTED, the rows of later transactions are visible once those have ended.
+-- A function of the contrib module pageinspect, like read_page.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_page_items(
+    page bytea, OUT lp smallint, OUT lp_off smallint, OUT lp_flags smallint, OUT lp_len smallint,
+    OUT t_xmin xid, OUT t_xmax xid, OUT t_field3 int, OUT t_ctid tid, OUT t_infomask2 int, OUT t_infomask int,
+    OUT t_hoff smallint, OUT t_bits text, OUT t_oid oid, OUT t_data bytea)
+RETURNS SETOF record LANGUAGE C STRICT STABLE AS '$libdir/pageinspect', 'heap_page_items';
+
+-- A frozen row keeps its xmin, which after a wraparound can equal any current or future transaction id.
+-- Only the two bits of HEAP_XMIN_FROZEN in its header tell.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_frozen_row(table_id oid, row_id tid) RETURNS boolean
+LANGUAGE plpgsql STRICT STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    address point := row_id::text;
+BEGIN
+    RETURN (SELECT t_infomask & 768 = 768
+        FROM lazyrep_internal.list_page_items(lazyrep_internal.read_page(table_id::regclass::text, address[0]::bigint))
+        WHERE lp = address[1]);
+END $$;
+
+-- Whether this transaction wrote the visible row with this tableoid, ctid and xmin. A row that is not
+-- frozen is within 2^31 ids of the current one. At READ COMMITTED, the rows of later transactions are
+-- visible once those have ended.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(table_id oid, row_id tid, row_xmin xid) RETURNS boolean
+LANGUAGE sql STABLE
+RETURN CASE WHEN age(row_xmin) > 0 OR lazyrep_internal.find_local_transaction_id() IS NULL THEN false
+    WHEN lazyrep_internal.is_frozen_row(table_id, row_id) THEN false
+    WHEN current_setting('transaction_isolation') = 'repeatable read' THEN true
+    ELSE coalesce(lazyrep_internal.get_local_transaction_status(
+        lazyrep_internal.find_local_transaction_id() + (
+            (row_xmin::text::bigint - lazyrep_internal.find_local_transaction_id()) << 32 >> 32)
+        ) = 'in progress', false) END;
+
+-- Wrong for a frozen row. Use the function above.
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(row_xmin xid) RETURNS boolean
 LANGUAGE sql STABLE
 RETURN CASE WHEN age(row_xmin) > 0 THEN false
@@ -113,7 +144,7 @@ BEGIN
     WHERE conrelid = ANY (0::oid || CASE WHEN changes_used_function
             THEN ARRAY(SELECT oid FROM lazyrep_internal.user_relations) ELSE relation_ids END)
         AND c.oid::bigint >= 16384 AND contype = 'c' AND connamespace <> pg_my_temp_schema()
-        AND CASE WHEN lazyrep_internal.is_own_row(c.xmin) OR changes_used_function
+        AND CASE WHEN lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin) OR changes_used_function
             THEN NOT lazyrep_internal.is_immutable(conbin) END;
 
     PERFORM lazyrep_internal.refuse(
@@ -132,7 +163,7 @@ BEGIN
             partrelid::regclass),
         'Use LIST partitioning for an enum or reg* type.')
     FROM pg_partitioned_table p
-    WHERE partrelid = ANY (relation_ids) AND partstrat = 'h' AND lazyrep_internal.is_own_row(p.xmin) AND EXISTS (
+    WHERE partrelid = ANY (relation_ids) AND partstrat = 'h' AND lazyrep_internal.is_own_row(p.tableoid, p.ctid, p.xmin) AND EXISTS (
         SELECT FROM (
             SELECT atttypid FROM pg_attribute WHERE attrelid = partrelid AND attnum = ANY (partattrs)
             UNION ALL SELECT match[1]::oid
@@ -170,9 +201,9 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.has_own_object_names() RETURNS boole
 LANGUAGE plpgsql SET enable_seqscan = on AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM (
-        SELECT xmin FROM pg_class UNION ALL SELECT xmin FROM pg_namespace
-        UNION ALL SELECT xmin FROM pg_proc UNION ALL SELECT xmin FROM pg_type
-    ) objects (row_xmin) WHERE lazyrep_internal.is_own_row(row_xmin));
+        SELECT tableoid, ctid, xmin FROM pg_class UNION ALL SELECT tableoid, ctid, xmin FROM pg_namespace
+        UNION ALL SELECT tableoid, ctid, xmin FROM pg_proc UNION ALL SELECT tableoid, ctid, xmin FROM pg_type
+    ) objects WHERE lazyrep_internal.is_own_row(tableoid, ctid, xmin));
 END $$;
 
 -- The expressions that this transaction has stored after the command start_id, with their constants
@@ -185,31 +216,31 @@ DECLARE
 BEGIN
     RETURN (SELECT coalesce(string_agg(line, ' ' ORDER BY line COLLATE "C"), '') FROM (
         SELECT cmin, pg_get_expr(adbin, adrelid) FROM pg_attrdef
-            WHERE adrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+            WHERE adrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, pg_get_constraintdef(oid) FROM pg_constraint
             WHERE conrelid = ANY (CASE WHEN is_confined THEN table_ids ELSE table_ids || 0::oid END)
-                AND contype = 'c' AND lazyrep_internal.is_own_row(xmin)
+                AND contype = 'c' AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, pg_get_indexdef(indexrelid) FROM pg_index
-            WHERE indrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+            WHERE indrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
                 AND coalesce(indexprs, indpred) IS NOT NULL AND NOT lazyrep_internal.is_pending_index(indexrelid)
         UNION ALL SELECT cmin, pg_get_ruledef(oid) FROM pg_rewrite
-            WHERE ev_class = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+            WHERE ev_class = ANY (table_ids) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
-            FROM pg_policy WHERE polrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+            FROM pg_policy WHERE polrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, pg_get_triggerdef(oid) FROM pg_trigger
             WHERE tgrelid = ANY (table_ids) AND tgqual IS NOT NULL AND NOT tgisinternal
-                AND lazyrep_internal.is_own_row(xmin)
+                AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, pg_get_partkeydef(partrelid) FROM pg_partitioned_table
-            WHERE partrelid = ANY (table_ids) AND partexprs IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+            WHERE partrelid = ANY (table_ids) AND partexprs IS NOT NULL AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, (SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE oid = inhrelid)
             FROM pg_inherits
-            WHERE start_id < 0 AND inhrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(xmin)
+            WHERE start_id < 0 AND inhrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, typdefault FROM pg_type
-            WHERE NOT is_confined AND typdefault IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+            WHERE NOT is_confined AND typdefault IS NOT NULL AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
         UNION ALL SELECT cmin, concat(pg_get_expr(proargdefaults, 0), pg_get_function_sqlbody(oid))
             FROM pg_proc
             WHERE NOT is_confined AND oid >= 16384 AND coalesce(proargdefaults, prosqlbody) IS NOT NULL
-                AND lazyrep_internal.is_own_row(xmin) AND pronamespace <> pg_my_temp_schema()
+                AND lazyrep_internal.is_own_row(tableoid, ctid, xmin) AND pronamespace <> pg_my_temp_schema()
     ) lines (command_id, line)
     WHERE command_id::text::bigint > start_id);
 END $$;

@@ -31,8 +31,8 @@ BEGIN
             ' SET LOCAL lazyrep_internal.null_columns = %L',
         table_ids::regclass[],
         ARRAY(SELECT DISTINCT indrelid::regclass
-            FROM pg_index, LATERAL (SELECT xmin, cmin FROM pg_class WHERE oid = indexrelid OFFSET 0) c
-            WHERE indrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(c.xmin)
+            FROM pg_index, LATERAL (SELECT tableoid, ctid, xmin, cmin FROM pg_class WHERE oid = indexrelid OFFSET 0) c
+            WHERE indrelid = ANY (table_ids) AND lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin)
                 AND c.cmin::text::bigint > start_id),
         ARRAY(SELECT ARRAY[table_id::regclass::text, column_name::text]
             FROM unnest(table_ids) table_id, lazyrep_internal.list_changed_columns(table_id, start_id)
@@ -88,7 +88,8 @@ BEGIN
     FOR index_id IN
         SELECT indexrelid FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
         WHERE indrelid = table_id AND relkind = 'i'
-            AND (lazyrep_internal.is_own_row(i.xmin) OR lazyrep_internal.is_own_row(c.xmin))
+            AND (lazyrep_internal.is_own_row(i.tableoid, i.ctid, i.xmin)
+                OR lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin))
     LOOP
         BEGIN
             EXECUTE format('REINDEX INDEX %s', index_id);
@@ -195,7 +196,7 @@ BEGIN
         END IF;
     END LOOP;
     IF failure IS NOT NULL AND EXISTS (
-        SELECT FROM pg_index WHERE NOT indisready AND lazyrep_internal.is_own_row(xmin)
+        SELECT FROM pg_index WHERE NOT indisready AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
             AND NOT lazyrep_internal.is_pending_index(indexrelid)
             AND NOT lazyrep_internal.can_invalidate_index(indexrelid))
     THEN

@@ -88,7 +88,7 @@ BEGIN
             PERFORM lazyrep_internal.check_relation_versions(ARRAY(
                 SELECT l.relation_id FROM lazyrep_internal.own_locks l
                 UNION SELECT e.relation_id FROM lazyrep_internal.own_events e WHERE e.kind = 'g'
-                UNION SELECT oid FROM pg_class WHERE oid >= 16384 AND lazyrep_internal.is_own_row(xmin)
+                UNION SELECT oid FROM pg_class WHERE oid >= 16384 AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
                     AND EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind = 'G')));
             PERFORM lazyrep_internal.capture_private_sequences();
         END IF;

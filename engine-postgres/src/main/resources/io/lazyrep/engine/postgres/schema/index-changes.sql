@@ -259,8 +259,9 @@ LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lazyrep_internal.record_agent_statement(
         format('SELECT lazyrep_internal.mark_constraint_valid(%L, %L)', conrelid::regclass, conname))
-    FROM lazyrep_internal.own_tables t, LATERAL (SELECT xmin, cmin, * FROM pg_constraint WHERE conrelid = t.oid OFFSET 0) c
-    WHERE convalidated AND contype IN ('c', 'f', 'n') AND lazyrep_internal.is_own_row(c.xmin)
+    FROM lazyrep_internal.own_tables t,
+        LATERAL (SELECT tableoid, ctid, xmin, cmin, * FROM pg_constraint WHERE conrelid = t.oid OFFSET 0) c
+    WHERE convalidated AND contype IN ('c', 'f', 'n') AND lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin)
         AND c.cmin::text::bigint > start_id;
 END $$;
 
@@ -280,8 +281,9 @@ LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lazyrep_internal.record_agent_statement(format(
         'SELECT lazyrep_internal.set_referenced_index(%L, %L, %L)', conrelid::regclass, conname, conindid::regclass))
-    FROM lazyrep_internal.own_tables t, LATERAL (SELECT xmin, cmin, * FROM pg_constraint WHERE conrelid = t.oid OFFSET 0) c
-    WHERE contype = 'f' AND lazyrep_internal.is_own_row(c.xmin) AND int8in(cidout(c.cmin)) > start_id
+    FROM lazyrep_internal.own_tables t,
+        LATERAL (SELECT tableoid, ctid, xmin, cmin, * FROM pg_constraint WHERE conrelid = t.oid OFFSET 0) c
+    WHERE contype = 'f' AND lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin) AND int8in(cidout(c.cmin)) > start_id
         AND NOT lazyrep_internal.is_pending_index(conindid)
         AND EXISTS (SELECT FROM pg_index
             WHERE indrelid = confrelid AND indexrelid <> conindid AND indisunique AND indkey[0] = ANY (confkey));
@@ -328,7 +330,7 @@ BEGIN
     WHERE (SELECT count(*) > 1 AND bool_or(relname ~ '_(idx|key|excl)[0-9]+$')
         FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
         WHERE indrelid = table_id AND relpersistence <> 't'
-            AND lazyrep_internal.is_own_row(i.xmin) AND int8in(cidout(i.cmin)) > start_id);
+            AND lazyrep_internal.is_own_row(i.tableoid, i.ctid, i.xmin) AND int8in(cidout(i.cmin)) > start_id);
 END $$;
 
 -- Permutes the names of the indexes of table_id, so that describe_indexes returns expected.

@@ -196,7 +196,7 @@ BEGIN
     PERFORM lazyrep_internal.refuse(format('the name of index %s is reserved', indexrelid::regclass),
         'Use a name that does not start with lazyrep_pending_.')
     FROM lazyrep_internal.list_pending_indexes() JOIN pg_class c ON c.oid = indexrelid
-    WHERE (indexrelid = ANY (relation_ids) OR indrelid = ANY (relation_ids)) AND lazyrep_internal.is_own_row(c.xmin)
+    WHERE (indexrelid = ANY (relation_ids) OR indrelid = ANY (relation_ids)) AND lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin)
         AND indisvalid AND relname NOT IN (
             SELECT lazyrep_internal.get_pending_name(change_id) FROM lazyrep_internal.index_changes);
 END $$;

@@ -16,7 +16,8 @@ BEGIN
     RETURN QUERY
     SELECT attrelid::regclass, attname,
         format($sql$%I >= 16384 AND CASE WHEN %s THEN %I::text ~ %L END$sql$,
-            key_column, CASE WHEN only_own_rows THEN 'age(xmin) <= 0' ELSE 'true' END, attname, pattern),
+            key_column, CASE WHEN only_own_rows THEN 'lazyrep_internal.is_own_row(tableoid, ctid, xmin)' ELSE 'true' END,
+            attname, pattern),
         owner_column
     FROM (VALUES ('pg_attrdef'::regclass, 'oid', 'adrelid'), ('pg_constraint', 'oid', 'conrelid'),
         ('pg_class', 'oid', '(SELECT inhparent FROM pg_inherits WHERE inhrelid = oid)'),

@@ -153,7 +153,7 @@ BEGIN
         CASE WHEN atthasmissing THEN attmissingval::text END
     FROM pg_attribute a LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
     WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped
-        AND lazyrep_internal.is_own_row(a.xmin) AND a.cmin::text::bigint > start_id;
+        AND lazyrep_internal.is_own_row(a.tableoid, a.ctid, a.xmin) AND a.cmin::text::bigint > start_id;
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_repeatable_rewrite(
@@ -197,7 +197,7 @@ BEGIN
             AND (lazyrep_internal.is_repeatable(expression) IS NOT TRUE OR source ~* '\mset\M(?!\s+(not\s+)?null\M)')
             AND (NOT lazyrep_internal.has_unchecked_input(type_id) OR EXISTS (
                 SELECT FROM pg_constraint c WHERE conrelid = table_id AND contype IN ('c', 'f')
-                    AND lazyrep_internal.is_own_row(c.xmin) AND c.cmin::text::bigint > start_id)));
+                    AND lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin) AND c.cmin::text::bigint > start_id)));
 END $$;
 
 -- Whether the command can have cast between a number and a reg* type, which needs no rewrite.
@@ -273,7 +273,7 @@ BEGIN
     RETURN ARRAY(
         SELECT bound
         FROM pg_inherits i JOIN pg_class c ON c.oid = inhrelid, pg_get_expr(relpartbound, 0) bound
-        WHERE lazyrep_internal.is_own_row(i.xmin) AND i.cmin::text::bigint > start_id
+        WHERE lazyrep_internal.is_own_row(i.tableoid, i.ctid, i.xmin) AND i.cmin::text::bigint > start_id
             AND bound <> 'DEFAULT'
         ORDER BY i.cmin::text::bigint);
 END $$;
@@ -284,11 +284,12 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.record_unchecked_columns(start_id bi
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'W')
-        OR EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (relation_ids) AND lazyrep_internal.is_own_row(xmin))
+        OR EXISTS (SELECT FROM pg_index
+            WHERE indrelid = ANY (relation_ids) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin))
         OR EXISTS (SELECT FROM pg_constraint
-            WHERE conrelid = ANY (relation_ids) AND contype <> 'n' AND lazyrep_internal.is_own_row(xmin))
+            WHERE conrelid = ANY (relation_ids) AND contype <> 'n' AND lazyrep_internal.is_own_row(tableoid, ctid, xmin))
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (relation_ids) AND attnum > 0
-            AND lazyrep_internal.is_own_row(xmin) AND attnotnull AND NOT atthasmissing)
+            AND lazyrep_internal.is_own_row(tableoid, ctid, xmin) AND attnotnull AND NOT atthasmissing)
     THEN
         RETURN;
     END IF;

@@ -139,9 +139,9 @@ SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, r
 FROM pg_authid LEFT JOIN pg_db_role_setting ON oid = setrole AND setdatabase = 0;
 
 -- One row for each object, with the statements that establish and remove it. An object without
--- apply_sql must not change. row_xmin is that of the object's own catalog row, if it has one.
+-- apply_sql must not change. The last three columns are from the object's own catalog row, if it has one.
 CREATE OR REPLACE VIEW lazyrep_internal.shared_objects
-    (rank, identity, role_name, apply_sql, drop_sql, row_xmin) AS
+    (rank, identity, role_name, apply_sql, drop_sql, row_xmin, catalog_id, row_id) AS
 WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database())
 SELECT 1, oid::text, rolname::text,
     format('ALTER ROLE %I %sINHERIT %sCREATEROLE %sCREATEDB %sBYPASSRLS %sLOGIN CONNECTION LIMIT %s PASSWORD %L',
@@ -150,7 +150,7 @@ SELECT 1, oid::text, rolname::text,
         CASE WHEN NOT rolcanlogin THEN 'NO' END,
         (SELECT rolconnlimit FROM pg_roles r WHERE r.oid = pg_authid.oid), rolpassword)
         || coalesce(' VALID UNTIL ' || quote_literal(rolvaliduntil), ''),
-    format('DROP ROLE %I', rolname), xmin
+    format('DROP ROLE %I', rolname), xmin, tableoid, ctid
 FROM pg_authid WHERE oid >= 16384
 UNION ALL
 SELECT 2, concat_ws(' ', lpad(options ->> 'oid', 10, '0'), roleid, member), NULL,
@@ -160,7 +160,8 @@ SELECT 2, concat_ws(' ', lpad(options ->> 'oid', 10, '0'), roleid, member), NULL
             options ->> 'set_option', granted_by)
         ELSE format('REVOKE %1$s FROM %2$s; GRANT %1$s TO %2$s%3$s', roleid::regrole,
             member::regrole, CASE WHEN admin_option THEN ' WITH ADMIN OPTION' END) END,
-    format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, granted_by), membership.xmin
+    format('REVOKE %s FROM %s%s', roleid::regrole, member::regrole, granted_by),
+    membership.xmin, membership.tableoid, membership.ctid
 FROM pg_auth_members membership, to_jsonb(membership) options,
     -- Since PostgreSQL 16, a membership has an id, more options and a grantor that matters.
     LATERAL (SELECT ' GRANTED BY ' || grantor::regrole::text WHERE options ? 'set_option'
@@ -170,25 +171,25 @@ UNION ALL
 SELECT 3, concat_ws(' ', setdatabase, setrole), NULL,
     CASE WHEN setdatabase IN (0, (SELECT oid FROM this_database))
         THEN format('%s%L)', call_prefix, setconfig) END,
-    call_prefix || 'NULL)', xmin
+    call_prefix || 'NULL)', xmin, tableoid, ctid
 FROM pg_db_role_setting,
     format('SELECT lazyrep_internal.store_role_settings(%L::regrole, %L, ', setrole::regrole,
         setdatabase <> 0) call_prefix
 UNION ALL
 SELECT 4, concat_ws(' ', grantee::regrole, grantor::regrole, privilege_type, grantee, grantor), NULL,
-    format('%s%L)', call_prefix, is_grantable), call_prefix || 'NULL)', NULL
+    format('%s%L)', call_prefix, is_grantable), call_prefix || 'NULL)', NULL, NULL, NULL
 FROM this_database, aclexplode(coalesce(datacl, acldefault('d', datdba))),
     format('SELECT lazyrep_internal.store_database_privilege(%L, %L, %L, ', grantee::regrole,
         grantor::regrole, privilege_type) call_prefix
 UNION ALL
 SELECT 5, concat_ws(' ', classoid, objoid), NULL,
     format('COMMENT ON %s %s IS %L', object.type, object.identity, description),
-    format('COMMENT ON %s %s IS NULL', object.type, object.identity), xmin
+    format('COMMENT ON %s %s IS NULL', object.type, object.identity), xmin, tableoid, ctid
 FROM pg_shdescription, pg_identify_object(classoid, objoid, 0) object
 WHERE objoid >= 16384
 UNION ALL
 SELECT 6, concat_ws(' ', datname, datdba, datconnlimit, datistemplate, datallowconn), NULL, NULL,
-    NULL, NULL
+    NULL, NULL, NULL, NULL
 FROM this_database;
 
 -- The state at the applied version. The applier maintains it.
@@ -197,7 +198,7 @@ CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_shared_objects (objects json
 CREATE OR REPLACE FUNCTION lazyrep_internal.read_shared_objects() RETURNS jsonb
 LANGUAGE plpgsql @OUTPUT_SETTINGS@ AS $$
 BEGIN
-    RETURN (SELECT jsonb_agg(to_jsonb(object) - 'row_xmin' ORDER BY rank, identity)
+    RETURN (SELECT jsonb_agg(to_jsonb(object) - '{row_xmin,catalog_id,row_id}'::text[] ORDER BY rank, identity)
         FROM lazyrep_internal.shared_objects object);
 END $$;
 
@@ -326,7 +327,7 @@ BEGIN
             (earlier.rank IS NULL OR later.apply_sql IS DISTINCT FROM earlier.apply_sql)
             -- The old state lacks what an operator has changed directly on this server since then.
             AND (later.rank, later.identity) IN (SELECT rank, identity FROM lazyrep_internal.shared_objects
-                WHERE row_xmin IS NULL OR lazyrep_internal.is_own_row(row_xmin)))
+                WHERE row_xmin IS NULL OR lazyrep_internal.is_own_row(catalog_id, row_id, row_xmin)))
         ORDER BY later.rank NULLS FIRST, releases_name DESC, later.identity, earlier.rank DESC, earlier.identity DESC
     LOOP
         IF statement IS NULL THEN
@@ -341,7 +342,7 @@ BEGIN
         SELECT identity::oid, role_name::name
         FROM jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state)
         WHERE rank = 1
-        UNION SELECT oid, rolname FROM pg_authid WHERE NOT lazyrep_internal.is_own_row(xmin)
+        UNION SELECT oid, rolname FROM pg_authid WHERE NOT lazyrep_internal.is_own_row(tableoid, ctid, xmin)
     ) earlier_roles (oid, rolname);
     IF local_roles IS NOT NULL THEN
         statements := format('SELECT lazyrep_internal.create_missing_roles(%L)', local_roles) || statements;

@@ -471,11 +471,11 @@ DECLARE
   state record;
 BEGIN
   FOR private IN
-    SELECT own.*, lazyrep_internal.is_shared(sequence) AS is_shared, s.xmin
+    SELECT own.*, lazyrep_internal.is_shared(sequence) AS is_shared, s.tableoid, s.ctid, s.xmin
     FROM lazyrep_internal.own_sequences own
     LEFT JOIN lazyrep_internal.sequences s ON sequence_id = sequence ORDER BY sequence
   LOOP
-    CONTINUE WHEN private.is_shared AND NOT lazyrep_internal.is_own_row(private.xmin);
+    CONTINUE WHEN private.is_shared AND NOT lazyrep_internal.is_own_row(private.tableoid, private.ctid, private.xmin);
     EXECUTE format('SELECT last_value, is_called FROM %s', private.sequence) INTO state;
     -- The rows written so far are applied before this statement, under these names.
     PERFORM lazyrep_internal.record_table_names();

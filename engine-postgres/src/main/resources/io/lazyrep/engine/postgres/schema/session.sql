@@ -150,7 +150,7 @@ RETURN EXISTS (
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_count_routine_calls()
 RETURNS TABLE (routine_id bigint, call_count bigint) LANGUAGE sql STABLE
 BEGIN ATOMIC
-  SELECT CASE WHEN lazyrep_internal.is_own_row(xmin) THEN -oid::bigint ELSE oid::bigint END,
+  SELECT CASE WHEN lazyrep_internal.is_own_row(tableoid, ctid, xmin) THEN -oid::bigint ELSE oid::bigint END,
          pg_stat_get_xact_function_calls(oid)
   FROM pg_proc
   WHERE oid >= 16384 AND pg_stat_get_xact_function_calls(oid) > 0
@@ -196,7 +196,7 @@ BEGIN ATOMIC
     SELECT 'X' || lower(name), current_setting(name) FROM pg_show_all_settings()
     WHERE source = 'session' AND strpos(name, '.') > 0 AND EXISTS (
       SELECT FROM pg_proc
-      WHERE oid >= 16384 AND provolatile = 'v' AND probin !~ '(pgcrypto|uuid-ossp|pg_walinspect)$'
+      WHERE oid >= 16384 AND provolatile = 'v' AND probin !~ '(pgcrypto|uuid-ossp|pg_walinspect|pageinspect)$'
         AND pg_stat_get_xact_function_calls(oid) > 0)
     UNION ALL
     SELECT 'N', NULL FROM pg_rewrite

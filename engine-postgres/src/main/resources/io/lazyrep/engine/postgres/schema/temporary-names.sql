@@ -13,12 +13,13 @@ RETURNS SETOF boolean LANGUAGE plpgsql SET enable_seqscan = on AS $$
 BEGIN
     IF pg_my_temp_schema() <> 0 THEN
         RETURN QUERY SELECT schema_id = pg_my_temp_schema() FROM (
-            SELECT xmin, cmin, relnamespace FROM pg_class
-            UNION ALL SELECT a.xmin, a.cmin, relnamespace FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid
-            UNION ALL SELECT xmin, cmin, typnamespace FROM pg_type
-            UNION ALL SELECT xmin, cmin, pronamespace FROM pg_proc
-        ) objects (row_xmin, command_id, schema_id)
-        WHERE lazyrep_internal.is_own_row(row_xmin) AND command_id::text::bigint > start_id;
+            SELECT tableoid, ctid, xmin, cmin, relnamespace FROM pg_class
+            UNION ALL SELECT a.tableoid, a.ctid, a.xmin, a.cmin, relnamespace
+                FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid
+            UNION ALL SELECT tableoid, ctid, xmin, cmin, typnamespace FROM pg_type
+            UNION ALL SELECT tableoid, ctid, xmin, cmin, pronamespace FROM pg_proc
+        ) objects (table_id, row_id, row_xmin, command_id, schema_id)
+        WHERE lazyrep_internal.is_own_row(table_id, row_id, row_xmin) AND command_id::text::bigint > start_id;
     END IF;
     IF NOT FOUND THEN
         RETURN NEXT false;
@@ -54,6 +55,6 @@ BEGIN
             AND (command_tag <> 'CREATE TABLE' OR source !~* '\mlike\M')
             AND command_tag ~ '^(CREATE (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|FUNCTION|PROCEDURE)|ALTER TABLE|COMMENT)$')
         THEN EXISTS (SELECT FROM pg_depend WHERE refclassid = class_id AND refobjid = object_id
-            AND lazyrep_internal.is_own_row(xmin) AND cmin::text::bigint > start_id)
+            AND lazyrep_internal.is_own_row(tableoid, ctid, xmin) AND cmin::text::bigint > start_id)
         ELSE lazyrep_internal.has_unqualified_name(source, object_name) END;
 END $$;
