@@ -1,12 +1,11 @@
 """Concurrent slow migrations that create different tables abort each other.
 
-Trigger: three sessions create tables at the same time, in transactions that last over `postgres.slow_ddl_ms`.
+Trigger: three sessions create tables at the same time, in transactions that are applied early.
 Former cause: `propose_first_id` is the wall clock in milliseconds, and each statement takes several consecutive ids
   from it, so two early applies insert the same id into `assigned_ids`.
 """
 
 import concurrent.futures
-import time
 
 import pytest
 
@@ -17,7 +16,7 @@ TABLE_COUNT = 12
 LIST_IDS = "SELECT oid, relname FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY oid"
 
 
-@pytest.mark.cluster(dispatchers=1)
+@pytest.mark.cluster(dispatchers=1, settings={"postgres.large_ddl_kb": 1024})
 def test_parallel_migrations_collide_in_object_ids(cluster):
     with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as executor:
         cluster.wait_for_replica(1)
@@ -35,8 +34,6 @@ def test_parallel_migrations_collide_in_object_ids(cluster):
                     f"CREATE TABLE s{session_index}_t{table_index} (id serial PRIMARY KEY, code text UNIQUE)"))
             for future in futures:
                 future.result()
-        # Exceeds the default of postgres.slow_ddl_ms.
-        time.sleep(0.3)
         sqlstates = list(executor.map(lambda connection: try_execute(connection, "COMMIT")[1], connections))
         first_ids, second_ids = (cluster.retry_transaction(LIST_IDS, replica=replica) for replica in (1, 2))
         assert not any(sqlstates) and first_ids == second_ids, (

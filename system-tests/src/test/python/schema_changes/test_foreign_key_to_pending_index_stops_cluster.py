@@ -1,8 +1,7 @@
 """CREATE TABLE ... REFERENCES beside CREATE UNIQUE INDEX CONCURRENTLY of its key stops every replica.
 
 Trigger: one session builds a unique index concurrently, and another retries a CREATE TABLE whose foreign key needs that
-  index. There is no fault. postgres.slow_ddl_ms only keeps a slow machine from turning the CREATE TABLE into a large
-  transaction.
+  index. There is no fault.
 Expected: the CREATE TABLE fails with 42830 or 40001 until the index has committed.
 Former cause: the pending index is valid on its replica between the end of the build and complete_index_build
   (index-changes.sql), so the origin accepts the foreign key. is_plain_creation (footprint.sql) then skips the trial,
@@ -21,7 +20,6 @@ from support.sql import execute_until_error
 DURATION_SECONDS = 60
 
 
-@pytest.mark.cluster(settings={"postgres.slow_ddl_ms": 5000})
 def test_foreign_key_to_pending_index_stops_cluster(cluster):
     creation = "CREATE TABLE scans (ticket int REFERENCES tickets (code))"
     with concurrent.futures.ThreadPoolExecutor() as executor:

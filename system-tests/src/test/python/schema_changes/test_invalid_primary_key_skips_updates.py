@@ -15,7 +15,7 @@ from support.replicas import check_replicas, read_replicas
 from support.sql import execute, execute_until_error
 
 
-@pytest.mark.cluster(dispatchers=1, settings={"postgres.slow_ddl_ms": 10000})
+@pytest.mark.cluster(dispatchers=1)
 def test_invalid_primary_key_skips_updates(cluster):
     migration, reader = cluster.connect(replica=1), cluster.connect(replica=2)
     execute(migration, """

@@ -14,8 +14,8 @@ SCHEMA = """
       PERFORM FROM shows FOR UPDATE;
       INSERT INTO sales SELECT 'B' WHERE NOT EXISTS (TABLE sales);
     END$$"""
-# On a loaded machine, CREATE TABLE would otherwise count as slow, and bypass the applier's backend.
-NO_EARLY_APPLY_SETTINGS = {"postgres.slow_ddl_ms": 600_000}
+# No DDL bypasses the applier's backend.
+NO_EARLY_APPLY_SETTINGS = {"postgres.large_ddl_kb": 1_000_000}
 LIST_WAITERS_SQL = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
 
 

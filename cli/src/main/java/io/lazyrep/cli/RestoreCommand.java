@@ -4,7 +4,7 @@ import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.transfer.BackupDirectory;
 import io.lazyrep.cli.transfer.BackupRestorer;
 import io.lazyrep.cli.transfer.BackupTimes;
-import io.lazyrep.core.writeset.CommittedWriteset;
+import io.lazyrep.cli.transfer.VersionDescriber;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -73,7 +73,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--list",
       description =
-          "Only checks the backup's log, and prints the time and the changed tables of each version.")
+          "Only checks the backup's log, and prints the time, changed tables and DDL of each version.")
   private boolean isListing;
 
   @Override
@@ -85,13 +85,14 @@ final class RestoreCommand implements Callable<Integer> {
       System.out.println(
           manifest.base().version()
               + (manifest.base().version() == 0 ? " empty database" : " base image"));
+      VersionDescriber describer = new VersionDescriber(manifest.engine(), times);
       backup.readLog(
           manifest,
           manifest.end().version(),
           writesets ->
               System.out.print(
                   writesets.stream()
-                      .map(writeset -> describeWriteset(writeset, times))
+                      .map(writeset -> describer.describeVersion(writeset) + "\n")
                       .collect(Collectors.joining())));
     } else if (location == null) {
       throw new CommandException("name the new cluster with --dir or --config");
@@ -114,13 +115,5 @@ final class RestoreCommand implements Callable<Integer> {
         version,
         times.findTime(version).orElseThrow());
     return version;
-  }
-
-  private static String describeWriteset(CommittedWriteset writeset, BackupTimes times) {
-    return writeset.version()
-        + times.findTime(writeset.version()).map(time -> " " + time).orElse(" -")
-        + (writeset.changesSchema() ? " schema " : " rows ")
-        + String.join(" ", writeset.tables())
-        + "\n";
   }
 }

@@ -56,9 +56,8 @@ class RestoreTest {
             (engine == EngineKind.POSTGRES ? "SELECT setval('fans_id_seq', 1); " : "")
                 + "DROP TABLE fans");
       }
-      // A slow DROP TABLE takes several versions.
-      Long lastVersion = original.getStatus().committedVersion();
-      assertThat(lastVersion).isGreaterThan(versionBeforeMistake);
+      long lastVersion = versionBeforeMistake + 1;
+      assertThat(original.getStatus().committedVersion()).isEqualTo(lastVersion);
       assertThat(original.runOnDirectory("backup", "--to=" + firstBackup).stdout())
           .contains("holds versions 1 to " + lastVersion);
       assertThat(original.runOnDirectory("restore", "--from=" + firstBackup).stderr())

@@ -13,7 +13,6 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
-import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
@@ -136,13 +135,7 @@ class SkipVersionTest {
   }
 
   private static TestCluster startCluster(EngineKind engine, int replicaCount) {
-    // The parts of a slow CREATE TABLE would shift the versions.
-    return TestCluster.builder(engine)
-        .set(PostgresSettings.SLOW_DDL.key(), Integer.MAX_VALUE)
-        .certifiers(1)
-        .replicas(replicaCount)
-        .dispatchers(1)
-        .start();
+    return TestCluster.builder(engine).certifiers(1).replicas(replicaCount).dispatchers(1).start();
   }
 
   private static List<CommittedWriteset> readLog(TestCluster cluster, Path backupPath)

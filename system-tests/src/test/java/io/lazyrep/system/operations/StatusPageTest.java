@@ -3,7 +3,6 @@ package io.lazyrep.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
@@ -23,8 +22,6 @@ class StatusPageTest {
     try (TestCluster cluster =
             TestCluster.builder(engine)
                 .certifiers(1)
-                // The parts of a slow CREATE TABLE would shift the versions.
-                .set(PostgresSettings.SLOW_DDL.key(), Integer.MAX_VALUE)
                 .set("tls.directory", scheme.equals("https") ? "tls" : "")
                 .start();
         StatusBrowser browser = new StatusBrowser(cluster, scheme)) {

@@ -3,7 +3,6 @@ package io.lazyrep.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.system.support.ProgramResult;
 import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
@@ -22,14 +21,8 @@ public class VerifyCommandTest {
   @ParameterizedTest
   @EnumSource(EngineKind.class)
   void failsForAnUnreachableReplicaAndRebuildsAChangedOne(EngineKind engine) throws Exception {
-    // The parts of a slow CREATE TABLE would shift the versions.
     try (TestCluster cluster =
-        TestCluster.builder(engine)
-            .set(PostgresSettings.SLOW_DDL.key(), Integer.MAX_VALUE)
-            .replicas(3)
-            .certifiers(1)
-            .dispatchers(1)
-            .start()) {
+        TestCluster.builder(engine).replicas(3).certifiers(1).dispatchers(1).start()) {
       cluster.execute(
           "CREATE TABLE intact (id integer PRIMARY KEY)",
           "CREATE TABLE notes (id integer PRIMARY KEY, note text)",

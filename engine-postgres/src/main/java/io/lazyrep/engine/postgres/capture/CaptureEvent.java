@@ -52,6 +52,9 @@ record CaptureEvent(
   /** The action and the replacement for {@code DdlResolver}. */
   static final char DDL_END = ']';
 
+  /** The bytes of table data that a command has read, from {@code ddl-work.sql}. */
+  static final char DDL_WORK = 'w';
+
   static final char AGENT_STATEMENT = 'Q';
 
   /** The channel and the payload. */

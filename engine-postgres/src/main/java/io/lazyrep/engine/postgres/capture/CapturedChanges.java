@@ -190,10 +190,9 @@ public final class CapturedChanges {
     return rootNames;
   }
 
-  /** Whether its only DDL adds columns without reading a row, which replicas apply at once. */
-  boolean hasOnlyUncheckedColumns() {
-    return events.stream().anyMatch(event -> event.kind() == CaptureEvent.UNCHECKED_COLUMN)
-        && events.stream().filter(event -> event.kind() == CaptureEvent.DDL_START).count() == 1;
+  /** As {@link DdlWork#estimateBytes}. */
+  long estimateDdlBytes() {
+    return changesSchema() ? DdlWork.estimateBytes(events) : 0;
   }
 
   public List<Step> listSequenceBounds() {

@@ -12,14 +12,14 @@ import java.util.concurrent.Executors;
  *
  * @param directory for temporary files
  * @param thresholdBytes the size of row events above which a transaction is large
- * @param slowDdlNanos the duration above which a schema change is large too
+ * @param ddlThresholdBytes the {@link DdlWork} above which a schema change is large too
  * @param bytesPerSecond limits the transfer of one transaction while others commit
  */
 public record LargeContext(
     EarlyApplier.Membership membership,
     Path directory,
     long thresholdBytes,
-    long slowDdlNanos,
+    long ddlThresholdBytes,
     long bytesPerSecond) {
   /** Runs the blocking work. Each transaction has a few tasks at a time. */
   static final Executor WORKERS =
@@ -35,7 +35,7 @@ public record LargeContext(
         new EarlyApplier.Membership(context.node().id(), context.reactor(), context.certifier()),
         context.directory(),
         context.cluster().get(PostgresSettings.LARGE_TRANSACTION_KB) * 1024L,
-        context.cluster().get(PostgresSettings.SLOW_DDL).toNanos(),
+        context.cluster().get(PostgresSettings.LARGE_DDL_KB) * 1024L,
         (long) context.cluster().get(PostgresSettings.LARGE_TRANSFER_MB) << 20);
   }
 }

@@ -60,7 +60,7 @@ public final class TransactionCapture {
   private boolean hasOnlyPlainDml = true;
   private boolean mayHaveExplicitKeyShares;
   private @Nullable String unrecordedDdl;
-  private @Nullable Long firstDdlNanos;
+  private boolean commitsConcurrentIndex;
   private @Nullable CapturedChanges lastChanges;
 
   public TransactionCapture(CaptureContext context, BackendConnection connection) {
@@ -91,10 +91,7 @@ public final class TransactionCapture {
         || kind == StatementKind.TRUNCATE
         || kind == StatementKind.PROCEDURAL) {
       statementVersions.putIfAbsent(computeMd5(text), lockVersion);
-      // Such a commit is short on every replica, and early apply would stop the writers.
-      if (firstDdlNanos == null && !ConcurrentCommit.isStatement(text)) {
-        firstDdlNanos = System.nanoTime();
-      }
+      commitsConcurrentIndex |= ConcurrentCommit.isStatement(text);
     }
     if (kind == StatementKind.DDL && tokens.get(0).isWord("reassign")) {
       unrecordedDdl = text;
@@ -158,13 +155,12 @@ public final class TransactionCapture {
 
   private CapturedChanges addRows(CapturedChanges changes) {
     memory.checkAdmitted();
-    boolean isSlow =
+    // The commit of a concurrent index change is short, and early apply would stop the writers.
+    boolean hasLargeDdl =
         context.large() != null
-            && firstDdlNanos != null
-            && System.nanoTime() - firstDdlNanos > context.large().slowDdlNanos()
-            && changes.changesSchema()
-            && !changes.hasOnlyUncheckedColumns();
-    if (isSlow || rows.isLarge()) {
+            && !commitsConcurrentIndex
+            && changes.estimateDdlBytes() > context.large().ddlThresholdBytes();
+    if (hasLargeDdl || rows.isLarge()) {
       changes.setLargeRows(rows);
     } else {
       rows.forEachEvent(changes::addEvent);

@@ -61,11 +61,13 @@ public final class PostgresSettings {
           1,
           "A transaction whose changed rows exceed this size, with 64 bytes more for each, is applied"
               + " on a connection of its own before it commits.");
-  public static final Setting<Duration> SLOW_DDL =
-      Setting.ofMillis(
-          "postgres.slow_ddl_ms",
-          200,
-          "A schema change that has taken this long on its origin is applied like a large transaction.");
+  public static final Setting<Integer> LARGE_DDL_KB =
+      Setting.ofInt(
+          "postgres.large_ddl_kb",
+          8192,
+          0,
+          "A schema change that reads more table data than this for rewrites, validations and index"
+              + " builds, with 256 kB more for each statement, is applied like a large transaction.");
   public static final Setting<Integer> LARGE_TRANSFER_MB =
       Setting.ofInt(
           "postgres.large_transfer_mb_per_second",
@@ -170,7 +172,7 @@ public final class PostgresSettings {
           PREFETCH_THRESHOLD_US,
           LARGE_TRANSACTION_KB,
           LARGE_TRANSFER_MB,
-          SLOW_DDL,
+          LARGE_DDL_KB,
           CONNECTION_WAIT_TIMEOUT,
           MAX_TRANSACTION_AGE,
           RESPONSE_TIMEOUT);

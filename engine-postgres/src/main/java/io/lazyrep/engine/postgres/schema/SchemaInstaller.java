@@ -39,6 +39,7 @@ public final class SchemaInstaller {
           "value-checks.sql",
           "ddl-replay.sql",
           "temporary-names.sql",
+          "ddl-work.sql",
           "ddl-capture.sql",
           "row-locks.sql",
           "extract.sql",

@@ -136,6 +136,7 @@ BEGIN
     PERFORM lazyrep_internal.record_ddl_start(
         (current_setting('lazyrep_internal.ddl_settings')::jsonb || lazyrep_internal.propose_object_ids())::text,
         context IS NOT NULL, coalesce(context, current_query()));
+    PERFORM lazyrep_internal.start_work_measurement(TG_TAG, coalesce(context, current_query()));
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.on_drop() RETURNS event_trigger
@@ -241,6 +242,7 @@ BEGIN
         PERFORM lazyrep_internal.refuse('the statement changes temporary and permanent objects',
             'Use one statement for each.');
     END IF;
+    PERFORM lazyrep_internal.record_work();
     PERFORM lazyrep_internal.check_temporary_names(TG_TAG, start_id, source);
 
     -- Replicas do not run the functions that such a command calls for its rows.

@@ -57,7 +57,7 @@ final class TestReplica implements AutoCloseable {
     Map<String, String> allSettings = new HashMap<>(settings);
     allSettings.put(
         PostgresSettings.LARGE_TRANSACTION_KB.key(), Integer.toString(Integer.MAX_VALUE));
-    allSettings.put(PostgresSettings.SLOW_DDL.key(), Integer.toString(Integer.MAX_VALUE));
+    allSettings.put(PostgresSettings.LARGE_DDL_KB.key(), Integer.toString(Integer.MAX_VALUE));
     ClusterConfig cluster = TestPostgres.createCluster(allSettings);
     NodeConfig node = new NodeConfig("replica-1", Role.REPLICA, "127.0.0.1", 0, 0, 0, directory);
     transport = NettyTransport.createClient(cluster);
