@@ -224,6 +224,7 @@
       <id>prebuilt</id>
       <properties>
         <maven.resources.skip>true</maven.resources.skip>
+        <test.report_directory>${project.build.directory}/surefire-reports</test.report_directory>
       </properties>
       <build>
         <plugins>
@@ -243,7 +244,21 @@
               <skip>true</skip>
             </configuration>
           </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <reportsDirectory>${test.report_directory}</reportsDirectory>
+            </configuration>
+          </plugin>
         </plugins>
+      </build>
+    </profile>
+
+    <!-- Compiles for the linters into a directory of its own, so that tests can run meanwhile. -->
+    <profile>
+      <id>lint-only</id>
+      <build>
+        <directory>${project.basedir}/target/lint</directory>
       </build>
     </profile>
 

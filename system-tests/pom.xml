@@ -76,8 +76,6 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${system.fork_count}</forkCount>
-          <!-- The short classes of the package "applications" come last, and fill idle forks. -->
-          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10 m</junit.jupiter.execution.timeout.default>
             <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>

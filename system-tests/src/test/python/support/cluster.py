@@ -16,11 +16,13 @@ from support.ports import PortRange
 from support.sql import call_with_retry, execute, retry_transaction
 from support.waiting import wait_for_result
 
-LAUNCHER = str(pathlib.Path(__file__).resolve().parents[5] / "bin/lazyrep")
+LAUNCHER = os.environ.get("LAZYREP_LAUNCHER") or str(pathlib.Path(__file__).resolve().parents[5] / "bin/lazyrep")
 PASSWORD = "repro-password"
 STATUS_ATTEMPT_COUNT = 5
 # The optimizing compiler costs a short-lived node more CPU time than it saves.
 QUICK_START_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1"
+# The defaults of a large machine, so that a test runs the same code on any number of cores.
+PARALLELISM_SETTINGS = {"dispatcher.event_loops": 4, "postgres.max_apply_lanes": 8}
 
 
 class Cluster:
@@ -31,7 +33,7 @@ class Cluster:
                                 LAZYREP_JAVA_OPTIONS=f"{QUICK_START_JAVA_OPTIONS} {java_options}")
         self.up_options = [f"--engine={engine}", f"--replicas={replicas}",
                            f"--certifiers={certifiers}", f"--dispatchers={dispatchers}"]
-        self.up_options += [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        self.up_options += [f"--set={key}={value}" for key, value in (PARALLELISM_SETTINGS | (settings or {})).items()]
 
     def __enter__(self):
         self.port_ranges = []

@@ -45,6 +45,8 @@ public final class TestPostgres implements AutoCloseable {
   public static ClusterConfig createCluster(Map<String, String> extraSettings) {
     Map<String, String> settings = new HashMap<>(extraSettings);
     settings.put(PostgresSettings.SHARED_BUFFERS_MB.key(), "32");
+    // The default of a large machine, so that a test runs the same code on any number of cores.
+    settings.putIfAbsent(PostgresSettings.MAX_APPLY_LANES.key(), "8");
     settings.put(
         PostgresSettings.BIN_DIRECTORY.key(),
         System.getenv().getOrDefault("LAZYREP_POSTGRES_BIN", ""));

@@ -21,6 +21,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,6 +76,9 @@ public final class TestCluster implements AutoCloseable {
       replicas(2);
       // It halves the CPU time of nodes that run for less than a minute.
       addJavaOption("-XX:TieredStopAtLevel=1");
+      // The defaults of a large machine, so that a test runs the same code on any number of cores.
+      set(DispatcherSettings.EVENT_LOOPS.key(), 4);
+      set(PostgresSettings.MAX_APPLY_LANES.key(), 8);
       String postgresBinaries = System.getenv("LAZYREP_POSTGRES_BIN");
       if (postgresBinaries != null) {
         set(PostgresSettings.BIN_DIRECTORY.key(), postgresBinaries);

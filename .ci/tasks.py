@@ -1,0 +1,97 @@
+"""Finds the linters and tests, and divides them into tasks. Paths are relative to the project's root."""
+
+import collections
+import pathlib
+import re
+from collections.abc import Iterator, Mapping, Sequence
+
+from scheduler import Task
+
+OUTPUT_DIRECTORY = pathlib.Path("target/ci").absolute()
+RELEASE_DIRECTORY = OUTPUT_DIRECTORY / "release"
+PYTHON_TEST_DIRECTORY = pathlib.Path("system-tests/src/test/python")
+PYTHON = ["/usr/bin/python3", "-B"]
+MAVEN = ["mvn", "-B", "--no-transfer-progress"]
+
+# The README's test command, and the modules that it runs. A class without a report fails the run.
+README_TEST_ARGUMENTS = ["test", "-Dquick", "-pl", "certifier,dispatcher,replica,engine-h2", "-am"]
+README_MODULES = {"core", "sql", "transport", "pgwire", "certifier", "dispatcher", "replica", "engine-h2"}
+# The Java tasks that run again on the newest supported PostgreSQL.
+NEWEST_POSTGRES_TASKS = re.compile(r"engine-postgres|system-tests\.applications\.|.*\.(OnSale|ImportFromCluster)Test$")
+
+# Tasks that keep a cluster under load get more cores than those that mostly wait for one statement.
+LARGE_CORE_COUNT = 4
+SMALL_CORE_COUNT = 2
+LARGE_TASKS = re.compile(r"lint-java|readme|system-tests\.|python\.(stalls|verification)\.")
+PYTHON_TIMEOUT_SECONDS = 900
+
+
+def create_task(name: str, command: Sequence[str], environment: Mapping[str, str] | None = None,
+                timeout_seconds: float = Task.timeout_seconds) -> Task:
+    core_count = LARGE_CORE_COUNT if LARGE_TASKS.match(name) else SMALL_CORE_COUNT
+    return Task(name, command, core_count, OUTPUT_DIRECTORY / name, environment or {}, timeout_seconds)
+
+
+def create_build_task(core_count: int) -> Task:
+    """It runs one short test, because concurrent Maven processes must not download the same test runner."""
+    command = [*MAVEN, f"--threads={core_count}", "-Dquick", "-Dtest=ModuleDependenciesTest",
+               "-Dsurefire.failIfNoSpecifiedTests=false", "-Dmaven.test.failure.ignore", "package"]
+    return Task("build", command, core_count, OUTPUT_DIRECTORY / "build")
+
+
+def list_tasks(newest_postgres: str) -> list[Task]:
+    newest_environment = {"LAZYREP_POSTGRES_BIN": newest_postgres}
+    return [*list_check_tasks(), *list_java_tasks(newest_environment), *list_python_tasks(newest_environment)]
+
+
+def list_check_tasks() -> list[Task]:
+    return [
+        create_task("lint-java", [*MAVEN, f"--threads={LARGE_CORE_COUNT}", "-P", "lint-only", "test-compile"]),
+        create_task("lint-python", [*PYTHON, "-m", "flake8"]),
+        create_task("lint-shell", ["bash", "-o", "pipefail", "-c",
+                                   "grep -rlZ '^#!/usr/bin/env bash' .ci bin scripts | xargs -0 shellcheck"]),
+        # The other tasks use the release archive, and not the build of the quick start.
+        create_task("launcher", ["bin/lazyrep", "--version"]),
+        create_pytest_task("test-runner", [pathlib.Path(".ci")], {})]
+
+
+def list_test_classes() -> Iterator[tuple[str, str]]:
+    """Yields the module and the qualified name of each Java test class."""
+    for source_root in sorted(pathlib.Path().glob("*/src/test/java")):
+        for path in sorted([*source_root.rglob("*Test.java"), *source_root.rglob("*IT.java")]):
+            if not re.search(rf"\babstract class {path.stem}\b", path.read_text()):
+                yield source_root.parts[0], ".".join(path.relative_to(source_root).with_suffix("").parts)
+
+
+def list_java_tasks(newest_environment: Mapping[str, str]) -> Iterator[Task]:
+    """A system test class is a task. The short classes of other modules form one task for each package."""
+    yield create_maven_task("readme", README_TEST_ARGUMENTS, {})
+    groups = collections.defaultdict(list)
+    for module, class_name in list_test_classes():
+        if module not in README_MODULES:
+            group_name = class_name if module == "system-tests" else class_name.rpartition(".")[0]
+            groups[module, re.sub(r"^io\.lazyrep\.(engine\.)?\w+", module, group_name)].append(class_name)
+    for (module, name), class_names in groups.items():
+        arguments = ["test", "-Dquick", "-pl", module, "-am", f"-Dtest={','.join(class_names)}",
+                     "-Dsurefire.failIfNoSpecifiedTests=false", "-Dsystem.fork_count=1"]
+        yield create_maven_task(name, arguments, {})
+        if NEWEST_POSTGRES_TASKS.match(name):
+            yield create_maven_task(f"{name}@newest", arguments, newest_environment)
+
+
+def create_maven_task(name: str, arguments: Sequence[str], environment: Mapping[str, str]) -> Task:
+    return create_task(name, [*MAVEN, *arguments, "-P", "prebuilt", "--fail-at-end", f"-DtempDir=surefire-{name}",
+                              f"-Dtest.report_directory={OUTPUT_DIRECTORY / name}"], environment)
+
+
+def list_python_tasks(newest_environment: Mapping[str, str]) -> Iterator[Task]:
+    environment = {**newest_environment, "LAZYREP_LAUNCHER": str(RELEASE_DIRECTORY / "bin/lazyrep")}
+    for path in sorted(PYTHON_TEST_DIRECTORY.rglob("test_*.py")):
+        name = ".".join(["python", *path.relative_to(PYTHON_TEST_DIRECTORY).with_suffix("").parts])
+        yield create_pytest_task(name, [path], environment)
+
+
+def create_pytest_task(name: str, paths: Sequence[pathlib.Path], environment: Mapping[str, str]) -> Task:
+    command = [*PYTHON, "-m", "pytest", "-q", f"--junitxml={OUTPUT_DIRECTORY / name}/TEST-pytest.xml",
+               *map(str, paths)]
+    return create_task(name, command, environment, PYTHON_TIMEOUT_SECONDS)
